@@ -1,0 +1,1 @@
+//! Durable S3-compatible service with injected latency and faults.

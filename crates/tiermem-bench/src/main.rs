@@ -1,0 +1,3 @@
+//! Benchmarks and trace replay for tiermem.
+
+fn main() {}

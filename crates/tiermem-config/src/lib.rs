@@ -1,0 +1,175 @@
+//! The configuration file of tiermem. Every key is optional, and an unknown key is an error.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// The whole file.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The DRAM tier.
+    pub dram: DramConfig,
+    /// The NVMe tier.
+    pub nvme: NvmeConfig,
+    /// The archive tier.
+    pub archive: ArchiveConfig,
+    /// Placement.
+    pub policy: PolicyConfig,
+    /// Prices in US dollars.
+    pub prices: Prices,
+    /// Replication and failure handling.
+    pub cluster: ClusterConfig,
+}
+
+/// `[dram]`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DramConfig {
+    /// Payload bytes on each node.
+    pub capacity: ByteSize,
+}
+
+impl Default for DramConfig {
+    fn default() -> Self {
+        Self { capacity: ByteSize::mib(256) }
+    }
+}
+
+/// `[nvme]`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NvmeConfig {
+    /// Segment bytes on each node. The index and the Raft log need additional space.
+    pub capacity: ByteSize,
+    /// Time in which the scrub reads every segment once. Shorter finds damage sooner and uses
+    /// more disk bandwidth.
+    #[serde(with = "humantime_serde")]
+    pub scrub_interval: Duration,
+}
+
+impl Default for NvmeConfig {
+    fn default() -> Self {
+        Self { capacity: ByteSize::gib(20), scrub_interval: 7 * DAY }
+    }
+}
+
+/// `[archive]`
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// `s3://bucket/prefix`. Without it, the cluster uses the bundled service.
+    pub url: Option<String>,
+    /// The HTTP endpoint of an S3-compatible service other than AWS.
+    pub endpoint: Option<String>,
+    /// The bundled service.
+    pub emulator: EmulatorConfig,
+}
+
+/// `[archive.emulator]`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EmulatorConfig {
+    /// The shortest time to the first byte of a response.
+    #[serde(with = "humantime_serde")]
+    pub latency_min: Duration,
+    /// The 99th percentile of that time.
+    #[serde(with = "humantime_serde")]
+    pub latency_p99: Duration,
+    /// Bytes each second, shared by all clients.
+    pub bandwidth: ByteSize,
+    /// Stored bytes above which uploads are refused.
+    pub capacity: ByteSize,
+}
+
+impl Default for EmulatorConfig {
+    fn default() -> Self {
+        Self {
+            latency_min: Duration::from_millis(100),
+            latency_p99: Duration::from_millis(200),
+            bandwidth: ByteSize::mb(200),
+            capacity: ByteSize::gib(100),
+        }
+    }
+}
+
+const MINUTE: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// `[policy]`. Its durations are aging time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyConfig {
+    /// Idle time up to which a group needs DRAM latency.
+    #[serde(with = "humantime_serde")]
+    pub hot_window: Duration,
+    /// Idle time up to which the 50 ms target holds.
+    #[serde(with = "humantime_serde")]
+    pub recall_window: Duration,
+    /// Time after which an unchanged payload is uploaded. Shorter saves NVMe space and uploads
+    /// more bytes that are overwritten soon.
+    #[serde(with = "humantime_serde")]
+    pub upload_delay: Duration,
+    /// Aging seconds for each wall-clock second, for demos and benchmarks.
+    pub time_scale: f64,
+}
+
+impl Default for PolicyConfig {
+    fn default() -> Self {
+        Self {
+            hot_window: 15 * MINUTE,
+            recall_window: 62 * DAY,
+            upload_delay: 6 * 60 * MINUTE,
+            time_scale: 1.0,
+        }
+    }
+}
+
+/// `[prices]`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Prices {
+    /// For one GB-month.
+    pub dram: f64,
+    /// For one GB-month of one copy.
+    pub nvme: f64,
+    /// For one GB-month.
+    pub archive: f64,
+    /// For a million GET requests.
+    pub archive_get: f64,
+    /// For a million PUT requests.
+    pub archive_put: f64,
+}
+
+impl Default for Prices {
+    fn default() -> Self {
+        Self { dram: 2.5, nvme: 0.08, archive: 0.023, archive_get: 0.4, archive_put: 5.0 }
+    }
+}
+
+/// `[cluster]`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// Time without a heartbeat after which the replicas and payload copies of a node are
+    /// replaced. Shorter restores redundancy sooner and copies more data after a slow restart.
+    #[serde(with = "humantime_serde")]
+    pub failure_timeout: Duration,
+    /// Time for which a retry with the same request ID returns the first result.
+    #[serde(with = "humantime_serde")]
+    pub deduplication_window: Duration,
+    /// Applied Raft log that each replica keeps in memory and on disk for a lagging follower.
+    /// A follower that lags further receives a snapshot.
+    pub log_retention: ByteSize,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            failure_timeout: MINUTE,
+            deduplication_window: 15 * MINUTE,
+            log_retention: ByteSize::mib(8),
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Raft replica with the restart rule of tiermem, without I/O.

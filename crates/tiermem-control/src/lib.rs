@@ -1,0 +1,1 @@
+//! Node registry, shard map and balancer of tiermem, without I/O.

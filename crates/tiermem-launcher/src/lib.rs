@@ -1,0 +1,1 @@
+//! Runs a tiermem cluster as local processes.

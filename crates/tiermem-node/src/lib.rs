@@ -1,0 +1,1 @@
+//! A tiermem node: request paths, background work and network drivers.

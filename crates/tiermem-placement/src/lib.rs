@@ -1,0 +1,1 @@
+//! Cost model, placement loop and migration planning of tiermem, without I/O.

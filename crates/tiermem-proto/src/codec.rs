@@ -1,0 +1,24 @@
+//! The binary encoding of stored records and peer messages, and the payload checksum.
+//!
+//! The encoding is positional: any change to an encoded type, other than a new last enum variant,
+//! needs a new format version in the file or connection that carries it.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The bytes are not an encoding of the expected type.
+pub type DecodeError = postcard::Error;
+
+/// Encodes `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(128)).expect("encoding into a Vec cannot fail")
+}
+
+/// Decodes the result of [`encode`].
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes)
+}
+
+/// Computes the CRC-32C of `bytes`.
+pub fn compute_checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}

@@ -1,0 +1,118 @@
+//! The error of every API call, and its gRPC form.
+
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use tonic::{Code, Status, metadata::MetadataValue};
+
+use crate::api::{ErrorDetail, ErrorKind, RequestId};
+use crate::{NodeId, codec};
+
+const DETAIL_METADATA_KEY: &str = "tiermem-error-bin";
+
+/// The result of an API call.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failed call. [`ErrorKind`] states what the caller may assume and do.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// Names the parameters and values.
+    pub message: String,
+    /// The machine-readable part.
+    pub detail: ErrorDetail,
+}
+
+impl Error {
+    /// Creates an error of `kind`.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        let detail = ErrorDetail { kind: kind.into(), ..ErrorDetail::default() };
+        Self { message: message.into(), detail }
+    }
+
+    /// Creates an [`ErrorKind::InvalidArgument`] error.
+    pub fn invalid_argument(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::InvalidArgument, message)
+    }
+
+    /// Creates an [`ErrorKind::Unavailable`] error.
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Unavailable, message)
+    }
+
+    /// Creates an [`ErrorKind::Internal`] error.
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Internal, message)
+    }
+
+    /// Creates an [`ErrorKind::NotLeader`] error.
+    pub fn not_leader(leader: Option<NodeId>) -> Self {
+        let mut error = Self::new(ErrorKind::NotLeader, "the node does not lead the shard");
+        error.detail.leader_id = leader.unwrap_or_default().0;
+        error
+    }
+
+    /// Attaches the ID with which the write can be retried.
+    pub fn with_request_id(mut self, request_id: RequestId) -> Self {
+        self.detail.request_id = Some(request_id);
+        self
+    }
+
+    /// The kind of the error.
+    pub fn kind(&self) -> ErrorKind {
+        self.detail.kind()
+    }
+
+    /// The leader that a `NotLeader` error names.
+    pub fn leader(&self) -> Option<NodeId> {
+        (self.detail.leader_id != 0).then_some(NodeId(self.detail.leader_id))
+    }
+
+    /// Decodes an error that a node sent. `None` means a transport failure, after which the
+    /// outcome of a write is unknown.
+    pub fn from_status(status: &Status) -> Option<Self> {
+        let encoded = status.metadata().get_bin(DETAIL_METADATA_KEY)?.to_bytes().ok()?;
+        let detail = ErrorDetail::decode(encoded).ok()?;
+        Some(Self { message: status.message().to_owned(), detail })
+    }
+}
+
+impl From<Error> for Status {
+    fn from(error: Error) -> Self {
+        let code = match error.kind() {
+            ErrorKind::Internal => Code::Internal,
+            ErrorKind::Conflict => Code::Aborted,
+            ErrorKind::TierFull => Code::ResourceExhausted,
+            ErrorKind::LimitExceeded => Code::OutOfRange,
+            ErrorKind::InvalidArgument => Code::InvalidArgument,
+            ErrorKind::PermissionDenied => Code::PermissionDenied,
+            ErrorKind::Unavailable | ErrorKind::NotLeader => Code::Unavailable,
+            ErrorKind::OutcomeUnknown => Code::Unknown,
+            ErrorKind::NotFound => Code::NotFound,
+            ErrorKind::RequestExpired => Code::FailedPrecondition,
+        };
+        let detail = MetadataValue::from_bytes(&error.detail.encode_to_vec());
+        let mut status = Status::new(code, error.message);
+        status.metadata_mut().insert_bin(DETAIL_METADATA_KEY, detail);
+        status
+    }
+}
+
+impl From<codec::DecodeError> for Error {
+    fn from(error: codec::DecodeError) -> Self {
+        Self::internal(format!("cannot decode a record: {error}"))
+    }
+}
+
+impl Serialize for Error {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.message, self.detail.encode_to_vec()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Error {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (message, detail) = <(String, Vec<u8>)>::deserialize(deserializer)?;
+        let detail = ErrorDetail::decode(&detail[..]).map_err(serde::de::Error::custom)?;
+        Ok(Self { message, detail })
+    }
+}

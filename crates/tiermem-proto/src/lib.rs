@@ -1,0 +1,25 @@
+//! Wire types, identifiers, limits and errors that all tiermem crates share.
+
+pub mod codec;
+mod error;
+mod ids;
+mod key;
+pub mod limits;
+mod membership;
+mod time;
+
+/// The generated gRPC API; see `proto/`.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub mod api {
+    tonic::include_proto!("tiermem.v1");
+}
+
+pub use api::{ErrorKind, Kind, Tier};
+pub use error::{Error, Result};
+pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
+pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};
+pub use membership::{Member, Membership};
+pub use time::{AgingClock, AgingTime};
+
+/// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.
+pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";

@@ -1,0 +1,147 @@
+//! Request limits and validation. Clients and nodes run the same checks.
+
+use std::collections::BTreeSet;
+
+use crate::api::{CommitRequest, NameRange, ReadRequest};
+use crate::{Error, ErrorKind, Kind, Result};
+
+/// The longest namespace, group or object name.
+pub const MAX_NAME_BYTES: u64 = 1024;
+/// The largest object.
+pub const MAX_OBJECT_BYTES: u64 = 1 << 30;
+/// The largest trace record.
+pub const MAX_RECORD_BYTES: u64 = 16 << 20;
+/// The most conditions, deletes, puts and appended records in a commit, or selections in a read.
+pub const MAX_OPERATION_COUNT: u64 = 10_000;
+/// The most bytes in the metadata keys and values of an object.
+pub const MAX_METADATA_BYTES: u64 = 4096;
+/// The largest gRPC message. More data needs the streaming calls.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// The largest payload. Larger values and records are split.
+pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// The most names or objects in a page.
+pub const MAX_PAGE_LENGTH: u64 = 10_000;
+/// The page length that `limit = 0` selects.
+pub const DEFAULT_PAGE_LENGTH: usize = 1000;
+
+/// Fails with `LimitExceeded` if `value` exceeds `limit`. `quantity` names the value and its unit.
+pub fn check_limit(quantity: impl std::fmt::Display, value: u64, limit: u64) -> Result<()> {
+    if value <= limit {
+        return Ok(());
+    }
+    let message = format!("{quantity} is {value}, which exceeds the limit of {limit}");
+    Err(Error::new(ErrorKind::LimitExceeded, message))
+}
+
+/// Checks a name; `role` is "namespace", "group" or "object".
+pub fn validate_name(role: &str, name: &str) -> Result<()> {
+    if name.is_empty() {
+        return Err(Error::invalid_argument(format!("the {role} name is empty")));
+    }
+    validate_bound(role, name)
+}
+
+/// Checks a prefix, cursor or range bound, which may be empty.
+pub fn validate_bound(role: &str, name: &str) -> Result<()> {
+    let quantity = format_args!("the length of the {role} name in bytes");
+    check_limit(quantity, name.len() as u64, MAX_NAME_BYTES)
+}
+
+/// Checks the address of a group.
+pub fn validate_group(namespace: &str, group: &str) -> Result<()> {
+    validate_name("namespace", namespace)?;
+    validate_name("group", group)
+}
+
+/// Checks the size of the object `name`.
+pub fn validate_object_size(name: &str, size: u64) -> Result<()> {
+    check_limit(format_args!("the size of object {name:?} in bytes"), size, MAX_OBJECT_BYTES)
+}
+
+/// Checks the size of one record of the trace `name`.
+pub fn validate_record_size(name: &str, size: u64) -> Result<()> {
+    check_limit(format_args!("the size of a record of {name:?} in bytes"), size, MAX_RECORD_BYTES)
+}
+
+/// Checks the operation count of a commit.
+pub fn validate_operation_count(count: u64) -> Result<()> {
+    check_limit("the operation count of the commit", count, MAX_OPERATION_COUNT)
+}
+
+/// Checks the `limit` of a listing and applies its default.
+pub fn resolve_page_length(limit: u32) -> Result<usize> {
+    check_limit("the page limit", limit.into(), MAX_PAGE_LENGTH)?;
+    Ok(if limit == 0 { DEFAULT_PAGE_LENGTH } else { limit as usize })
+}
+
+/// Counts the operations of a commit. An append counts once for each record, and at least once.
+pub fn count_operations(request: &CommitRequest) -> u64 {
+    let record_count: usize = request.appends.iter().map(|a| a.records.len().max(1)).sum();
+    let delete_count = request.deletes.len() + request.delete_ranges.len();
+    (request.conditions.len() + delete_count + request.puts.len() + record_count) as u64
+}
+
+fn validate_range(range: &NameRange) -> Result<()> {
+    [&range.prefix, &range.start, &range.end]
+        .into_iter()
+        .try_for_each(|bound| validate_bound("object", bound))
+}
+
+/// Checks a commit, or the header of a streamed commit.
+pub fn validate_commit(request: &CommitRequest) -> Result<()> {
+    validate_group(&request.namespace, &request.group)?;
+    validate_operation_count(count_operations(request))?;
+    request.delete_ranges.iter().try_for_each(validate_range)?;
+    for condition in &request.conditions {
+        validate_name("object", &condition.name)?;
+        if condition.expected.is_none() {
+            return Err(Error::invalid_argument(format!(
+                "the condition on {:?} has neither version nor trace_length",
+                condition.name
+            )));
+        }
+    }
+    let mut names = BTreeSet::new();
+    let put_names = request.puts.iter().map(|put| &put.name);
+    let append_names = request.appends.iter().map(|append| &append.name);
+    for name in request.deletes.iter().chain(put_names).chain(append_names) {
+        validate_name("object", name)?;
+        if !names.insert(name) {
+            let message = format!("the commit names object {name:?} more than once");
+            return Err(Error::invalid_argument(message));
+        }
+    }
+    for put in &request.puts {
+        if !matches!(Kind::try_from(put.kind), Ok(Kind::State | Kind::Vector | Kind::Blob)) {
+            return Err(Error::invalid_argument(format!(
+                "the kind of put {:?} must be state, vector or blob; a trace takes appends",
+                put.name
+            )));
+        }
+        validate_object_size(&put.name, put.data.len() as u64)?;
+        let size: usize = put.metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let quantity = format_args!("the metadata size of {:?} in bytes", put.name);
+        check_limit(quantity, size as u64, MAX_METADATA_BYTES)?;
+    }
+    for append in &request.appends {
+        for record in &append.records {
+            validate_record_size(&append.name, record.len() as u64)?;
+        }
+    }
+    Ok(())
+}
+
+/// Checks a read.
+pub fn validate_read(request: &ReadRequest) -> Result<()> {
+    validate_group(&request.namespace, &request.group)?;
+    let count = request.objects.len() + request.ranges.len() + request.traces.len();
+    check_limit("the selection count of the read", count as u64, MAX_OPERATION_COUNT)?;
+    request.objects.iter().try_for_each(|object| validate_name("object", &object.name))?;
+    request.traces.iter().try_for_each(|trace| validate_name("object", &trace.name))?;
+    for read in &request.ranges {
+        resolve_page_length(read.limit)?;
+        validate_bound("object", &read.cursor)?;
+        read.range.iter().try_for_each(validate_range)?;
+    }
+    Ok(())
+}

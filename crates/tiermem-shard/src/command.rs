@@ -1,0 +1,283 @@
+//! The commands in the Raft log of a shard, and their outcomes.
+//!
+//! A command carries every time and policy decision, so applying it reads no clock and no
+//! configuration. Each may be applied long after it was proposed, and more than once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{
+    AgingTime, BootId, Epoch, Error, FileId, GroupKey, KeyRange, Location, NodeId, PackId,
+    PayloadId, SegmentId,
+};
+
+use crate::{DurableTier, ObjectKind, SegmentFence, Slot};
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Yields [`Outcome::Write`].
+    Commit(Commit),
+    /// Hides all groups of a namespace at once. Yields [`Outcome::Write`].
+    DeleteNamespace {
+        /// Deduplicates retries.
+        request: RequestKey,
+        /// The owner.
+        tenant: String,
+        /// The namespace.
+        namespace: String,
+    },
+    /// Persists touches: raises `last_access_time`, lowers `due_time` and clears an older hold.
+    Touch(Vec<Touch>),
+    /// Stores decisions of the placement loop that move nothing.
+    Schedule(Vec<Schedule>),
+    /// Opens an attempt with a new epoch, and fences earlier attempts on these groups. Absent
+    /// groups are skipped. Yields [`Outcome::Began`].
+    BeginMigration(Vec<GroupKey>),
+    /// Stages locations, cuts over or releases copies. Yields [`Outcome::Relocated`].
+    Relocate(Relocate),
+    /// Closes attempts, which fences their packs. A new leader closes those of its predecessors.
+    CloseAttempts(Vec<Epoch>),
+    /// Removes the rows of released packs that have been deleted from the archive.
+    ForgetPacks(Vec<PackId>),
+    /// Fences segments of one node. Yields [`Outcome::Released`].
+    ReleaseSegments {
+        /// The holder.
+        node: NodeId,
+        /// Extends the stored fence; it never shrinks it. Its boot is the holder's current one.
+        /// Segments of other boots count as fenced if the holder has rejoined with this boot, or
+        /// is no member.
+        fence: SegmentFence,
+        /// The segments that the holder would like to delete.
+        candidates: Vec<SegmentId>,
+    },
+    /// Marks referenced files as missing or corrupt.
+    MarkDamaged(Vec<FileId>),
+    /// Records that a rejoined boot has checked its segments. Ignored for any other boot.
+    FinishSegmentCheck {
+        /// The holder.
+        node: NodeId,
+        /// Its current boot.
+        boot: BootId,
+        /// Marked as by [`Command::MarkDamaged`].
+        damaged: Vec<SegmentId>,
+    },
+    /// Replaces the nodes that may receive no new copies.
+    SetExcludedHolders(BTreeSet<NodeId>),
+    /// Records that all due times have been recomputed for a policy.
+    SetPolicyFingerprint(u64),
+    /// Raises the request floor, and removes a bounded number of expired request results and of
+    /// rows of deleted traces, groups and namespaces.
+    CollectGarbage {
+        /// The new floor; a lower value leaves the floor unchanged.
+        request_floor_us: u64,
+    },
+}
+
+/// The stored form of a request ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestKey {
+    /// Cluster time.
+    pub issue_time_us: u64,
+    /// Random.
+    pub nonce: [u8; 16],
+}
+
+/// A payload that has been written and fsynced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewPayload {
+    /// Its immutable ID.
+    pub id: PayloadId,
+    /// Between 1 and `MAX_PAYLOAD_BYTES`.
+    pub size: u32,
+    /// The CRC-32C of its bytes.
+    pub checksum: u32,
+    /// Three segments on distinct nodes.
+    pub locations: Vec<Location>,
+}
+
+/// A condition of a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// The version of the group; 0 if it is absent.
+    GroupVersion(u64),
+    /// The version of the named object; 0 if it is absent.
+    ObjectVersion(String, u64),
+    /// The record count of the named trace; 0 if it is absent.
+    TraceLength(String, u64),
+}
+
+/// One operation of a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Operation {
+    /// Only as the first operation.
+    DeleteGroup,
+    /// As `api::NameRange`.
+    DeleteRange { prefix: String, start: String, end: String },
+    /// Removes an object of any kind, if it exists.
+    Delete { name: String },
+    /// The value is the concatenation of `payloads`. A put onto a trace is refused.
+    Put {
+        name: String,
+        kind: ObjectKind,
+        metadata: BTreeMap<String, String>,
+        if_absent: bool,
+        payloads: Vec<NewPayload>,
+    },
+    /// The concatenation of the records equals that of `payloads`; a record may span payloads.
+    /// An append to an object that is not a trace is refused.
+    Append { name: String, record_sizes: Vec<u32>, payloads: Vec<NewPayload> },
+}
+
+/// An atomic change of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// Deduplicates retries.
+    pub request: RequestKey,
+    /// The group.
+    pub group: GroupKey,
+    /// Evaluated before any operation.
+    pub conditions: Vec<Condition>,
+    /// Applied in order.
+    pub operations: Vec<Operation>,
+    /// The write time of the payloads. It is applied as a touch at that time.
+    pub time: AgingTime,
+    /// The due time of the group is lowered to this, or to `time` if the group is in the archive.
+    pub due_time: AgingTime,
+}
+
+/// A persisted touch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Touch {
+    /// The group.
+    pub group: GroupKey,
+    /// When it was read.
+    pub time: AgingTime,
+    /// The latest time for the next evaluation.
+    pub due_time: AgingTime,
+}
+
+/// The next evaluation of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// The group.
+    pub group: GroupKey,
+    /// The group version on which the decision is based.
+    pub observed_version: u64,
+    /// The `last_access_time` on which the decision is based.
+    pub observed_access_time: AgingTime,
+    /// The new due time if both observations still hold.
+    pub due_time: AgingTime,
+    /// The new due time otherwise, so that a concurrent commit or touch is never overlooked.
+    pub due_time_if_changed: AgingTime,
+    /// Replaces `Placement::history`.
+    pub history: Bytes,
+}
+
+/// One step of a migration attempt. Each group succeeds or fails as a whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relocate {
+    /// The attempt. It must be open, and still be the epoch of each group.
+    pub epoch: Epoch,
+    /// The sizes of the packs that `groups` add references to.
+    pub pack_sizes: Vec<(PackId, u64)>,
+    /// The changes.
+    pub groups: Vec<GroupRelocation>,
+}
+
+/// The changes of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRelocation {
+    /// The group.
+    pub group: GroupKey,
+    /// Changes of payloads that are no longer live are skipped.
+    pub changes: Vec<LocationChange>,
+    /// Present in the one entry that cuts the group over.
+    pub cutover: Option<Cutover>,
+}
+
+/// New locations for one payload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocationChange {
+    /// Its position in the version log.
+    pub slot: Slot,
+    /// The ID that was copied.
+    pub id: PayloadId,
+    /// Durable copies. Each replaces an existing copy on the same node, or in the archive.
+    pub added: Vec<Location>,
+    /// Copies to release.
+    pub removed: Vec<Location>,
+}
+
+/// The switch of the serving tier.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cutover {
+    /// The new tier.
+    pub tier: DurableTier,
+    /// Set by an explicit move. It takes effect unless the group was touched after this time.
+    pub hold_time: Option<AgingTime>,
+    /// The next evaluation.
+    pub schedule: Schedule,
+}
+
+/// The result of a command.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The command has no result.
+    Done,
+    /// The result of a client's write.
+    Write(WriteOutcome),
+    /// The epoch of the new attempt.
+    Began(Epoch),
+    /// One result for each group, in order.
+    Relocated(Vec<Result<(), RelocateError>>),
+    /// The committed release: `range` holds no reference to `segments` and will accept none.
+    Released {
+        /// The keys that the release covers.
+        range: KeyRange,
+        /// The released subset of the candidates.
+        segments: Vec<SegmentId>,
+    },
+}
+
+/// The result of a commit or a namespace deletion.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WriteOutcome {
+    /// This entry applied the write.
+    Applied {
+        /// The recorded result.
+        receipt: Receipt,
+        /// The commit created the group.
+        is_new_group: bool,
+        /// Payloads that were overwritten, deleted or skipped, except those collected later.
+        dropped_payloads: Vec<PayloadId>,
+    },
+    /// An earlier entry with the same request ID applied the write.
+    Duplicate(Receipt),
+    /// The write had no effect. `detail.recorded` is set if every retry gets this error.
+    Refused(Error),
+    /// Nothing was recorded: these segments cannot take new references. Copy again and retry.
+    StaleLocations(Vec<SegmentId>),
+}
+
+/// The recorded result of an applied write; see `api::CommitResponse`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Receipt {
+    pub version: u64,
+    pub first_offsets: Vec<u64>,
+    pub skipped_puts: Vec<u32>,
+}
+
+/// Why the relocation of a group had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelocateError {
+    /// The attempt is closed, a later one has begun, or the group was deleted.
+    Fenced,
+    /// An added location cannot take new references.
+    StaleLocation,
+    /// A payload would have too few copies.
+    InsufficientCopies,
+}

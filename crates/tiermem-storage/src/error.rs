@@ -1,0 +1,42 @@
+//! The error of all storage operations.
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{Error, ErrorKind, codec::DecodeError};
+
+/// The result of a storage operation.
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+/// A failed storage operation. Each message names the file and the values.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum StorageError {
+    /// The tier or the device has no space. Retry after space has been freed.
+    #[error("{0}")]
+    Full(String),
+    /// The file does not exist. Use another copy.
+    #[error("{0}")]
+    NotFound(String),
+    /// The bytes fail their checksum or are truncated. Use another copy, and repair this one.
+    #[error("{0}")]
+    Corrupt(String),
+    /// The archive or a peer did not answer. Retry, or use another copy.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The device failed, or the data has an unknown format version. The node must stop.
+    #[error("{0}")]
+    Fatal(String),
+}
+
+impl From<DecodeError> for StorageError {
+    fn from(error: DecodeError) -> Self {
+        Self::Corrupt(format!("cannot decode a stored record: {error}"))
+    }
+}
+
+impl From<StorageError> for Error {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Full(message) => Self::new(ErrorKind::TierFull, message),
+            other => Self::unavailable(other.to_string()),
+        }
+    }
+}

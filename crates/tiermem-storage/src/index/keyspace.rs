@@ -1,0 +1,38 @@
+//! The private part of the index that one replica owns.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{Direction, IndexRead, Rows};
+use crate::Result;
+
+/// The rows of a snapshot that have one key prefix, with the prefix removed.
+#[derive(Clone)]
+pub struct Keyspace {
+    snapshot: Arc<dyn IndexRead>,
+    prefix: Bytes,
+}
+
+impl Keyspace {
+    /// Restricts `snapshot` to `prefix`.
+    pub fn new(snapshot: Arc<dyn IndexRead>, prefix: Bytes) -> Self {
+        Self { snapshot, prefix }
+    }
+
+    /// Converts `key` to its key in the whole index.
+    pub fn qualify(&self, key: &[u8]) -> Vec<u8> {
+        [&self.prefix, key].concat()
+    }
+}
+
+impl IndexRead for Keyspace {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.snapshot.get(&self.qualify(key))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
+        let rows = self.snapshot.scan(&self.qualify(start), &self.qualify(end), direction);
+        Box::new(rows.map(|row| row.map(|(key, value)| (key.slice(self.prefix.len()..), value))))
+    }
+}

@@ -1,0 +1,67 @@
+//! The ordered key-value index of a node. It has no journal: the Raft log is its journal.
+
+mod keyspace;
+mod memory;
+mod transaction;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+pub use keyspace::Keyspace;
+pub use memory::MemoryIndex;
+pub use transaction::Transaction;
+
+use crate::Result;
+
+/// Writes that become visible together. `None` deletes the key. Keys are distinct and non-empty.
+pub type WriteBatch = Vec<(Bytes, Option<Bytes>)>;
+
+/// The rows of a scan.
+pub type Rows<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes)>> + 'a>;
+
+/// The order of a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// Ascending keys.
+    Forward,
+    /// Descending keys.
+    Reverse,
+}
+
+/// A consistent view of the index.
+pub trait IndexRead: Send + Sync {
+    /// Reads one value.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
+
+    /// Lazily reads the rows with keys in `[start, end)`. There are none if `start >= end`.
+    fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_>;
+}
+
+/// The index of a node. After a crash it holds a prefix of the written batches, which includes
+/// every batch that was written before a completed [`Index::flush`] began.
+#[async_trait]
+pub trait Index: Send + Sync {
+    /// Returns a view of all batches written so far. Later writes do not change it.
+    fn snapshot(&self) -> Arc<dyn IndexRead>;
+
+    /// Applies `batch` in memory. It does not wait for the disk.
+    fn write(&self, batch: WriteBatch);
+
+    /// Makes all written batches durable. After `Full`, a later call can succeed.
+    async fn flush(&self) -> Result<()>;
+
+    /// The size of the index files.
+    fn disk_bytes(&self) -> u64;
+}
+
+/// Computes the smallest key that is greater than every key with `prefix`.
+///
+/// # Panics
+/// If `prefix` has no byte below 0xFF.
+pub fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
+    let last = prefix.iter().rposition(|byte| *byte != 0xFF).expect("prefix has no successor");
+    let mut end = prefix[..=last].to_vec();
+    end[last] += 1;
+    end
+}

@@ -1,0 +1,20 @@
+//! Storage of a node: the three tiers, the index, the Raft log and the I/O scheduler.
+//!
+//! Devices are behind the traits [`disk::Disk`], [`index::Index`], [`log::LogStore`] and
+//! `object_store::ObjectStore`. Everything above them uses only Tokio time and [`Tasks`], and
+//! iterates no randomly seeded hash map, so a seeded simulation runs it unchanged.
+
+pub mod disk;
+pub mod dram;
+mod error;
+pub mod index;
+pub mod log;
+pub mod pack;
+mod payload;
+pub mod scheduler;
+pub mod segment;
+mod tasks;
+
+pub use error::{Result, StorageError};
+pub use payload::{DirectoryEntry, Extent, Payload};
+pub use tasks::Tasks;

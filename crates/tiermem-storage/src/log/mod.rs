@@ -1,0 +1,55 @@
+//! The write-ahead log that all Raft groups of a node share.
+
+use std::collections::BTreeMap;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use raft::eraftpb::{Entry, HardState};
+use tiermem_proto::ShardId;
+
+use crate::Result;
+
+/// One change of the log of one Raft group.
+#[derive(Clone, Debug, PartialEq)]
+pub enum LogWrite {
+    /// Appends consecutive entries, replacing all entries from the first one's index.
+    Append(Vec<Entry>),
+    /// Replaces the term, vote and commit index.
+    SetHardState(HardState),
+    /// Discards the entries with a lower index.
+    TruncateBefore(u64),
+    /// Discards all entries and keeps the hard state. The next append may start at any index.
+    ClearEntries,
+    /// Discards the entries and the hard state.
+    Remove,
+}
+
+/// The log of one Raft group after a restart.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct StoredLog {
+    /// The latest term, vote and commit index.
+    pub hard_state: HardState,
+    /// Consecutive entries.
+    pub entries: Vec<Entry>,
+}
+
+/// The shared log. After a crash it holds a prefix of the written batches, which includes every
+/// batch up to the last completed write with `sync`.
+#[async_trait]
+pub trait LogStore: Send + Sync {
+    /// Reads the logs of all groups. The node calls it once, before the first write.
+    fn load(&self) -> Result<BTreeMap<ShardId, StoredLog>>;
+
+    /// Applies `batch` atomically and in order. The node has one call in flight. After `Full`,
+    /// nothing was written, and the same batch can be retried.
+    async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()>;
+
+    /// Reads a node-wide record, such as the cluster map.
+    fn get_record(&self, name: &str) -> Result<Option<Bytes>>;
+
+    /// Durably replaces a node-wide record.
+    async fn put_record(&self, name: &str, value: Bytes) -> Result<()>;
+
+    /// The size of the log files.
+    fn disk_bytes(&self) -> u64;
+}

@@ -1,0 +1,50 @@
+//! The tasks of one node, which stop together.
+
+use std::sync::{Arc, OnceLock};
+
+use tokio_util::sync::CancellationToken;
+
+use crate::StorageError;
+
+/// Spawns the tasks of one node. A shutdown, a fatal error or a simulated crash stops them all.
+#[derive(Clone, Debug, Default)]
+pub struct Tasks {
+    token: CancellationToken,
+    failure: Arc<OnceLock<StorageError>>,
+}
+
+impl Tasks {
+    /// Runs `future` on the current runtime until it completes or the node stops.
+    pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.bind(future));
+    }
+
+    /// Wraps `future` so that it is not polled again after the node stops.
+    pub fn bind<F: Future>(&self, future: F) -> impl Future<Output = Option<F::Output>> + use<F> {
+        let token = self.token.clone();
+        async move {
+            tokio::select! {
+                biased;
+                () = token.cancelled() => None,
+                output = future => Some(output),
+            }
+        }
+    }
+
+    /// Stops all tasks.
+    pub fn stop(&self) {
+        self.token.cancel();
+    }
+
+    /// Stops all tasks because of `error`, such as a failed fsync. The first error is kept.
+    pub fn fail(&self, error: StorageError) {
+        let _ = self.failure.set(error);
+        self.stop();
+    }
+
+    /// Waits until the node stops, and returns the error that stopped it.
+    pub async fn wait_until_stopped(&self) -> Option<StorageError> {
+        self.token.cancelled().await;
+        self.failure.get().cloned()
+    }
+}

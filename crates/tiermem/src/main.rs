@@ -1,0 +1,3 @@
+//! Tiered long-term memory for AI agents.
+
+fn main() {}
