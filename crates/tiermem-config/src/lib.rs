@@ -1,9 +1,14 @@
 //! The configuration file of tiermem. Every key is optional, and an unknown key is an error.
 
+mod file;
+mod validation;
+
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+
+pub use file::ConfigError;
 
 /// The whole file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +33,7 @@ pub struct Config {
 #[serde(default, deny_unknown_fields)]
 pub struct DramConfig {
     /// Payload bytes on each node.
+    #[serde(serialize_with = "file::serialize_size")]
     pub capacity: ByteSize,
 }
 
@@ -42,6 +48,7 @@ impl Default for DramConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct NvmeConfig {
     /// Segment bytes on each node. The index and the Raft log need additional space.
+    #[serde(serialize_with = "file::serialize_size")]
     pub capacity: ByteSize,
     /// Time in which the scrub reads every segment once. Shorter finds damage sooner and uses
     /// more disk bandwidth.
@@ -78,8 +85,10 @@ pub struct EmulatorConfig {
     #[serde(with = "humantime_serde")]
     pub latency_p99: Duration,
     /// Bytes each second, shared by all clients.
+    #[serde(serialize_with = "file::serialize_size")]
     pub bandwidth: ByteSize,
     /// Stored bytes above which uploads are refused.
+    #[serde(serialize_with = "file::serialize_size")]
     pub capacity: ByteSize,
 }
 
@@ -161,6 +170,7 @@ pub struct ClusterConfig {
     pub deduplication_window: Duration,
     /// Applied Raft log that each replica keeps in memory and on disk for a lagging follower.
     /// A follower that lags further receives a snapshot.
+    #[serde(serialize_with = "file::serialize_size")]
     pub log_retention: ByteSize,
 }
 

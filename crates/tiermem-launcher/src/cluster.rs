@@ -1,0 +1,329 @@
+//! The life cycle of a local cluster.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use serde_json::json;
+use tiermem_config::Config;
+use tiermem_proto::ErrorKind;
+use tiermem_proto::api::{ClusterStatus, NodeStatus};
+use tokio::time::{Instant, sleep};
+
+use crate::command::CommandBuilder;
+use crate::directory::{CONFIG_FILE, Directory, Layout, MANIFEST_FILE, Phase, resolve_path};
+use crate::error::{LaunchError, Result};
+use crate::{ClusterOptions, MIN_NODE_COUNT, NodeOptions, Process, admin, ports};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The archive service and the nodes, as child processes on loopback. Nodes are addressed by
+/// their index: `node-1` has index 0. Dropping the cluster kills all processes.
+#[derive(Debug)]
+pub struct LocalCluster {
+    // Fields drop in this order, so the processes exit before their directory is released.
+    nodes: Vec<Process>,
+    archive: Option<Process>,
+    reservations: Vec<TcpListener>,
+    directory: Directory,
+    layout: Layout,
+    options: ClusterOptions,
+    config: Config,
+}
+
+impl LocalCluster {
+    /// Starts or reopens a cluster, waits until it is healthy, and writes `cluster.json`.
+    pub async fn start(options: ClusterOptions) -> Result<Self> {
+        let mut cluster = Self::prepare(options)?;
+        cluster.launch().await?;
+        cluster.wait_until_healthy().await?;
+        cluster.write_manifest()?;
+        Ok(cluster)
+    }
+
+    /// The first step of `start`: locks the data directory, removes a stale `cluster.json` and
+    /// assigns the ports. No process runs yet, so the caller can set up proxies.
+    pub fn prepare(mut options: ClusterOptions) -> Result<Self> {
+        if let Some(count @ ..MIN_NODE_COUNT) = options.node_count {
+            return Err(LaunchError::InvalidOptions(format!(
+                "the node count is {count}, but a cluster needs at least {MIN_NODE_COUNT} nodes"
+            )));
+        }
+        options.config.iter().try_for_each(Config::validate)?;
+        options.binary = resolve_path("find the tiermem executable", &options.binary)?;
+        let directory = Directory::open(options.data_directory.as_deref())?;
+        directory.remove_manifest()?;
+        let mut layout = directory.read_layout()?;
+        let config = match options.config.take() {
+            Some(config) => config,
+            None if layout.phase == Phase::Created => Config::default(),
+            None => Config::load(directory.path().join(CONFIG_FILE))?,
+        };
+        if layout.phase == Phase::Created {
+            layout = Layout {
+                base_port: options.base_port.or(options.default_base_port),
+                archive_url: config.archive.url.clone(),
+                ..Layout::default()
+            };
+        }
+        check_compatibility(&layout, &options, &config)?;
+        let node_count = options.node_count.unwrap_or(layout.node_ports.len().max(MIN_NODE_COUNT));
+        let (nodes, reservations) = (Vec::new(), Vec::new());
+        let mut cluster =
+            Self { nodes, archive: None, reservations, directory, layout, options, config };
+        cluster.assign_ports(node_count)?;
+        cluster.directory.write_file(CONFIG_FILE, &cluster.config.to_toml())?;
+        let builder = cluster.create_builder();
+        let nodes = (0..node_count).map(|index| builder.build_node(index)).collect();
+        (cluster.archive, cluster.nodes) = (builder.build_archive(), nodes);
+        Ok(cluster)
+    }
+
+    /// The second step of `start`: starts every stopped process, and creates the cluster if the
+    /// data directory has never had one. It also restarts a cluster after `kill_all` or `stop`.
+    pub async fn launch(&mut self) -> Result<()> {
+        if let Some(archive) = self.archive.as_mut().filter(|archive| archive.pid().is_none()) {
+            archive.restart().await?;
+        }
+        let stopped_nodes = self.nodes.iter_mut().filter(|node| node.pid().is_none());
+        try_join_all(stopped_nodes.map(Process::restart)).await?;
+        if self.layout.phase != Phase::Initialized {
+            self.set_phase(Phase::Initializing)?;
+            self.initialize().await?;
+            self.set_phase(Phase::Initialized)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the cluster reports that it is healthy and every running node has rejoined.
+    /// Fails at once if a process has exited unexpectedly.
+    pub async fn wait_until_healthy(&mut self) -> Result<ClusterStatus> {
+        self.wait_until_healthy_within(self.options.timeout).await
+    }
+
+    /// `wait_until_healthy` with another `timeout` than that of the options.
+    pub async fn wait_until_healthy_within(&mut self, timeout: Duration) -> Result<ClusterStatus> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            self.check_alive()?;
+            let detail = match self.get_status().await {
+                Ok(status) if !status.healthy => status.problems.join("; "),
+                Ok(status) => match self.find_recovering_node(&status) {
+                    Some(node) => format!("{} has not rejoined", node.name()),
+                    None => return Ok(status),
+                },
+                Err(error) => error.to_string(),
+            };
+            if Instant::now() >= deadline {
+                let condition = "a healthy cluster".into();
+                return Err(LaunchError::Timeout { condition, timeout, detail });
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Atomically writes `cluster.json` with the current process IDs.
+    pub fn write_manifest(&self) -> Result<()> {
+        let describe = |process: &Process| {
+            json!({
+                "name": process.name(),
+                "pid": process.pid(),
+                "endpoint": process.endpoint(),
+                "data_dir": process.data_directory(),
+                "log": process.log_path(),
+                "command": process.command(),
+            })
+        };
+        let manifest = json!({
+            "endpoints": self.endpoints(),
+            "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>(),
+            "archive": self.archive.as_ref().map(describe),
+        });
+        self.directory.write_json(MANIFEST_FILE, manifest)
+    }
+
+    /// Starts one more node, which joins the cluster, and returns its index once it listens.
+    pub async fn add_node(&mut self, options: NodeOptions) -> Result<usize> {
+        let index = self.nodes.len();
+        self.assign_ports(index + 1)?;
+        self.options.nodes.insert(index, options);
+        self.nodes.push(self.create_builder().build_node(index));
+        self.nodes[index].restart().await?;
+        self.write_manifest()?;
+        Ok(index)
+    }
+
+    /// Returns the status of the cluster from the first running node that answers.
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        let mut result = Err(LaunchError::NotRunning("every node".into()));
+        for node in self.nodes.iter().filter(|node| node.is_running()) {
+            result = admin::get_status(&node.endpoint()).await.map_err(LaunchError::from);
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    /// Returns the status that the node with `index` reports of itself.
+    pub async fn get_node_status(&self, index: usize) -> Result<NodeStatus> {
+        Ok(admin::get_node_status(&self.nodes[index].endpoint()).await?)
+    }
+
+    /// Fails, once for each exit, if a process has exited unexpectedly.
+    pub fn check_alive(&mut self) -> Result<()> {
+        self.archive.iter_mut().chain(&mut self.nodes).try_for_each(Process::check_alive)
+    }
+
+    /// Sends SIGKILL to all nodes at once, and then to the archive service.
+    pub fn kill_all(&mut self) {
+        for node in &mut self.nodes {
+            // A kill waits for the exit, during which the other nodes would still make progress.
+            let _ = node.pause();
+        }
+        self.nodes.iter_mut().chain(&mut self.archive).for_each(Process::kill);
+    }
+
+    /// Terminates the nodes and then the archive service. `cluster.json` remains.
+    pub async fn stop(&mut self) {
+        join_all(self.nodes.iter_mut().map(Process::terminate)).await;
+        join_all(self.archive.iter_mut().map(Process::terminate)).await;
+    }
+
+    /// The gRPC endpoints of all nodes, as `HOST:PORT`.
+    pub fn endpoints(&self) -> Vec<String> {
+        self.nodes.iter().map(Process::endpoint).collect()
+    }
+
+    /// All nodes, by index.
+    pub fn nodes(&self) -> &[Process] {
+        &self.nodes
+    }
+
+    /// The node with `index`. Panics if there is none.
+    pub fn node(&self, index: usize) -> &Process {
+        &self.nodes[index]
+    }
+
+    /// The node with `index`, to kill, pause or restart. Panics if there is none.
+    pub fn node_mut(&mut self, index: usize) -> &mut Process {
+        &mut self.nodes[index]
+    }
+
+    /// The bundled archive service, unless the configuration sets `archive.url`.
+    pub fn archive(&self) -> Option<&Process> {
+        self.archive.as_ref()
+    }
+
+    /// The bundled archive service, to kill, pause or restart.
+    pub fn archive_mut(&mut self) -> Option<&mut Process> {
+        self.archive.as_mut()
+    }
+
+    /// The absolute path of the data directory.
+    pub fn data_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// The configuration of the servers.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    fn create_builder(&self) -> CommandBuilder<'_> {
+        let directory = self.directory.path();
+        CommandBuilder { options: &self.options, layout: &self.layout, directory }
+    }
+
+    fn assign_ports(&mut self, node_count: usize) -> Result<()> {
+        for index in self.layout.node_ports.len()..node_count {
+            let port = match self.layout.base_port {
+                Some(base_port) => ports::get_block(base_port, index)?,
+                None => {
+                    let (port, reservation) = ports::reserve_random_block()?;
+                    self.reservations.push(reservation);
+                    port
+                }
+            };
+            self.layout.node_ports.push(port);
+        }
+        self.directory.write_layout(&self.layout)
+    }
+
+    fn set_phase(&mut self, phase: Phase) -> Result<()> {
+        self.layout.phase = phase;
+        self.directory.write_layout(&self.layout)
+    }
+
+    async fn initialize(&mut self) -> Result<()> {
+        let timeout = self.options.timeout;
+        let deadline = Instant::now() + timeout;
+        loop {
+            self.check_alive()?;
+            match self.try_initialize().await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => {
+                    if Instant::now() >= deadline {
+                        let condition = "the creation of the cluster".into();
+                        let detail = error.message;
+                        return Err(LaunchError::Timeout { condition, timeout, detail });
+                    }
+                    sleep(POLL_INTERVAL).await;
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// If an interrupted `Init` has reached some nodes, the others join them through their seeds.
+    async fn try_initialize(&self) -> tiermem_proto::Result<()> {
+        let endpoints = self.endpoints();
+        let requests = endpoints.iter().map(|endpoint| admin::get_node_status(endpoint));
+        if try_join_all(requests).await?.iter().all(|status| status.cluster_id.is_empty()) {
+            admin::initialize_cluster(&endpoints, self.options.shard_count).await?;
+        }
+        Ok(())
+    }
+
+    /// A leader may count a node as active for a moment after that node has restarted.
+    fn find_recovering_node(&self, status: &ClusterStatus) -> Option<&Process> {
+        let has_rejoined = |node: &NodeStatus| {
+            let is_retired = matches!(node.state.as_str(), "drained" | "lost");
+            is_retired || node.reachable && node.replicas.iter().all(|replica| replica.active)
+        };
+        self.nodes.iter().filter(|process| process.is_running()).find(|process| {
+            !status.nodes.iter().any(|node| node.name == process.name() && has_rejoined(node))
+        })
+    }
+}
+
+/// Rejects the options that would cut a reopened cluster off from its data.
+fn check_compatibility(layout: &Layout, options: &ClusterOptions, config: &Config) -> Result<()> {
+    let reject = |message| Err(LaunchError::InvalidOptions(message));
+    let stored_count = layout.node_ports.len();
+    if let Some(count) = options.node_count.filter(|&count| count < stored_count) {
+        return reject(format!(
+            "the node count is {count}, but the data directory holds {stored_count} nodes"
+        ));
+    }
+    if let (Some(port), Some(&stored_port)) = (options.base_port, layout.node_ports.first())
+        && port != stored_port
+    {
+        return reject(format!(
+            "the base port is {port}, but the cluster in the data directory was created with \
+             base port {stored_port} and must keep it"
+        ));
+    }
+    if config.archive.url != layout.archive_url {
+        let describe = |url: &Option<String>| url.clone().unwrap_or_else(|| "unset".into());
+        return reject(format!(
+            "archive.url is {}, but it was {} when the cluster in the data directory was created",
+            describe(&config.archive.url),
+            describe(&layout.archive_url)
+        ));
+    }
+    if let (None, Some(endpoint)) = (&config.archive.url, &config.archive.endpoint) {
+        return reject(format!("archive.endpoint is {endpoint:?}, but archive.url is not set"));
+    }
+    Ok(())
+}

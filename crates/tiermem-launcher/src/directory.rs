@@ -1,0 +1,157 @@
+//! The data directory of a local cluster: its lock and the files that the launcher owns.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use crate::error::{LaunchError, Result, describe_io};
+
+pub(crate) const MANIFEST_FILE: &str = "cluster.json";
+pub(crate) const CONFIG_FILE: &str = "config.generated.toml";
+pub(crate) const LOG_DIRECTORY: &str = "logs";
+const LAYOUT_FILE: &str = "layout.json";
+const FORMAT_VERSION: u32 = 1;
+
+/// The progress of the first start. It never decreases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Phase {
+    /// No node has received `Init`, so the node count and the ports may still change.
+    #[default]
+    Created,
+    /// `Init` may have taken effect.
+    Initializing,
+    /// `Init` is never called again.
+    Initialized,
+}
+
+/// The facts that a reopened cluster must share with its previous run.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub phase: Phase,
+    /// `None` if the ports are random.
+    pub base_port: Option<u16>,
+    /// The gRPC port of each node.
+    pub node_ports: Vec<u16>,
+    pub archive_url: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format_version: u32,
+    #[serde(flatten)]
+    content: T,
+}
+
+/// A locked data directory.
+#[derive(Debug)]
+pub(crate) struct Directory {
+    /// Absolute, and valid UTF-8.
+    path: PathBuf,
+    lock: File,
+    _temporary: Option<TempDir>,
+}
+
+impl Directory {
+    /// Creates and locks `path`, or a temporary directory.
+    pub fn open(path: Option<&Path>) -> Result<Self> {
+        let (path, temporary) = match path {
+            Some(path) => (path.to_owned(), None),
+            None => {
+                let directory = TempDir::with_prefix("tiermem-")
+                    .map_err(describe_io("create a directory in", &std::env::temp_dir()))?;
+                (directory.path().to_owned(), Some(directory))
+            }
+        };
+        fs::create_dir_all(path.join(LOG_DIRECTORY))
+            .map_err(describe_io("create the data directory", &path))?;
+        let path = resolve_path("resolve the data directory", &path)?;
+        let lock_path = path.join("lock");
+        let lock = File::create(&lock_path).map_err(describe_io("create", &lock_path))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path, lock, _temporary: temporary }),
+            Err(TryLockError::WouldBlock) => Err(LaunchError::DirectoryInUse(path)),
+            Err(TryLockError::Error(cause)) => Err(describe_io("lock", &lock_path)(cause)),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Replaces the file `name` atomically and durably.
+    pub fn write_file(&self, name: &str, content: &str) -> Result<()> {
+        let path = self.path.join(name);
+        let staging_path = self.path.join(format!(".{name}.tmp"));
+        let write = || {
+            let mut file = File::create(&staging_path)?;
+            file.write_all(content.as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&staging_path, &path)?;
+            File::open(&self.path)?.sync_all()
+        };
+        write().map_err(describe_io("write", &path))
+    }
+
+    pub fn write_json(&self, name: &str, content: impl Serialize) -> Result<()> {
+        let versioned = Versioned { format_version: FORMAT_VERSION, content };
+        let text = serde_json::to_string_pretty(&versioned).expect("all paths are UTF-8");
+        self.write_file(name, &(text + "\n"))
+    }
+
+    pub fn remove_manifest(&self) -> Result<()> {
+        let path = self.path.join(MANIFEST_FILE);
+        match fs::remove_file(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.map_err(describe_io("remove", &path)),
+        }
+    }
+
+    pub fn write_layout(&self, layout: &Layout) -> Result<()> {
+        self.write_json(LAYOUT_FILE, layout)
+    }
+
+    /// Returns the stored layout, or an empty one for a new directory.
+    pub fn read_layout(&self) -> Result<Layout> {
+        let path = self.path.join(LAYOUT_FILE);
+        let reject = |reason: String| LaunchError::InvalidLayout { path: path.clone(), reason };
+        let bytes = match fs::read(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                let node_entries = fs::read_dir(self.path.join(crate::command::get_node_name(0)));
+                if node_entries.is_ok_and(|mut entries| entries.next().is_some()) {
+                    return Err(reject("it is missing, although node directories exist".into()));
+                }
+                return Ok(Layout::default());
+            }
+            result => result.map_err(describe_io("read", &path))?,
+        };
+        let Versioned { format_version, content } =
+            serde_json::from_slice::<Versioned<serde_json::Value>>(&bytes)
+                .map_err(|error| reject(error.to_string()))?;
+        if format_version != FORMAT_VERSION {
+            return Err(reject(format!(
+                "its format_version is {format_version}, but this build reads {FORMAT_VERSION}"
+            )));
+        }
+        serde_json::from_value(content).map_err(|error| reject(error.to_string()))
+    }
+}
+
+impl Drop for Directory {
+    fn drop(&mut self) {
+        // Closing alone would leave the lock with a child that another thread is forking.
+        let _ = self.lock.unlock();
+    }
+}
+
+/// Returns the absolute form of the existing `path`, which `cluster.json` needs in UTF-8.
+pub(crate) fn resolve_path(action: &'static str, path: &Path) -> Result<PathBuf> {
+    let resolved = path.canonicalize().map_err(describe_io(action, path))?;
+    match resolved.to_str() {
+        Some(_) => Ok(resolved),
+        None => Err(LaunchError::InvalidOptions(format!("the path {resolved:?} is not UTF-8"))),
+    }
+}
