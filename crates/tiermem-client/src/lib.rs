@@ -1,1 +1,45 @@
 //! Rust client of tiermem.
+//!
+//! ```no_run
+//! # async fn run() -> tiermem_client::Result<()> {
+//! use tiermem_client::{Client, ClientOptions};
+//!
+//! let client = Client::new("127.0.0.1:7400,127.0.0.1:7404", ClientOptions::default())?;
+//! let group = client.group("bela", "trip-planning");
+//! group.commit().put("state", "Lisbon").append("tool-calls", ["search"]).if_version(0).await?;
+//!
+//! let snapshot = group.read().object("state").trace_tail("tool-calls", 10).await?;
+//! assert_eq!(snapshot.data("state").unwrap(), "Lisbon");
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! There are two layers. The methods of [`Client`] take and return the messages of [`api`], and
+//! [`Group`] builds those messages. Every call is validated, routed to the shard leader and
+//! retried until [`ClientOptions::timeout`]. Calls need a Tokio runtime.
+
+mod admin;
+mod call;
+mod client;
+mod commit;
+mod download;
+mod group;
+mod listing;
+mod peer;
+mod read;
+mod request_id;
+mod retry;
+mod router;
+mod shard_map;
+mod upload;
+
+pub use bytes::Bytes;
+pub use client::{Client, ClientOptions};
+pub use commit::{CommitBuilder, CommitResult, Put};
+pub use download::{DataStream, Download};
+pub use group::Group;
+pub use listing::NameStream;
+pub use read::{ReadBuilder, Snapshot};
+pub use request_id::{format_request_id, parse_request_id};
+pub use tiermem_proto::api::{NameRange, Object, RangeRead, RequestId, StatResponse, Trace};
+pub use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api, limits};

@@ -23,3 +23,9 @@ pub use time::{AgingClock, AgingTime};
 
 /// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.
 pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";
+
+impl From<&str> for api::DeleteNamespaceRequest {
+    fn from(namespace: &str) -> Self {
+        Self { namespace: namespace.to_owned(), request_id: None }
+    }
+}

@@ -1,0 +1,248 @@
+//! The attempt loop that every call runs through.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_proto::DIRECT_METADATA_KEY;
+use tiermem_proto::api::admin_client::AdminClient;
+use tiermem_proto::api::memory_client::MemoryClient;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tonic::metadata::MetadataValue;
+use tonic::transport::Channel;
+use tonic::{Code, Request, Status};
+
+use crate::peer::{describe_status, iterate_causes};
+use crate::request_id::generate_request_id;
+use crate::retry::{Decision, Failure, RetryState, Semantics};
+use crate::router::{PROBE_INTERVAL, Route};
+use crate::shard_map::Target;
+use crate::{Client, Error, ErrorKind, RequestId, Result, limits};
+
+/// An attempt without progress for this long makes the client ask who leads.
+const STALL_THRESHOLD: Duration = Duration::from_millis(200);
+const MAX_BACKOFF: Duration = Duration::from_millis(50);
+/// The interval between retries of a write whose outcome a definite-looking error leaves open.
+const REJECTED_WRITE_BACKOFF: Duration = Duration::from_millis(250);
+/// How many failed attempts of a stream may extend the deadline by their progress.
+const MAX_DEADLINE_EXTENSIONS: u32 = 3;
+
+/// What a streaming attempt tells the attempt loop.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// When data last moved.
+    pub last_time: Option<Instant>,
+    /// The upload waits for its source, which is not the cluster's delay.
+    pub is_waiting_for_source: bool,
+    /// The upload has not sent its `End` part, so it cannot have an effect.
+    pub is_incomplete: bool,
+}
+
+/// One attempt of a call.
+#[derive(Clone)]
+pub(crate) struct Attempt {
+    pub route: Route,
+    pub request_id: Option<RequestId>,
+    pub progress: Arc<Mutex<Progress>>,
+}
+
+impl Attempt {
+    pub fn create_memory_stub(&self) -> MemoryClient<Channel> {
+        MemoryClient::new(self.route.connection.channel.clone())
+            .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
+    }
+
+    pub fn create_admin_stub(&self) -> AdminClient<Channel> {
+        AdminClient::new(self.route.connection.channel.clone())
+            .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
+    }
+
+    pub fn wrap_message<T>(&self, message: T) -> Request<T> {
+        let mut request = Request::new(message);
+        if self.route.leader_id.is_some() {
+            request.metadata_mut().insert(DIRECT_METADATA_KEY, MetadataValue::from_static("1"));
+        }
+        request
+    }
+
+    pub fn record_progress(&self) {
+        self.progress.lock().last_time = Some(Instant::now());
+        self.route.connection.peer.record_activity();
+    }
+
+    /// Classifies a failed gRPC call.
+    pub fn classify_status(&self, status: Status) -> Failure {
+        if let Some(error) = Error::from_status(&status) {
+            return Failure::Rejected(error);
+        }
+        let peer = &self.route.connection.peer;
+        let cause = describe_status(&status);
+        let reason = format!("{}: {cause}", peer.address);
+        match status.code() {
+            // The gRPC layer rejects oversized messages and unknown methods.
+            Code::OutOfRange => Failure::Rejected(Error::new(ErrorKind::LimitExceeded, reason)),
+            Code::Unimplemented => Failure::Rejected(Error::invalid_argument(reason)),
+            _ => {
+                peer.record_failure(&cause);
+                if iterate_causes(&status).any(|cause| cause.is::<tonic::ConnectError>()) {
+                    Failure::NotSent(reason)
+                } else {
+                    self.classify_interruption(reason)
+                }
+            }
+        }
+    }
+
+    fn classify_interruption(&self, reason: String) -> Failure {
+        match self.progress.lock().is_incomplete {
+            true => Failure::NotSent(reason),
+            false => Failure::NoReply(reason),
+        }
+    }
+}
+
+impl Client {
+    /// Runs a unary call.
+    pub(crate) async fn call_unary<T, F>(
+        &self,
+        target: Target<'_>,
+        state: RetryState,
+        send: impl Fn(Attempt) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<tonic::Response<T>, Status>>,
+    {
+        let run_attempt = |attempt: Attempt| {
+            let response = send(attempt.clone());
+            async move {
+                let response = response.await.map_err(|status| attempt.classify_status(status))?;
+                Ok(response.into_inner())
+            }
+        };
+        self.call(target, state, run_attempt).await
+    }
+
+    /// The retry state of a write, whose caller may have supplied `request_id`.
+    pub(crate) fn begin_write(&self, request_id: Option<RequestId>) -> RetryState {
+        let semantics = match request_id {
+            None => Semantics::Write,
+            Some(_) if self.options.forwarding => Semantics::ForwardedWrite,
+            Some(_) => Semantics::RetriedWrite,
+        };
+        RetryState::new(semantics, request_id)
+    }
+
+    /// Repeats `run_attempt` until it has a definite result or the timeout expires.
+    pub(crate) async fn call<T, F>(
+        &self,
+        target: Target<'_>,
+        mut state: RetryState,
+        run_attempt: impl Fn(Attempt) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let mut deadline = Instant::now() + self.options.timeout;
+        let mut extension_count = 0;
+        for attempt_index in 0.. {
+            let routing = self.router.wait_for_route(target, attempt_index);
+            let Ok(route) = timeout_at(deadline, routing).await else {
+                state.handle_failure(Failure::NotSent(self.router.describe_problems(target)));
+                break;
+            };
+            if state.needs_request_id() {
+                state.request_id = self.router.get_cluster_time_us().map(generate_request_id);
+            }
+            let attempt = Attempt { route, request_id: state.request_id, progress: Arc::default() };
+            let future = Box::pin(run_attempt(attempt.clone()));
+            let failure = match self.supervise(target, &attempt, deadline, future).await {
+                Ok(value) => return Ok(value),
+                Err(failure) => failure,
+            };
+            let mut backoff = compute_backoff(attempt_index);
+            if let Failure::Rejected(error) = &failure {
+                match error.kind() {
+                    ErrorKind::NotLeader => {
+                        self.router.record_hint(target, &attempt.route, error.detail.leader_id);
+                    }
+                    ErrorKind::TierFull => backoff = REJECTED_WRITE_BACKOFF,
+                    _ => {}
+                }
+            }
+            match state.handle_failure(failure) {
+                Decision::Retry => {}
+                Decision::Reissue { cluster_time_us } => {
+                    self.router.set_cluster_time_us(cluster_time_us);
+                    state.request_id = Some(generate_request_id(cluster_time_us));
+                }
+                Decision::Fail(error) => return Err(error),
+            }
+            if let Some(time) = attempt.progress.lock().last_time
+                && extension_count < MAX_DEADLINE_EXTENSIONS
+            {
+                extension_count += 1;
+                deadline = deadline.max(time + self.options.timeout);
+            }
+            if Instant::now() + backoff >= deadline {
+                break;
+            }
+            if !backoff.is_zero() {
+                sleep(backoff).await;
+            }
+        }
+        Err(state.describe_timeout(&format!(
+            "the cluster at {} did not complete the request within the timeout of {:?}",
+            self.router.format_seeds(),
+            self.options.timeout
+        )))
+    }
+
+    /// Awaits `future` unless its node stops responding or leading, or the deadline passes.
+    /// Progress extends the deadline.
+    pub(crate) async fn supervise<T>(
+        &self,
+        target: Target<'_>,
+        attempt: &Attempt,
+        deadline: Instant,
+        future: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let start = Instant::now();
+        let watch_attempt = async {
+            sleep_until(deadline.min(start + STALL_THRESHOLD)).await;
+            loop {
+                let now = Instant::now();
+                let last_time = {
+                    let progress = attempt.progress.lock();
+                    if progress.is_waiting_for_source { Some(now) } else { progress.last_time }
+                };
+                let deadline =
+                    last_time.map_or(deadline, |time| deadline.max(time + self.options.timeout));
+                if now >= deadline {
+                    return format!("no reply from {}", attempt.route.connection.peer.address);
+                }
+                if last_time.is_none_or(|time| now - time >= STALL_THRESHOLD)
+                    && let Some(reason) = self.router.check_route(target, &attempt.route)
+                {
+                    return reason;
+                }
+                sleep_until(deadline.min(now + PROBE_INTERVAL / 2)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = future => result,
+            reason = watch_attempt => Err(attempt.classify_interruption(reason)),
+        }
+    }
+}
+
+/// The delay after a failed attempt. The first retry usually follows a hint, so it is immediate.
+fn compute_backoff(attempt_index: usize) -> Duration {
+    match attempt_index {
+        0 => Duration::ZERO,
+        _ => {
+            let limit = Duration::from_millis(2 << attempt_index.min(8)).min(MAX_BACKOFF);
+            limit.mul_f64(rand::random_range(0.5..=1.0))
+        }
+    }
+}

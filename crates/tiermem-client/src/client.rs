@@ -1,0 +1,144 @@
+//! The client handle and its unary calls.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_proto::{DEFAULT_TENANT, GroupKey};
+
+use crate::api::{
+    DeleteNamespaceRequest, DeleteNamespaceResponse, GetRoutingRequest, MoveRequest, MoveResponse,
+    Routing, StatRequest, StatResponse,
+};
+use crate::request_id::generate_request_id;
+use crate::retry::{RetryState, Semantics};
+use crate::router::Router;
+use crate::shard_map::Target;
+use crate::{Error, Group, RequestId, Result, Tier, limits};
+
+/// Longer timeouts are clamped, so that deadlines cannot overflow.
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// The settings of a [`Client`].
+#[derive(Clone, Copy, Debug)]
+pub struct ClientOptions {
+    /// The limit for one call, retries included. For a stream of data it is the limit for a period
+    /// without progress. The default is 10 seconds.
+    pub timeout: Duration,
+    /// Only for a node that forwards the requests of other clients; such a node must set it.
+    /// Requests are then never forwarded a second time, [`Client::read`] keeps the size limit of
+    /// `Read`, and a supplied request ID does not imply an earlier attempt.
+    pub forwarding: bool,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(10), forwarding: false }
+    }
+}
+
+/// A handle to a cluster. Clones share connections and the shard map.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) router: Arc<Router>,
+    pub(crate) options: ClientOptions,
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let endpoints = self.router.format_seeds();
+        let mut fields = formatter.debug_struct("Client");
+        fields.field("endpoints", &endpoints).field("options", &self.options).finish()
+    }
+}
+
+/// Validates the address of a group and encodes its key.
+pub(crate) fn encode_group_key(namespace: &str, group: &str) -> Result<GroupKey> {
+    limits::validate_group(namespace, group)?;
+    Ok(GroupKey::new(DEFAULT_TENANT, namespace, group))
+}
+
+impl Client {
+    /// Creates a client for `endpoints`, a comma-separated list of `HOST:PORT` of any nodes. It
+    /// connects at the first call and learns the other nodes.
+    pub fn new(endpoints: &str, options: ClientOptions) -> Result<Self> {
+        if options.timeout.is_zero() {
+            return Err(Error::invalid_argument("timeout is 0, but must be positive"));
+        }
+        let router = Arc::new(Router::new(endpoints, !options.forwarding)?);
+        Ok(Self { router, options }.with_timeout(options.timeout))
+    }
+
+    /// Returns a client with the same connections and another timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        let options = ClientOptions { timeout: timeout.min(MAX_TIMEOUT), ..self.options };
+        Self { router: self.router.clone(), options }
+    }
+
+    /// Returns a handle to a sibling group, which need not exist.
+    pub fn group(&self, namespace: impl Into<String>, name: impl Into<String>) -> Group {
+        Group::new(self.clone(), namespace.into(), name.into())
+    }
+
+    /// Issues a request ID in advance, so that a commit can be retried after the caller crashes.
+    pub async fn create_request_id(&self) -> Result<RequestId> {
+        let issue_time_us = match self.router.get_cluster_time_us() {
+            Some(time_us) => time_us,
+            None => self.get_routing().await?.cluster_time_us,
+        };
+        Ok(generate_request_id(issue_time_us))
+    }
+
+    /// Fetches the shard map and the cluster time from any node.
+    pub async fn get_routing(&self) -> Result<Routing> {
+        let state = RetryState::new(Semantics::Read, None);
+        self.call_unary(Target::AnyNode, state, |attempt| async move {
+            let response = attempt.create_memory_stub().get_routing(GetRoutingRequest {}).await?;
+            self.router.merge_routing(attempt.route.connection.peer.index, response.get_ref());
+            Ok(response)
+        })
+        .await
+    }
+
+    /// Describes a group. It is not a touch.
+    pub async fn stat(&self, request: StatRequest) -> Result<StatResponse> {
+        let key = encode_group_key(&request.namespace, &request.group)?;
+        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+        self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
+            attempt.create_memory_stub().stat(attempt.wrap_message(request.clone())).await
+        })
+        .await
+    }
+
+    /// Migrates a group and returns after the cutover. After a timeout the error is
+    /// `OutcomeUnknown`, and the call can be repeated.
+    pub async fn move_group(&self, request: MoveRequest) -> Result<MoveResponse> {
+        let key = encode_group_key(&request.namespace, &request.group)?;
+        if request.tier() == Tier::Unspecified {
+            let message = format!("tier is {}, but must be DRAM, NVMe or archive", request.tier);
+            return Err(Error::invalid_argument(message));
+        }
+        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
+        self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
+            attempt.create_memory_stub().r#move(attempt.wrap_message(request.clone())).await
+        })
+        .await
+    }
+
+    /// Deletes all groups of a namespace. It takes the name or a [`DeleteNamespaceRequest`].
+    pub async fn delete_namespace(
+        &self,
+        request: impl Into<DeleteNamespaceRequest>,
+    ) -> Result<DeleteNamespaceResponse> {
+        let DeleteNamespaceRequest { namespace, request_id } = request.into();
+        limits::validate_name("namespace", &namespace)?;
+        let key = GroupKey::encode_prefix(DEFAULT_TENANT, &namespace, "");
+        let namespace = &namespace;
+        self.call_unary(Target::Key(&key), self.begin_write(request_id), |attempt| async move {
+            let request_id = attempt.request_id;
+            let request = DeleteNamespaceRequest { namespace: namespace.clone(), request_id };
+            attempt.create_memory_stub().delete_namespace(attempt.wrap_message(request)).await
+        })
+        .await
+    }
+}

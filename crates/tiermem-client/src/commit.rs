@@ -1,0 +1,225 @@
+//! The commit builder.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::api::commit_part::{End, Part, PutData};
+use crate::api::commit_request::Imported;
+use crate::api::condition::Expected;
+use crate::api::{self, Append, CommitRequest, Condition};
+use crate::upload::PART_BYTES;
+use crate::{Bytes, Client, Error, Kind, NameRange, RequestId, Result};
+
+/// A value to store, with its options.
+pub struct Put {
+    message: api::Put,
+    source: Option<BoxStream<'static, Result<Bytes>>>,
+}
+
+impl Put {
+    /// A value in memory, of kind `State`.
+    pub fn new(data: impl Into<Bytes>) -> Self {
+        Self { message: api::Put { data: data.into(), ..api::Put::default() }, source: None }
+    }
+
+    /// A value of kind `Blob` that is read from `reader` during the commit, in bounded memory.
+    /// A read error fails the commit with `InvalidArgument` and no effect.
+    pub fn from_reader(reader: impl AsyncRead + Send + 'static) -> Self {
+        Self::from_stream(stream::try_unfold(Box::pin(reader), |mut reader| async {
+            let mut chunk = Vec::with_capacity(PART_BYTES);
+            match (&mut reader).take(PART_BYTES as u64).read_to_end(&mut chunk).await {
+                Ok(0) => Ok(None),
+                Ok(_) => Ok(Some((chunk.into(), reader))),
+                Err(error) => Err(Error::invalid_argument(format!(
+                    "cannot read the source of a put: {error}"
+                ))),
+            }
+        }))
+    }
+
+    /// A value of kind `Blob` that is the concatenation of `chunks`. An error item fails the
+    /// commit with that error and no effect.
+    pub fn from_stream(chunks: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Self {
+        Self { source: Some(chunks.boxed()), ..Self::new(Bytes::new()).kind(Kind::Blob) }
+    }
+
+    /// Sets the kind: `State`, `Vector` or `Blob`.
+    pub fn kind(mut self, kind: Kind) -> Self {
+        self.message.set_kind(kind);
+        self
+    }
+
+    /// Adds an entry of user metadata.
+    pub fn metadata(mut self, key: impl Into<String>, value: impl Into<String>) -> Self {
+        self.message.metadata.insert(key.into(), value.into());
+        self
+    }
+
+    /// Skips this put, without a conflict, if the object exists.
+    pub fn if_absent(mut self) -> Self {
+        self.message.if_absent = true;
+        self
+    }
+}
+
+/// The result of an applied commit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CommitResult {
+    /// The new group version; 0 if the group is absent.
+    pub version: u64,
+    /// For each trace of the commit, the offset of its first appended record.
+    pub first_offsets: BTreeMap<String, u64>,
+    /// The names of the `if_absent` puts that were skipped.
+    pub skipped: Vec<String>,
+}
+
+/// Collects the operations of one atomic commit. Awaiting it sends the commit.
+#[must_use = "the commit is sent when the builder is awaited"]
+pub struct CommitBuilder {
+    client: Client,
+    request: CommitRequest,
+    sources: Vec<(u32, BoxStream<'static, Result<Bytes>>)>,
+}
+
+impl CommitBuilder {
+    pub(crate) fn new(client: Client, request: CommitRequest) -> Self {
+        Self { client, request, sources: Vec::new() }
+    }
+
+    /// Stores `data` as an object of kind `State`.
+    pub fn put(self, name: impl Into<String>, data: impl Into<Bytes>) -> Self {
+        self.put_with(name, Put::new(data))
+    }
+
+    /// Stores a value with options, or from a stream.
+    pub fn put_with(mut self, name: impl Into<String>, put: Put) -> Self {
+        let put_index = self.request.puts.len() as u32;
+        self.sources.extend(put.source.map(|source| (put_index, source)));
+        self.request.puts.push(api::Put { name: name.into(), ..put.message });
+        self
+    }
+
+    /// Appends `records` to a trace, which is created if it is absent.
+    pub fn append(
+        mut self,
+        name: impl Into<String>,
+        records: impl IntoIterator<Item = impl Into<Bytes>>,
+    ) -> Self {
+        let records = records.into_iter().map(Into::into).collect();
+        self.request.appends.push(Append { name: name.into(), records });
+        self
+    }
+
+    /// Deletes an object or a trace.
+    pub fn delete(mut self, name: impl Into<String>) -> Self {
+        self.request.deletes.push(name.into());
+        self
+    }
+
+    /// Deletes all objects in `range`.
+    pub fn delete_range(mut self, range: NameRange) -> Self {
+        self.request.delete_ranges.push(range);
+        self
+    }
+
+    /// Deletes the group first. Puts and appends of this commit create it again.
+    pub fn delete_group(mut self) -> Self {
+        self.request.delete_group = true;
+        self
+    }
+
+    /// Requires the group version `version`; 0 requires that the group is absent.
+    pub fn if_version(mut self, version: u64) -> Self {
+        self.request.if_version = Some(version);
+        self
+    }
+
+    /// Requires that an object has `version`; 0 requires that it is absent.
+    pub fn if_object_version(self, name: impl Into<String>, version: u64) -> Self {
+        self.add_condition(name.into(), Expected::Version(version))
+    }
+
+    /// Requires that a trace has `length` records; an absent trace has 0.
+    pub fn if_trace_length(self, name: impl Into<String>, length: u64) -> Self {
+        self.add_condition(name.into(), Expected::TraceLength(length))
+    }
+
+    /// Imports data that was last accessed at `time`. The commit is not a touch.
+    pub fn last_access_time(mut self, time: SystemTime) -> Self {
+        let since_epoch = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        self.request.imported = Some(Imported::LastAccessTimeUs(to_microseconds(since_epoch)));
+        self
+    }
+
+    /// Imports data that has been idle for `duration`. The commit is not a touch.
+    pub fn idle_time(mut self, duration: Duration) -> Self {
+        self.request.imported = Some(Imported::IdleTimeUs(to_microseconds(duration)));
+        self
+    }
+
+    /// Retries the commit that had `request_id`, which an `OutcomeUnknown` error carries.
+    pub fn request_id(mut self, request_id: RequestId) -> Self {
+        self.request.request_id = Some(request_id);
+        self
+    }
+
+    /// Sends the commit, as awaiting the builder does.
+    pub async fn send(self) -> Result<CommitResult> {
+        let Self { client, request, sources } = self;
+        let trace_names: Vec<_> = request.appends.iter().map(|a| a.name.clone()).collect();
+        let mut skippable_names: BTreeMap<u32, String> = (0..)
+            .zip(&request.puts)
+            .filter(|(_, put)| put.if_absent)
+            .map(|(put_index, put)| (put_index, put.name.clone()))
+            .collect();
+        let response = if sources.is_empty() {
+            client.commit(request).await?
+        } else {
+            client.commit_stream(request, concatenate_sources(sources)).await?
+        };
+        let skipped = response.skipped_puts.iter().filter_map(|i| skippable_names.remove(i));
+        Ok(CommitResult {
+            version: response.version,
+            skipped: skipped.collect(),
+            first_offsets: trace_names.into_iter().zip(response.first_offsets).collect(),
+        })
+    }
+
+    fn add_condition(mut self, name: String, expected: Expected) -> Self {
+        self.request.conditions.push(Condition { name, expected: Some(expected) });
+        self
+    }
+}
+
+impl IntoFuture for CommitBuilder {
+    type Output = Result<CommitResult>;
+    type IntoFuture = BoxFuture<'static, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        Box::pin(self.send())
+    }
+}
+
+fn concatenate_sources(
+    sources: Vec<(u32, BoxStream<'static, Result<Bytes>>)>,
+) -> BoxStream<'static, Result<Part>> {
+    let parts = stream::iter(sources).flat_map(|(put_index, source)| {
+        let split_chunk = move |chunk: Bytes| {
+            stream::iter((0..chunk.len()).step_by(PART_BYTES).map(move |start| {
+                let data = chunk.slice(start..chunk.len().min(start + PART_BYTES));
+                Ok(Part::PutData(PutData { put_index, data }))
+            }))
+        };
+        source.map_ok(split_chunk).try_flatten()
+    });
+    parts.chain(stream::iter([Ok(Part::End(End {}))])).boxed()
+}
+
+fn to_microseconds(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
+}

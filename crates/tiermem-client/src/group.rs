@@ -1,0 +1,86 @@
+//! The handle to one sibling group.
+
+use crate::api::{CommitRequest, MoveRequest, ObjectRead, ReadRequest, StatRequest};
+use crate::{Bytes, Client, CommitBuilder, Download, ReadBuilder, Result, StatResponse, Tier};
+
+/// A sibling group: the unit of atomicity and of migration. The handle holds no state.
+#[derive(Clone, Debug)]
+pub struct Group {
+    client: Client,
+    namespace: String,
+    name: String,
+}
+
+impl Group {
+    pub(crate) fn new(client: Client, namespace: String, name: String) -> Self {
+        Self { client, namespace, name }
+    }
+
+    /// The namespace of the group.
+    pub fn namespace(&self) -> &str {
+        &self.namespace
+    }
+
+    /// The name of the group.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Starts an atomic commit. Awaiting the builder sends it.
+    pub fn commit(&self) -> CommitBuilder {
+        let (namespace, group) = (self.namespace.clone(), self.name.clone());
+        let request = CommitRequest { namespace, group, ..CommitRequest::default() };
+        CommitBuilder::new(self.client.clone(), request)
+    }
+
+    /// Starts a read of one version. Awaiting the builder sends it.
+    pub fn read(&self) -> ReadBuilder {
+        ReadBuilder::new(self.client.clone(), self.create_read_request())
+    }
+
+    /// Reads the value of one object, or `None` if it is absent.
+    pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        Ok(self.read().object(name).await?.data(name).cloned())
+    }
+
+    /// Streams one object in bounded memory. Returns `None` if it is absent.
+    pub async fn download(&self, name: &str) -> Result<Option<Download>> {
+        self.download_with(ObjectRead { name: name.to_owned(), ..Default::default() }, true).await
+    }
+
+    /// Streams the byte range that `selection` names. Without `touch`, placement is unaffected.
+    pub async fn download_with(
+        &self,
+        selection: ObjectRead,
+        touch: bool,
+    ) -> Result<Option<Download>> {
+        let request = ReadRequest {
+            objects: vec![selection],
+            no_touch: !touch,
+            ..self.create_read_request()
+        };
+        Download::open(self.client.clone(), request).await
+    }
+
+    /// Describes the group; `version` is 0 if it is absent. It is not a touch.
+    pub async fn stat(&self) -> Result<StatResponse> {
+        let (namespace, group) = (self.namespace.clone(), self.name.clone());
+        self.client.stat(StatRequest { namespace, group }).await
+    }
+
+    /// Migrates the group and returns after the cutover. The placement holds until the next touch.
+    pub async fn move_to(&self, tier: Tier) -> Result<()> {
+        let (namespace, group) = (self.namespace.clone(), self.name.clone());
+        self.client.move_group(MoveRequest { namespace, group, tier: tier.into() }).await.map(drop)
+    }
+
+    /// Deletes the group. An absent group is not an error.
+    pub async fn delete(&self) -> Result<()> {
+        self.commit().delete_group().await.map(drop)
+    }
+
+    fn create_read_request(&self) -> ReadRequest {
+        let (namespace, group) = (self.namespace.clone(), self.name.clone());
+        ReadRequest { namespace, group, ..ReadRequest::default() }
+    }
+}

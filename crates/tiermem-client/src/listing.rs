@@ -1,0 +1,117 @@
+//! Listings of groups and namespaces.
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tiermem_proto::{DEFAULT_TENANT, GroupKey};
+
+use crate::api::{ListGroupsRequest, ListNamespacesRequest, NamePage};
+use crate::retry::{RetryState, Semantics};
+use crate::shard_map::Target;
+use crate::{Client, Error, Result, limits};
+
+/// How many shards a listing of namespaces queries at once.
+const SHARD_CONCURRENCY: usize = 32;
+
+/// Names in ascending byte order, fetched one page at a time.
+pub type NameStream = BoxStream<'static, Result<String>>;
+
+impl Client {
+    /// Lists the groups of `namespace` whose name starts with `prefix`.
+    pub fn list_groups(&self, namespace: &str, prefix: &str) -> NameStream {
+        let (client, namespace, prefix) = (self.clone(), namespace.to_owned(), prefix.to_owned());
+        stream_pages(move |cursor| {
+            let (client, namespace, prefix) = (client.clone(), namespace.clone(), prefix.clone());
+            let request = ListGroupsRequest { namespace, prefix, cursor, limit: 0 };
+            async move { client.list_groups_page(request).await }
+        })
+    }
+
+    /// Lists the namespaces whose name starts with `prefix`.
+    pub fn list_namespaces(&self, prefix: &str) -> NameStream {
+        let (client, prefix) = (self.clone(), prefix.to_owned());
+        stream_pages(move |cursor| {
+            let (client, prefix) = (client.clone(), prefix.clone());
+            let request = ListNamespacesRequest { prefix, cursor, limit: 0, shard_id: None };
+            async move { client.list_namespaces_page(request).await }
+        })
+    }
+
+    /// Fetches one page of group names.
+    pub async fn list_groups_page(&self, request: ListGroupsRequest) -> Result<NamePage> {
+        limits::validate_name("namespace", &request.namespace)?;
+        limits::validate_bound("group", &request.prefix)?;
+        limits::validate_bound("group", &request.cursor)?;
+        limits::resolve_page_length(request.limit)?;
+        let start = (&request.prefix).max(&request.cursor);
+        let key = GroupKey::encode_prefix(DEFAULT_TENANT, &request.namespace, start);
+        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+        self.call_unary(Target::Key(&key), state, |attempt| async move {
+            attempt.create_memory_stub().list_groups(attempt.wrap_message(request.clone())).await
+        })
+        .await
+    }
+
+    /// Fetches one page of namespaces. Without `shard_id`, it merges the pages of all shards.
+    pub async fn list_namespaces_page(&self, request: ListNamespacesRequest) -> Result<NamePage> {
+        limits::validate_bound("namespace", &request.prefix)?;
+        limits::validate_bound("namespace", &request.cursor)?;
+        let page_length = limits::resolve_page_length(request.limit)?;
+        // A cached map would omit the shards that were split off since.
+        self.get_routing().await?;
+        let mut shard_ids = self.router.list_shard_ids();
+        if let Some(shard_id) = request.shard_id {
+            if !shard_ids.contains(&shard_id) {
+                return Err(Error::invalid_argument(format!("shard_id {shard_id} does not exist")));
+            }
+            shard_ids = vec![shard_id];
+        }
+        let pages = stream::iter(shard_ids)
+            .map(|shard_id| self.list_shard_namespaces(shard_id, &request))
+            .buffer_unordered(SHARD_CONCURRENCY);
+        Ok(merge_pages(pages.try_collect().await?, page_length))
+    }
+
+    async fn list_shard_namespaces(
+        &self,
+        shard_id: u32,
+        request: &ListNamespacesRequest,
+    ) -> Result<NamePage> {
+        let state = RetryState::new(Semantics::Read, None);
+        self.call_unary(Target::Shard(shard_id), state, |attempt| async move {
+            let request = ListNamespacesRequest { shard_id: Some(shard_id), ..request.clone() };
+            attempt.create_memory_stub().list_namespaces(attempt.wrap_message(request)).await
+        })
+        .await
+    }
+}
+
+/// Merges the pages of several shards. The result ends where the first incomplete page ends.
+fn merge_pages(pages: Vec<NamePage>, page_length: usize) -> NamePage {
+    let cursors = pages.iter().map(|page| &page.next_cursor).filter(|cursor| !cursor.is_empty());
+    let mut next_cursor = cursors.min().cloned().unwrap_or_default();
+    let mut names: Vec<String> = pages.into_iter().flat_map(|page| page.names).collect();
+    names.retain(|name| next_cursor.is_empty() || *name <= next_cursor);
+    names.sort_unstable();
+    names.dedup();
+    if names.len() > page_length {
+        names.truncate(page_length);
+        next_cursor.clone_from(&names[page_length - 1]);
+    }
+    NamePage { names, next_cursor }
+}
+
+fn stream_pages<F>(fetch_page: impl Fn(String) -> F + Send + 'static) -> NameStream
+where
+    F: Future<Output = Result<NamePage>> + Send + 'static,
+{
+    let pages = stream::try_unfold(Some(String::new()), move |cursor| {
+        let page = cursor.map(&fetch_page);
+        async move {
+            let Some(page) = page else { return Ok::<_, Error>(None) };
+            let NamePage { names, next_cursor } = page.await?;
+            let next_cursor = Some(next_cursor).filter(|cursor| !cursor.is_empty());
+            Ok(Some((stream::iter(names).map(Ok), next_cursor)))
+        }
+    });
+    pages.try_flatten().boxed()
+}

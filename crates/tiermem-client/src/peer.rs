@@ -1,0 +1,198 @@
+//! The connection to one endpoint, and whether it answers.
+//!
+//! Invariant: calls only use a connection on which a probe (`GetRouting`) has been answered, so a
+//! node that was never reachable causes no unknown outcome.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_proto::api::memory_client::MemoryClient;
+use tiermem_proto::api::{GetRoutingRequest, Routing};
+use tokio::time::{Instant, sleep_until};
+use tonic::Status;
+use tonic::transport::{Channel, Endpoint};
+
+use crate::{Error, Result, limits};
+
+/// A connection that delivers nothing for this long during a probe, plus four times the lowest
+/// round-trip time, is replaced.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The limit for connecting and answering the first probe.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const FRAME_BYTES: u32 = 64 << 10;
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// Far above the stream window, so that unread downloads do not block other calls.
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+
+/// An established connection.
+#[derive(Clone)]
+pub(crate) struct Connection {
+    pub channel: Channel,
+    pub peer: Arc<Peer>,
+    generation: u64,
+}
+
+impl Connection {
+    /// Whether a probe has failed on this connection.
+    pub fn is_broken(&self) -> bool {
+        self.peer.state.lock().generation != self.generation
+    }
+}
+
+#[derive(Default)]
+struct PeerState {
+    channel: Option<Channel>,
+    generation: u64,
+    /// Set from a failure, or from the first probe, until a probe is answered.
+    unreachable_since: Option<Instant>,
+    probe_start: Option<Instant>,
+    is_probing: bool,
+    last_activity: Option<Instant>,
+    round_trip_time: Option<Duration>,
+    last_error: Option<String>,
+}
+
+pub(crate) struct Peer {
+    /// Unique within a client.
+    pub index: usize,
+    pub address: String,
+    endpoint: Endpoint,
+    state: Mutex<PeerState>,
+}
+
+/// The exclusive right to probe a peer.
+pub(crate) struct Probe(pub Arc<Peer>);
+
+impl Peer {
+    pub fn new(index: usize, address: &str) -> Result<Self> {
+        let authority = address.strip_prefix("http://").unwrap_or(address);
+        let endpoint = Endpoint::from_shared(format!("http://{authority}"))
+            .ok()
+            .filter(|endpoint| {
+                let uri = endpoint.uri();
+                uri.port().is_some() && uri.path() == "/" && uri.host() != Some("")
+            })
+            .ok_or_else(|| {
+                Error::invalid_argument(format!("endpoint {address:?} is not HOST:PORT"))
+            })?
+            .tcp_nodelay(true)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .max_frame_size(FRAME_BYTES)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        Ok(Self { index, address: address.to_owned(), endpoint, state: Mutex::default() })
+    }
+
+    /// The connection, if the peer is reachable.
+    pub fn get_connection(self: &Arc<Self>) -> Option<Connection> {
+        let state = self.state.lock();
+        let channel = state.channel.as_ref().filter(|_| state.unreachable_since.is_none())?.clone();
+        Some(Connection { channel, peer: self.clone(), generation: state.generation })
+    }
+
+    pub fn get_unreachable_duration(&self) -> Duration {
+        self.state.lock().unreachable_since.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Why the peer cannot serve calls.
+    pub fn describe_problem(&self) -> Option<String> {
+        let state = self.state.lock();
+        let silence = state.unreachable_since.map(|_| "no reply");
+        let reason = state.last_error.as_deref().or(silence)?;
+        Some(format!("{}: {reason}", self.address))
+    }
+
+    /// Notes that a stream has advanced, so that a probe behind its data does not time out.
+    pub fn record_activity(&self) {
+        self.state.lock().last_activity = Some(Instant::now());
+    }
+
+    /// Keeps calls away from the peer until it answers a probe.
+    pub fn record_failure(&self, reason: &str) {
+        let mut state = self.state.lock();
+        state.unreachable_since.get_or_insert_with(Instant::now);
+        state.last_error = Some(reason.to_owned());
+    }
+
+    /// Returns `None` if a probe is running or started less than `interval` ago.
+    pub fn begin_probe(self: &Arc<Self>, interval: Duration) -> Option<Probe> {
+        let mut state = self.state.lock();
+        if state.is_probing || state.probe_start.is_some_and(|time| time.elapsed() < interval) {
+            return None;
+        }
+        let now = Instant::now();
+        (state.is_probing, state.probe_start) = (true, Some(now));
+        if state.channel.is_none() {
+            state.unreachable_since.get_or_insert(now);
+        }
+        Some(Probe(self.clone()))
+    }
+
+    async fn wait_for_silence(&self, start: Instant, timeout: Duration) {
+        loop {
+            let last_activity = self.state.lock().last_activity;
+            let deadline = last_activity.map_or(start, |time| time.max(start)) + timeout;
+            if deadline <= Instant::now() {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
+    }
+}
+
+impl Probe {
+    /// Asks the peer for its routing, and updates its reachability.
+    pub async fn fetch_routing(&self) -> Option<Routing> {
+        let peer = &self.0;
+        let start = Instant::now();
+        let (channel, timeout) = match &*peer.state.lock() {
+            PeerState { channel: Some(channel), round_trip_time: Some(time), .. } => {
+                (channel.clone(), SILENCE_TIMEOUT + 4 * *time)
+            }
+            _ => (peer.endpoint.connect_lazy(), CONNECT_TIMEOUT),
+        };
+        let mut stub =
+            MemoryClient::new(channel.clone()).max_decoding_message_size(limits::MAX_MESSAGE_BYTES);
+        let result = tokio::select! {
+            biased;
+            result = stub.get_routing(GetRoutingRequest {}) => result,
+            () = peer.wait_for_silence(start, timeout) => Err(Status::unavailable("no reply")),
+        };
+        let mut state = peer.state.lock();
+        state.last_error = result.as_ref().err().map(describe_status);
+        if result.as_ref().is_err_and(|status| Error::from_status(status).is_none()) {
+            state.channel = None;
+            state.generation += 1;
+            state.unreachable_since.get_or_insert(start);
+            return None;
+        }
+        let elapsed = start.elapsed();
+        state.round_trip_time = Some(state.round_trip_time.map_or(elapsed, |t| t.min(elapsed)));
+        state.channel = Some(channel);
+        state.unreachable_since = None;
+        result.ok().map(tonic::Response::into_inner)
+    }
+}
+
+impl Drop for Probe {
+    fn drop(&mut self) {
+        self.0.state.lock().is_probing = false;
+    }
+}
+
+/// Iterates over the causes of a transport failure, outermost first.
+pub(crate) fn iterate_causes(
+    status: &Status,
+) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(std::error::Error::source(status), |cause| cause.source())
+}
+
+/// The root cause of `status`.
+pub(crate) fn describe_status(status: &Status) -> String {
+    match iterate_causes(status).last() {
+        Some(cause) => cause.to_string(),
+        None if status.message().is_empty() => status.code().to_string(),
+        None => status.message().to_owned(),
+    }
+}

@@ -1,0 +1,39 @@
+//! Request IDs and their text form.
+
+use crate::{Error, RequestId, Result};
+
+pub(crate) fn generate_request_id(issue_time_us: u64) -> RequestId {
+    RequestId { issue_time_us, nonce_high: rand::random(), nonce_low: rand::random() }
+}
+
+/// Formats `request_id` as 48 hexadecimal digits.
+pub fn format_request_id(request_id: RequestId) -> String {
+    let RequestId { issue_time_us, nonce_high, nonce_low } = request_id;
+    format!("{issue_time_us:016x}{nonce_high:016x}{nonce_low:016x}")
+}
+
+/// Parses the result of [`format_request_id`].
+pub fn parse_request_id(text: &str) -> Result<RequestId> {
+    if text.len() != 48 || !text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        let message = format!("request_id {text:?} is not 48 hexadecimal digits");
+        return Err(Error::invalid_argument(message));
+    }
+    let [issue_time_us, nonce_high, nonce_low] = [0, 16, 32].map(|start| {
+        u64::from_str_radix(&text[start..start + 16], 16).expect("the digits were checked")
+    });
+    Ok(RequestId { issue_time_us, nonce_high, nonce_low })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_form_round_trips_and_rejects_other_text() {
+        let request_id = generate_request_id(7);
+        assert_eq!(parse_request_id(&format_request_id(request_id)), Ok(request_id));
+        for text in [String::new(), "0".repeat(47), "g".repeat(48), "é".repeat(24)] {
+            assert!(parse_request_id(&text).is_err(), "text: {text:?}");
+        }
+    }
+}

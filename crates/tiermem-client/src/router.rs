@@ -1,0 +1,245 @@
+//! Chooses the node for an attempt, and detects attempts that wait for the wrong node.
+//!
+//! All knowledge comes from probes (`GetRouting`) and `NotLeader` replies. Probes run only on
+//! demand, at most one for each peer, and all calls share their results.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tiermem_proto::api::Routing;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::peer::{Connection, Peer};
+use crate::shard_map::{ShardMap, Target};
+use crate::{Error, Result};
+
+/// The interval between probes of a peer while calls wait for it.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval between probes of a leader whose calls are being forwarded.
+const FORWARDED_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The age at which the map and the cluster time are refreshed in the background.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// A node that is unreachable for longer than an election takes, yet still leads, is unreachable
+/// only from this client.
+const FORWARDING_DELAY: Duration = Duration::from_millis(700);
+
+/// The destination of one attempt.
+#[derive(Clone)]
+pub(crate) struct Route {
+    pub connection: Connection,
+    /// The presumed leader. `None` lets the node forward the request.
+    pub leader_id: Option<u32>,
+}
+
+#[derive(Default)]
+struct RouterState {
+    map: ShardMap,
+    /// The seeds first.
+    peers: Vec<Arc<Peer>>,
+    peers_by_node: HashMap<u32, Arc<Peer>>,
+    /// A cluster time, and when it was received.
+    clock: Option<(u64, Instant)>,
+}
+
+impl RouterState {
+    fn intern_peer(&mut self, address: &str) -> Result<Arc<Peer>> {
+        if let Some(peer) = self.peers.iter().find(|peer| peer.address == address) {
+            return Ok(peer.clone());
+        }
+        let peer = Arc::new(Peer::new(self.peers.len(), address)?);
+        self.peers.push(peer.clone());
+        Ok(peer)
+    }
+
+    fn iterate_replicas(&self, target: Target<'_>) -> impl Iterator<Item = (u32, &Arc<Peer>)> {
+        let replica_ids = self.map.find_shard(target).into_iter().flat_map(|s| &s.replica_ids);
+        replica_ids.filter_map(|id| Some((*id, self.peers_by_node.get(id)?)))
+    }
+}
+
+pub(crate) struct Router {
+    seed_count: usize,
+    allows_forwarding: bool,
+    state: RwLock<RouterState>,
+    probe_finished: Notify,
+}
+
+impl Router {
+    pub fn new(endpoints: &str, allows_forwarding: bool) -> Result<Self> {
+        let mut state = RouterState::default();
+        for address in endpoints.split(',').map(str::trim).filter(|address| !address.is_empty()) {
+            state.intern_peer(address)?;
+        }
+        let seed_count = state.peers.len();
+        if seed_count == 0 {
+            let message = format!("endpoints {endpoints:?} contains no HOST:PORT");
+            return Err(Error::invalid_argument(message));
+        }
+        Ok(Self {
+            seed_count,
+            allows_forwarding,
+            state: state.into(),
+            probe_finished: Notify::new(),
+        })
+    }
+
+    /// The endpoints that the user named, separated by commas.
+    pub fn format_seeds(&self) -> String {
+        let state = self.state.read();
+        let seeds = state.peers[..self.seed_count].iter().map(|peer| peer.address.as_str());
+        seeds.collect::<Vec<_>>().join(",")
+    }
+
+    /// Why [`Self::wait_for_route`] has not returned.
+    pub fn describe_problems(&self, target: Target<'_>) -> String {
+        let state = self.state.read();
+        let mut peers: Vec<_> = state.iterate_replicas(target).map(|(_, peer)| peer).collect();
+        if peers.is_empty() {
+            peers.extend(&state.peers[..self.seed_count]);
+        }
+        let problems: Vec<_> = peers.iter().filter_map(|peer| peer.describe_problem()).collect();
+        if problems.is_empty() { "no node reports a shard map".into() } else { problems.join("; ") }
+    }
+
+    /// The current cluster time, once any node has reported it.
+    pub fn get_cluster_time_us(&self) -> Option<u64> {
+        let (time_us, receipt_time) = self.state.read().clock?;
+        Some(time_us.saturating_add(receipt_time.elapsed().as_micros() as u64))
+    }
+
+    pub fn set_cluster_time_us(&self, time_us: u64) {
+        self.state.write().clock = Some((time_us, Instant::now()));
+    }
+
+    pub fn list_shard_ids(&self) -> Vec<u32> {
+        self.state.read().map.shards.iter().map(|shard| shard.route.shard_id).collect()
+    }
+
+    /// Applies a `NotLeader` reply, and refreshes the map in case the shard has moved or split.
+    pub fn record_hint(self: &Arc<Self>, target: Target<'_>, route: &Route, leader_id: u32) {
+        self.state.write().map.record_hint(target, leader_id);
+        self.start_probe(&route.connection.peer, PROBE_INTERVAL);
+    }
+
+    /// Waits until a node can take the attempt numbered `attempt_index`.
+    pub async fn wait_for_route(
+        self: &Arc<Self>,
+        target: Target<'_>,
+        attempt_index: usize,
+    ) -> Route {
+        loop {
+            let probe_finished = self.probe_finished.notified();
+            if let Some(route) = self.select_route(target, attempt_index) {
+                return route;
+            }
+            self.probe_target(target, PROBE_INTERVAL);
+            let _ = timeout(PROBE_INTERVAL, probe_finished).await;
+        }
+    }
+
+    fn select_route(self: &Arc<Self>, target: Target<'_>, attempt_index: usize) -> Option<Route> {
+        let state = self.state.read();
+        let select_any = |peers: &[Arc<Peer>]| {
+            let connection = rotate(peers, attempt_index).find_map(Peer::get_connection)?;
+            Some(Route { connection, leader_id: None })
+        };
+        let shard = match target {
+            Target::Seed => return select_any(&state.peers[..self.seed_count]),
+            Target::AnyNode => return select_any(&state.peers),
+            Target::Key(_) | Target::Shard(_) => state.map.find_shard(target)?,
+        };
+        let select_direct = |(leader_id, peer): (u32, &Arc<Peer>)| {
+            let connection = peer.get_connection()?;
+            if state.clock.is_some_and(|(_, time)| time.elapsed() > REFRESH_INTERVAL) {
+                self.start_probe(peer, REFRESH_INTERVAL);
+            }
+            Some(Route { connection, leader_id: Some(leader_id) })
+        };
+        let leader = state.peers_by_node.get(&shard.leader_id).map(|peer| (shard.leader_id, peer));
+        if let Some(route) = leader.and_then(select_direct) {
+            return Some(route);
+        }
+        let candidates: Vec<_> = match leader {
+            Some(leader) => vec![leader],
+            None => state.iterate_replicas(target).collect(),
+        };
+        if let Some(route) = rotate(&candidates, attempt_index).copied().find_map(select_direct) {
+            return Some(route);
+        }
+        let is_cut_off = |peer: &Peer| peer.get_unreachable_duration() >= FORWARDING_DELAY;
+        if !self.allows_forwarding || !candidates.iter().all(|(_, peer)| is_cut_off(peer)) {
+            return None;
+        }
+        let route = select_any(&state.peers)?;
+        drop(state);
+        self.probe_target(target, FORWARDED_PROBE_INTERVAL);
+        Some(route)
+    }
+
+    /// Checks an attempt that has stalled. Returns the reason to abandon it, if there is one.
+    pub fn check_route(self: &Arc<Self>, target: Target<'_>, route: &Route) -> Option<String> {
+        let peer = &route.connection.peer;
+        if route.connection.is_broken() {
+            return Some(format!("{} stopped responding", peer.address));
+        }
+        self.start_probe(peer, 2 * PROBE_INTERVAL);
+        let presumed_leader_id = route.leader_id?;
+        self.probe_target(target, 2 * PROBE_INTERVAL);
+        let leader_id = self.state.read().map.find_shard(target)?.leader_id;
+        (leader_id != 0 && leader_id != presumed_leader_id)
+            .then(|| format!("{} lost the leadership before it replied", peer.address))
+    }
+
+    /// Probes the replicas of `target`, and other peers if no replica is reachable.
+    fn probe_target(self: &Arc<Self>, target: Target<'_>, interval: Duration) {
+        let state = self.state.read();
+        let mut has_reachable_replica = false;
+        for (_, peer) in state.iterate_replicas(target) {
+            has_reachable_replica |= peer.get_connection().is_some();
+            self.start_probe(peer, interval);
+        }
+        if !has_reachable_replica {
+            let (seeds, others) = state.peers.split_at(self.seed_count);
+            let sample = rotate(others, rand::random::<u32>() as usize).take(4);
+            seeds.iter().chain(sample).for_each(|peer| self.start_probe(peer, interval));
+        }
+    }
+
+    fn start_probe(self: &Arc<Self>, peer: &Arc<Peer>, interval: Duration) {
+        let Some(probe) = peer.begin_probe(interval) else { return };
+        let router = self.clone();
+        tokio::spawn(async move {
+            if let Some(routing) = probe.fetch_routing().await {
+                router.merge_routing(probe.0.index, &routing);
+            }
+            drop(probe);
+            router.probe_finished.notify_waiters();
+        });
+    }
+
+    pub fn merge_routing(&self, reporter: usize, routing: &Routing) {
+        let now = Instant::now();
+        let mut state = self.state.write();
+        if !state.map.merge_routing(reporter, routing, now) {
+            return;
+        }
+        state.clock = Some((routing.cluster_time_us, now));
+        for node in &routing.nodes {
+            let known = state.peers_by_node.get(&node.node_id);
+            // A node with a malformed endpoint is left out, so its calls are forwarded.
+            if known.is_none_or(|peer| peer.address != node.endpoint)
+                && let Ok(peer) = state.intern_peer(&node.endpoint)
+            {
+                state.peers_by_node.insert(node.node_id, peer);
+            }
+        }
+    }
+}
+
+/// Iterates over all `items`, starting at `start` modulo their count.
+fn rotate<T>(items: &[T], start: usize) -> impl Iterator<Item = &T> {
+    items.iter().cycle().skip(start % items.len().max(1)).take(items.len())
+}

@@ -1,0 +1,115 @@
+//! The cached shard map and the presumed leader of each shard. There is no I/O here.
+//!
+//! A wrong leader costs time but never correctness, because nodes check their own leadership.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tiermem_proto::api::{Routing, routing};
+use tokio::time::Instant;
+
+/// How long the report of a node about a leader counts.
+const REPORT_LIFETIME: Duration = Duration::from_millis(300);
+/// A map that no node has confirmed for this long yields to one of a lower version, so that a
+/// client outlives a cluster that is created again at the same endpoints.
+const MAP_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Where a call must be served.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Target<'a> {
+    /// The leader of the shard that owns an encoded key.
+    Key(&'a [u8]),
+    /// The leader of a shard.
+    Shard(u32),
+    /// Any node.
+    AnyNode,
+    /// A node that the user named.
+    Seed,
+}
+
+#[derive(Clone)]
+struct LeaderReport {
+    reporter: usize,
+    leader_id: u32,
+    time: Instant,
+}
+
+pub(crate) struct Shard {
+    /// Its `leader_id` is the presumed leader, or 0.
+    pub route: routing::Shard,
+    reports: Vec<LeaderReport>,
+}
+
+impl Shard {
+    /// Replacing a known leader takes two reports, so that one lagging node cannot interrupt calls.
+    fn record_report(&mut self, report: LeaderReport) {
+        self.reports.retain(|earlier| {
+            earlier.reporter != report.reporter && report.time - earlier.time < REPORT_LIFETIME
+        });
+        if report.leader_id != 0 {
+            self.reports.push(report);
+        }
+        let count_reports = |id| self.reports.iter().filter(|r| r.leader_id == id).count();
+        let current = self.route.leader_id;
+        let required_count = if current == 0 { 1 } else { 2.max(count_reports(current) + 1) };
+        let candidates = self.reports.iter().map(|report| report.leader_id);
+        let best = candidates.min_by_key(|id| Reverse(count_reports(*id)));
+        self.route.leader_id =
+            best.filter(|id| count_reports(*id) >= required_count).unwrap_or(current);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ShardMap {
+    version: u64,
+    confirmation_time: Option<Instant>,
+    /// In key order.
+    pub shards: Vec<Shard>,
+}
+
+impl ShardMap {
+    /// Merges the reply of the peer `reporter`. Returns false if the reply is outdated.
+    pub fn merge_routing(&mut self, reporter: usize, routing: &Routing, now: Instant) -> bool {
+        let is_confirmed = self.confirmation_time.is_some_and(|time| now - time < MAP_LIFETIME);
+        if routing.shards.is_empty() || (routing.map_version < self.version && is_confirmed) {
+            return false;
+        }
+        (self.version, self.confirmation_time) = (routing.map_version, Some(now));
+        let mut previous: BTreeMap<u32, Shard> =
+            self.shards.drain(..).map(|shard| (shard.route.shard_id, shard)).collect();
+        for route in &routing.shards {
+            let (leader_id, reports) = previous
+                .remove(&route.shard_id)
+                .filter(|shard| route.replica_ids.contains(&shard.route.leader_id))
+                .map(|shard| (shard.route.leader_id, shard.reports))
+                .unwrap_or_default();
+            let mut shard = Shard { route: routing::Shard { leader_id, ..route.clone() }, reports };
+            shard.record_report(LeaderReport { reporter, leader_id: route.leader_id, time: now });
+            self.shards.push(shard);
+        }
+        true
+    }
+
+    /// Applies a `NotLeader` reply, which is newer than all reports.
+    pub fn record_hint(&mut self, target: Target<'_>, leader_id: u32) {
+        if let Some(index) = self.find_index(target) {
+            self.shards[index].route.leader_id = leader_id;
+            self.shards[index].reports.clear();
+        }
+    }
+
+    pub fn find_shard(&self, target: Target<'_>) -> Option<&routing::Shard> {
+        self.find_index(target).map(|index| &self.shards[index].route)
+    }
+
+    fn find_index(&self, target: Target<'_>) -> Option<usize> {
+        match target {
+            Target::Key(key) => {
+                self.shards.partition_point(|s| &s.route.start_key[..] <= key).checked_sub(1)
+            }
+            Target::Shard(id) => self.shards.iter().position(|shard| shard.route.shard_id == id),
+            Target::AnyNode | Target::Seed => None,
+        }
+    }
+}

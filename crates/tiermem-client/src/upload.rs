@@ -1,0 +1,217 @@
+//! Sends commits, as one message or as a stream.
+//!
+//! Invariant: an attempt sends `End` only after the whole source has been read without an error,
+//! and never after the attempt loop has classified the attempt as not sent.
+
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use prost::Message;
+use tokio::sync::{Mutex, mpsc};
+
+use crate::api::commit_part::{AppendRecords, End, Part, PutData};
+use crate::api::{CommitPart, CommitRequest, CommitResponse};
+use crate::call::Attempt;
+use crate::client::encode_group_key;
+use crate::retry::Failure;
+use crate::shard_map::Target;
+use crate::{Bytes, Client, Error, Result, limits};
+
+/// Larger commits are streamed.
+const MAX_UNARY_BYTES: usize = 2 << 20;
+/// The size of a data part.
+pub(crate) const PART_BYTES: usize = limits::MAX_PAYLOAD_BYTES;
+/// How much of a source is kept in memory so that a failed attempt can be repeated.
+const REPLAY_LIMIT_BYTES: usize = 64 << 20;
+
+/// The data parts of a commit, repeatable from the start while they fit the replay limit.
+struct Upload {
+    /// `None` once the source has exceeded the replay limit.
+    retained: Option<Vec<Part>>,
+    source: BoxStream<'static, Result<Part>>,
+    source_bytes: usize,
+}
+
+impl Upload {
+    /// Returns the part at `index`; indexes ascend from 0 in each attempt. It is cancel-safe.
+    async fn read_part(&mut self, index: usize) -> Result<Option<Part>> {
+        if let Some(part) = self.retained.as_ref().and_then(|parts| parts.get(index)) {
+            return Ok(Some(part.clone()));
+        }
+        let Some(part) = self.source.next().await.transpose()? else { return Ok(None) };
+        self.source_bytes += part.encoded_len();
+        if self.source_bytes > REPLAY_LIMIT_BYTES {
+            self.retained = None;
+        }
+        if let Some(parts) = &mut self.retained {
+            parts.push(part.clone());
+        }
+        Ok(Some(part))
+    }
+}
+
+impl Client {
+    /// Applies a commit of any size.
+    ///
+    /// Without `request_id` the client issues one. With one, the call is a retry: an error that is
+    /// not the recorded result of the ID ends as `OutcomeUnknown`.
+    pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
+        if request.encoded_len() > MAX_UNARY_BYTES {
+            return self.commit_stream(request, stream::iter([Ok(Part::End(End {}))])).await;
+        }
+        limits::validate_commit(&request)?;
+        let key = encode_group_key(&request.namespace, &request.group)?;
+        let (request, state) = (&request, self.begin_write(request.request_id));
+        self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
+            let request = CommitRequest { request_id: attempt.request_id, ..request.clone() };
+            attempt.create_memory_stub().commit(attempt.wrap_message(request)).await
+        })
+        .await
+    }
+
+    /// Applies a commit whose data continues in `parts`, which are the parts of `CommitStream`
+    /// after the header, up to and including `End`. If `parts` fails or stops before `End`, the
+    /// commit has no effect. Attempts are repeated only until 64 MiB of `parts` have been consumed.
+    pub async fn commit_stream(
+        &self,
+        mut header: CommitRequest,
+        parts: impl Stream<Item = Result<Part>> + Send + 'static,
+    ) -> Result<CommitResponse> {
+        limits::validate_commit(&header)?;
+        let key = encode_group_key(&header.namespace, &header.group)?;
+        let mut validator = PartValidator::new(&header);
+        let source = parts.map(move |part| part.and_then(|part| validator.validate_part(part)));
+        let retained = Some(extract_parts(&mut header));
+        let quantity = "the size of the names and metadata of the commit in bytes";
+        let header_limit = limits::MAX_MESSAGE_BYTES as u64 - 1024;
+        limits::check_limit(quantity, header.encoded_len() as u64, header_limit)?;
+        let upload = Upload { retained, source: source.fuse().boxed(), source_bytes: 0 };
+        let upload = Mutex::new(upload);
+        let state = self.begin_write(header.request_id);
+        self.call(Target::Key(key.as_bytes()), state, |attempt| {
+            attempt.progress.lock().is_incomplete = true;
+            let header = CommitRequest { request_id: attempt.request_id, ..header.clone() };
+            send_upload(attempt, header, &upload)
+        })
+        .await
+    }
+}
+
+async fn send_upload(
+    attempt: Attempt,
+    header: CommitRequest,
+    upload: &Mutex<Upload>,
+) -> Result<CommitResponse, Failure> {
+    let mut upload = upload.lock().await;
+    if upload.retained.is_none() {
+        return Err(Failure::Aborted(Error::unavailable(format!(
+            "the upload was interrupted after {} bytes, and a streamed source can be repeated \
+             only up to {REPLAY_LIMIT_BYTES} bytes",
+            upload.source_bytes
+        ))));
+    }
+    let (sender, mut receiver) = mpsc::channel(1);
+    let feed_parts = async {
+        let mut part = Part::Header(header);
+        for index in 0.. {
+            let is_end = matches!(part, Part::End(_));
+            let Ok(permit) = sender.reserve().await else { break };
+            attempt.progress.lock().is_incomplete = !is_end;
+            permit.send(CommitPart { part: Some(part) });
+            if is_end {
+                break;
+            }
+            attempt.progress.lock().is_waiting_for_source = true;
+            let next_part = upload.read_part(index).await;
+            attempt.progress.lock().is_waiting_for_source = false;
+            attempt.record_progress();
+            part = match next_part {
+                Ok(Some(part)) => part,
+                Ok(None) => {
+                    return Error::invalid_argument("the commit stream has no `end` part");
+                }
+                Err(error) => return error,
+            };
+        }
+        drop(sender);
+        std::future::pending().await
+    };
+    let request = attempt.wrap_message(stream::poll_fn(move |context| receiver.poll_recv(context)));
+    let mut stub = attempt.create_memory_stub();
+    tokio::select! {
+        biased;
+        response = stub.commit_stream(request) => {
+            response.map(tonic::Response::into_inner).map_err(|s| attempt.classify_status(s))
+        }
+        error = feed_parts => Err(Failure::Aborted(error)),
+    }
+}
+
+/// Moves the data of `request` into parts, without copying it.
+fn extract_parts(request: &mut CommitRequest) -> Vec<Part> {
+    let mut parts = Vec::new();
+    let mut inline_bytes = 0;
+    for (put_index, put) in (0..).zip(&mut request.puts) {
+        if inline_bytes + put.data.len() <= PART_BYTES {
+            inline_bytes += put.data.len();
+            continue;
+        }
+        while !put.data.is_empty() {
+            let data = put.data.split_to(put.data.len().min(PART_BYTES));
+            parts.push(Part::PutData(PutData { put_index, data }));
+        }
+    }
+    for (append_index, append) in (0..).zip(&mut request.appends) {
+        let mut remaining = std::mem::take(&mut append.records).into_iter().peekable();
+        while let Some(first) = remaining.next() {
+            let mut size = first.len();
+            let mut records: Vec<Bytes> = vec![first];
+            while let Some(record) = remaining.next_if(|record| size + record.len() <= PART_BYTES) {
+                size += record.len();
+                records.push(record);
+            }
+            parts.push(Part::AppendRecords(AppendRecords { append_index, records }));
+        }
+    }
+    parts
+}
+
+/// Applies the limits to data whose size is not known in advance.
+struct PartValidator {
+    put_sizes: Vec<(String, u64)>,
+    append_names: Vec<String>,
+}
+
+impl PartValidator {
+    fn new(header: &CommitRequest) -> Self {
+        Self {
+            put_sizes: header.puts.iter().map(|p| (p.name.clone(), p.data.len() as u64)).collect(),
+            append_names: header.appends.iter().map(|append| append.name.clone()).collect(),
+        }
+    }
+
+    fn validate_part(&mut self, part: Part) -> Result<Part> {
+        let describe_index = |field: &str, index: u32| {
+            Error::invalid_argument(format!("{field} {index} is not in the header of the commit"))
+        };
+        match &part {
+            Part::Header(_) => {
+                return Err(Error::invalid_argument("the commit stream has a second header"));
+            }
+            Part::PutData(PutData { put_index, data }) => {
+                let put = self.put_sizes.get_mut(*put_index as usize);
+                let (name, size) = put.ok_or_else(|| describe_index("put_index", *put_index))?;
+                *size += data.len() as u64;
+                limits::validate_object_size(name, *size)?;
+            }
+            Part::AppendRecords(AppendRecords { append_index, records }) => {
+                let name = self.append_names.get(*append_index as usize);
+                let name = name.ok_or_else(|| describe_index("append_index", *append_index))?;
+                for record in records {
+                    limits::validate_record_size(name, record.len() as u64)?;
+                }
+            }
+            Part::End(_) => {}
+        }
+        Ok(part)
+    }
+}
