@@ -7,6 +7,7 @@
 pub mod disk;
 pub mod dram;
 mod error;
+mod failure;
 pub mod index;
 pub mod log;
 pub mod pack;

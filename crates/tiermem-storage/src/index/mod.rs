@@ -1,14 +1,20 @@
 //! The ordered key-value index of a node. It has no journal: the Raft log is its journal.
 
 mod keyspace;
+mod lsm;
+mod lsm_files;
 mod memory;
+#[cfg(test)]
+mod tests;
 mod transaction;
+mod view;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use keyspace::Keyspace;
+pub use lsm::LsmIndex;
 pub use memory::MemoryIndex;
 pub use transaction::Transaction;
 

@@ -1,9 +1,17 @@
 //! The write-ahead log that all Raft groups of a node share.
 
+mod engine;
+mod engine_store;
+mod memory;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use engine::EngineLog;
+pub use memory::MemoryLog;
 use raft::eraftpb::{Entry, HardState};
 use tiermem_proto::ShardId;
 

@@ -1,0 +1,101 @@
+//! Opening the files of the LSM index, and classifying its errors.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Error, SequenceNumberCounter, Tree};
+
+use crate::failure::{catch_panic, classify_io_error};
+use crate::{Result, StorageError, Tasks};
+
+const BLOCK_CACHE_BYTES: u64 = 64 << 20;
+
+/// Converts the errors of one tree, and stops the node for those that a retry cannot resolve.
+pub(super) struct ErrorReporter {
+    /// The directory of the tree.
+    pub directory: PathBuf,
+    /// The tasks of the node.
+    pub tasks: Tasks,
+}
+
+impl ErrorReporter {
+    /// Converts `error`, and stops the node unless the result is `Full`.
+    pub fn report(&self, error: Error) -> StorageError {
+        let error = classify_error(&self.directory, error);
+        if !matches!(error, StorageError::Full(_)) {
+            self.tasks.fail(error.clone());
+        }
+        error
+    }
+}
+
+fn classify_error(directory: &Path, error: Error) -> StorageError {
+    let subject = format!("index {}", directory.display());
+    match error {
+        Error::Io(error) => classify_io_error(&subject, &error),
+        Error::InvalidVersion(version) => {
+            StorageError::Fatal(format!("{subject} has the unknown format version {version}"))
+        }
+        other => StorageError::Corrupt(format!("{subject} is corrupt: {other:?}")),
+    }
+}
+
+/// Opens or creates the tree in `directory`.
+pub(super) fn open_tree(directory: &Path) -> Result<Tree> {
+    let open = || {
+        verify_manifest(directory)?;
+        // The defaults add a 10-bit Bloom filter to each table, and LZ4 below level 0.
+        Config::new(directory, SequenceNumberCounter::default(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(BLOCK_CACHE_BYTES)))
+            // Each table keeps its file open, so it stays readable after the file is unlinked.
+            .use_descriptor_table(None)
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .open()
+    };
+    let tree = catch_panic(open).map_err(|message| {
+        StorageError::Corrupt(format!("index {} is corrupt: {message}", directory.display()))
+    })?;
+    match tree.map_err(|error| classify_error(directory, error))? {
+        AnyTree::Standard(tree) => Ok(tree),
+        AnyTree::Blob(_) => unreachable!("key-value separation is not configured"),
+    }
+}
+
+/// Verifies the manifest against the checksum that lsm-tree writes but never reads.
+fn verify_manifest(directory: &Path) -> lsm_tree::Result<()> {
+    let pointer = match std::fs::read(directory.join(CURRENT_VERSION_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let has_tables = std::fs::read_dir(directory.join(TABLES_FOLDER))
+                .is_ok_and(|mut files| files.next().is_some());
+            return if has_tables { Err(Error::InvalidHeader("missing manifest")) } else { Ok(()) };
+        }
+        result => result?,
+    };
+    let (version, checksum) = pointer
+        .split_first_chunk::<8>()
+        .and_then(|(version, rest)| Some((*version, *rest.first_chunk::<16>()?)))
+        .ok_or(Error::InvalidHeader("truncated manifest pointer"))?;
+    let manifest = std::fs::read(directory.join(format!("v{}", u64::from_le_bytes(version))))?;
+    if xxhash_rust::xxh3::xxh3_128(&manifest) != u128::from_le_bytes(checksum) {
+        return Err(Error::InvalidHeader("manifest checksum mismatch"));
+    }
+    Ok(())
+}
+
+/// Deletes the partial output of a failed flush or compaction. Neither may be running.
+pub(super) fn delete_unreferenced_tables(tree: &Tree) -> std::io::Result<()> {
+    let version = tree.current_version();
+    let referenced: BTreeSet<_> =
+        version.iter_tables().map(|table| table.id().to_string()).collect();
+    for file in std::fs::read_dir(tree.tree_config().path.join(TABLES_FOLDER))? {
+        let file = file?;
+        if !referenced.contains(&*file.file_name().to_string_lossy()) {
+            std::fs::remove_file(file.path())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! Lock-free reads of the LSM index.
+//!
+//! lsm-tree holds its version lock across the fsyncs of every flush and compaction, and its own
+//! read and write methods take that lock. A [`View`] instead pins one set of memtables and tables,
+//! so neither a read nor a write waits for those fsyncs, and no compaction changes a snapshot.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
+use lsm_tree::{AbstractTree, InternalValue, Memtable, SeqNo, Table, Tree};
+
+use super::lsm_files::ErrorReporter;
+use super::{Direction, IndexRead, Rows};
+use crate::Result;
+
+type Items = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>;
+type RangeReader = dyn Fn(&View, &[u8], &[u8], SeqNo) -> Items + Send + Sync;
+
+/// The tables of one version of the tree. Their files stay readable until it is dropped.
+pub(super) struct TableSet {
+    /// Runs of disjoint tables in key order. Newer runs come first.
+    runs: Vec<Vec<Table>>,
+    /// A closure, because lsm-tree does not export the type of the version that it captures.
+    read_range: Box<RangeReader>,
+}
+
+impl TableSet {
+    /// Pins the latest version of `tree`.
+    ///
+    /// The caller must exclude flushes. A concurrent compaction is harmless: point reads and scans
+    /// may then use different tables, which hold the same rows.
+    pub fn capture(tree: &Tree) -> Self {
+        let super_version = tree.get_version_history_lock().latest_version();
+        let version = tree.current_version();
+        let runs = version.iter_levels().flat_map(|level| level.iter());
+        Self {
+            runs: runs.map(|run| run.iter().cloned().collect()).collect(),
+            read_range: Box::new(move |view, start, end, sequence| {
+                let mut version = super_version.clone();
+                version.active_memtable = view.active.clone();
+                let sealed = view.sealed.clone().map(|memtable| (memtable, sequence));
+                let range = Bytes::copy_from_slice(start)..Bytes::copy_from_slice(end);
+                Box::new(Tree::create_internal_range(version, &range, sequence, sealed))
+            }),
+        }
+    }
+
+    /// The total size of the table files.
+    pub fn compute_disk_bytes(&self) -> u64 {
+        self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
+    }
+
+    fn get(&self, key: &[u8], sequence: SeqNo) -> lsm_tree::Result<Option<InternalValue>> {
+        let key_hash = BloomBuilder::get_hash(key);
+        for run in &self.runs {
+            let position = run.partition_point(|table| &**table.metadata.key_range.max() < key);
+            if let Some(table) = run.get(position)
+                && &**table.metadata.key_range.min() <= key
+                && let Some(item) = table.get(key, sequence, key_hash)?
+            {
+                return Ok(Some(item));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The components of the index, from the newest to the oldest.
+#[derive(Clone)]
+pub(super) struct View {
+    /// Receives the writes.
+    pub active: Arc<Memtable>,
+    /// Is being flushed.
+    pub sealed: Option<Arc<Memtable>>,
+    /// The durable part.
+    pub tables: Arc<TableSet>,
+    /// Stops the node after a failed read.
+    pub errors: Arc<ErrorReporter>,
+}
+
+/// The batches of `view` with a sequence number below `sequence`.
+pub(super) struct Snapshot {
+    /// Its tables hold no batch from `sequence` on.
+    pub view: Arc<View>,
+    /// The number of the next batch.
+    pub sequence: SeqNo,
+}
+
+impl IndexRead for Snapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let Self { view, sequence } = self;
+        let buffered =
+            view.active.get(key, *sequence).or_else(|| view.sealed.as_ref()?.get(key, *sequence));
+        let item = match buffered {
+            Some(item) => Some(item),
+            None => view.tables.get(key, *sequence).map_err(|error| view.errors.report(error))?,
+        };
+        Ok(item.filter(|item| !item.is_tombstone()).map(|item| item.value.into()))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
+        if start >= end {
+            return Box::new(std::iter::empty());
+        }
+        let items = (self.view.tables.read_range)(&self.view, start, end, self.sequence);
+        let rows = items.map(|item| match item {
+            Ok(item) => Ok((item.key.user_key.into(), item.value.into())),
+            Err(error) => Err(self.view.errors.report(error)),
+        });
+        match direction {
+            Direction::Forward => Box::new(rows),
+            Direction::Reverse => Box::new(rows.rev()),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The log on disk. One thread writes, and another purges files, so a purge delays no write.
+//! After any error other than `Full`, every later write fails with that error.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::RwLock;
+use raft_engine::Engine;
+use tiermem_proto::ShardId;
+use tokio::sync::oneshot;
+
+use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs, read_record};
+use super::{LogStore, LogWrite, StoredLog};
+use crate::failure::catch_panic;
+use crate::{Result, StorageError};
+
+/// The size of one log file. Eight files start a purge, after which files are reused.
+const FILE_BYTES: u64 = 16 << 20;
+/// The engine copies live entries that outlast nine purges, so nine periods must exceed the time
+/// between two truncations of a group.
+const PURGE_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A [`LogStore`] on raft-engine.
+pub struct EngineLog {
+    health: Arc<Health>,
+    /// `None` after [`EngineLog::close`].
+    running: RwLock<Option<Running>>,
+}
+
+struct Running {
+    engine: Arc<Engine>,
+    requests: mpsc::Sender<(Request, oneshot::Sender<Result<()>>)>,
+    /// Dropping it stops the purge thread.
+    purge_guard: mpsc::Sender<()>,
+    threads: [JoinHandle<()>; 2],
+}
+
+enum Request {
+    Write { batch: Vec<(ShardId, LogWrite)>, sync: bool },
+    PutRecord { name: String, value: Bytes },
+}
+
+struct Health {
+    directory: String,
+    failure: OnceLock<StorageError>,
+}
+
+impl Health {
+    /// Runs a read of the files. The engine panics on some inconsistent ones.
+    fn run_read<T>(&self, operation: impl FnOnce() -> raft_engine::Result<T>) -> Result<T> {
+        catch_panic(operation)
+            .unwrap_or_else(|message| Err(raft_engine::Error::Corruption(message)))
+            .map_err(|error| classify_error(&self.directory, error))
+    }
+
+    /// Runs a write unless an earlier one has failed. The engine panics on a failed fsync.
+    fn run_write(&self, operation: impl FnOnce() -> raft_engine::Result<()>) -> Result<()> {
+        if let Some(error) = self.failure.get() {
+            return Err(error.clone());
+        }
+        catch_panic(operation)
+            .unwrap_or_else(|message| Err(raft_engine::Error::Other(message.into())))
+            .map_err(|error| match classify_error(&self.directory, error) {
+                error @ StorageError::Full(_) => error,
+                error => self.failure.get_or_init(|| error).clone(),
+            })
+    }
+}
+
+impl EngineLog {
+    /// Opens or creates the log in `directory`.
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
+        Self::open_with(directory.as_ref(), FILE_BYTES, PURGE_INTERVAL)
+    }
+
+    pub(super) fn open_with(
+        directory: &Path,
+        file_bytes: u64,
+        purge_interval: Duration,
+    ) -> Result<Self> {
+        let directory = directory.to_str().ok_or_else(|| {
+            StorageError::Fatal(format!("log directory {directory:?} is not valid UTF-8"))
+        })?;
+        let health = Arc::new(Health { directory: directory.to_owned(), failure: OnceLock::new() });
+        let engine = Arc::new(health.run_read(|| open_engine(directory, file_bytes))?);
+        let mut writer = health.run_read(|| EngineWriter::open(engine.clone()))?;
+        // A process crash can leave batches only in the page cache, and the node will rely on
+        // them. On a full device the engine syncs them too, as it tries its next file.
+        match health.run_write(|| writer.write(Vec::new(), true)) {
+            Ok(()) | Err(StorageError::Full(_)) => {}
+            Err(error) => return Err(error),
+        }
+
+        let (requests, receiver) = mpsc::channel::<(Request, oneshot::Sender<Result<()>>)>();
+        let writer_thread = spawn_thread("log-write", &health, move |health| {
+            for (request, reply) in receiver {
+                let _ = reply.send(health.run_write(|| match request {
+                    Request::Write { batch, sync } => writer.write(batch, sync),
+                    Request::PutRecord { name, value } => writer.put_record(&name, &value),
+                }));
+            }
+        })?;
+        let (purge_guard, closed) = mpsc::channel();
+        let purged_engine = engine.clone();
+        let purge_thread = spawn_thread("log-purge", &health, move |health| {
+            while closed.recv_timeout(purge_interval) == Err(RecvTimeoutError::Timeout) {
+                if let Err(error) =
+                    health.run_write(|| purged_engine.purge_expired_files().map(drop))
+                {
+                    tracing::warn!(%error, "cannot purge the Raft log");
+                }
+            }
+        })?;
+        let threads = [writer_thread, purge_thread];
+        let running = Running { engine, requests, purge_guard, threads };
+        Ok(Self { health, running: RwLock::new(Some(running)) })
+    }
+
+    /// Completes the queued writes and releases the directory. Later calls fail.
+    pub fn close(&self) {
+        let Some(running) = self.running.write().take() else { return };
+        drop((running.requests, running.purge_guard));
+        for thread in running.threads {
+            let _ = thread.join();
+        }
+        // The engine syncs its files when it is dropped, and panics if that fails.
+        if let Err(message) = catch_panic(|| drop(running.engine)) {
+            tracing::error!(message, "cannot close the Raft log");
+        }
+    }
+
+    fn access<T>(&self, operation: impl FnOnce(&Running) -> Result<T>) -> Result<T> {
+        self.running.read().as_ref().map_or_else(|| Err(self.make_closed_error()), operation)
+    }
+
+    fn make_closed_error(&self) -> StorageError {
+        StorageError::Fatal(format!("Raft log {} is closed", self.health.directory))
+    }
+
+    async fn submit(&self, request: Request) -> Result<()> {
+        let (reply, result) = oneshot::channel();
+        self.access(|running| {
+            running.requests.send((request, reply)).map_err(|_| self.make_closed_error())
+        })?;
+        result.await.unwrap_or_else(|_| Err(self.make_closed_error()))
+    }
+}
+
+impl Drop for EngineLog {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn spawn_thread(
+    name: &str,
+    health: &Arc<Health>,
+    body: impl FnOnce(&Health) + Send + 'static,
+) -> Result<JoinHandle<()>> {
+    let health = health.clone();
+    crate::failure::spawn_thread(name, move || body(&health))
+}
+
+#[async_trait]
+impl LogStore for EngineLog {
+    fn load(&self) -> Result<BTreeMap<ShardId, StoredLog>> {
+        self.access(|running| self.health.run_read(|| read_logs(&running.engine)))
+    }
+
+    async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
+        self.submit(Request::Write { batch: batch.to_vec(), sync }).await
+    }
+
+    fn get_record(&self, name: &str) -> Result<Option<Bytes>> {
+        self.access(|running| Ok(read_record(&running.engine, name).map(Bytes::from)))
+    }
+
+    async fn put_record(&self, name: &str, value: Bytes) -> Result<()> {
+        self.submit(Request::PutRecord { name: name.to_owned(), value }).await
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        let files = std::fs::read_dir(&self.health.directory).into_iter().flatten().flatten();
+        files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
+    }
+}

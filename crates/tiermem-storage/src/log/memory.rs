@@ -1,0 +1,163 @@
+//! A log in memory, for tests and the simulation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tiermem_proto::ShardId;
+
+use super::{LogStore, LogWrite, StoredLog};
+use crate::{Result, StorageError};
+
+type Logs = BTreeMap<ShardId, StoredLog>;
+type Batch = Vec<(ShardId, LogWrite)>;
+
+/// A [`LogStore`] that models fsync latency, a full device and the loss of unsynced batches.
+pub struct MemoryLog {
+    max_sync_latency: Duration,
+    state: Mutex<State>,
+}
+
+struct State {
+    synced: Logs,
+    synced_batch_count: usize,
+    unsynced: Vec<Batch>,
+    records: BTreeMap<String, Bytes>,
+    is_full: bool,
+    random: SmallRng,
+}
+
+impl Default for MemoryLog {
+    /// Creates an empty log without latency.
+    fn default() -> Self {
+        Self::new(0, Duration::ZERO)
+    }
+}
+
+impl MemoryLog {
+    /// Creates an empty log in which each sync takes a seeded time up to `max_sync_latency`.
+    pub fn new(seed: u64, max_sync_latency: Duration) -> Self {
+        let state = State {
+            synced: Logs::new(),
+            synced_batch_count: 0,
+            unsynced: Vec::new(),
+            records: BTreeMap::new(),
+            is_full: false,
+            random: SmallRng::seed_from_u64(seed),
+        };
+        Self { max_sync_latency, state: Mutex::new(state) }
+    }
+
+    /// Returns an independent log with what a power loss would leave: all synced batches, and a
+    /// prefix of the others that `seed` selects.
+    pub fn copy_durable_state(&self, seed: u64) -> Self {
+        let state = self.state.lock();
+        let mut copy = Self::new(seed, self.max_sync_latency);
+        let copied = copy.state.get_mut();
+        let batch_count = copied.random.random_range(0..=state.unsynced.len());
+        copied.synced = state.replay_unsynced(batch_count);
+        copied.records = state.records.clone();
+        copy
+    }
+
+    /// Makes all writes fail with `Full`, or succeed again.
+    pub fn set_full(&self, is_full: bool) {
+        self.state.lock().is_full = is_full;
+    }
+
+    /// Makes the batches written so far durable, after the latency.
+    async fn sync_batches(&self) {
+        let (latency, target_count) = {
+            let mut state = self.state.lock();
+            let latency = state.random.random_range(Duration::ZERO..=self.max_sync_latency);
+            (latency, state.synced_batch_count + state.unsynced.len())
+        };
+        if !latency.is_zero() {
+            tokio::time::sleep(latency).await;
+        }
+        let state = &mut *self.state.lock();
+        let batch_count = target_count.saturating_sub(state.synced_batch_count);
+        state.synced_batch_count += batch_count;
+        for batch in state.unsynced.drain(..batch_count) {
+            apply_batch(&mut state.synced, batch);
+        }
+    }
+}
+
+impl State {
+    fn replay_unsynced(&self, batch_count: usize) -> Logs {
+        let mut logs = self.synced.clone();
+        self.unsynced[..batch_count].iter().for_each(|batch| apply_batch(&mut logs, batch.clone()));
+        logs
+    }
+
+    fn check_space(&self) -> Result<()> {
+        if self.is_full {
+            return Err(StorageError::Full("tier nvme is full: the log has no space".into()));
+        }
+        Ok(())
+    }
+}
+
+fn apply_batch(logs: &mut Logs, batch: Batch) {
+    for (shard, write) in batch {
+        let log = logs.entry(shard).or_default();
+        match write {
+            LogWrite::Append(entries) => {
+                let Some(first) = entries.first() else { continue };
+                log.entries.truncate(log.entries.partition_point(|old| old.index < first.index));
+                if let Some(last) = log.entries.last() {
+                    assert_eq!(last.index + 1, first.index, "gap in the log of shard {shard}");
+                }
+                log.entries.extend(entries);
+            }
+            LogWrite::SetHardState(hard_state) => log.hard_state = hard_state,
+            LogWrite::TruncateBefore(index) => {
+                log.entries.drain(..log.entries.partition_point(|entry| entry.index < index));
+            }
+            LogWrite::ClearEntries => log.entries.clear(),
+            LogWrite::Remove => *log = StoredLog::default(),
+        }
+    }
+}
+
+#[async_trait]
+impl LogStore for MemoryLog {
+    fn load(&self) -> Result<Logs> {
+        let state = self.state.lock();
+        let mut logs = state.replay_unsynced(state.unsynced.len());
+        logs.retain(|_, log| *log != StoredLog::default());
+        Ok(logs)
+    }
+
+    async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
+        {
+            let mut state = self.state.lock();
+            state.check_space()?;
+            state.unsynced.push(batch.to_vec());
+        }
+        if sync {
+            self.sync_batches().await;
+        }
+        Ok(())
+    }
+
+    fn get_record(&self, name: &str) -> Result<Option<Bytes>> {
+        Ok(self.state.lock().records.get(name).cloned())
+    }
+
+    async fn put_record(&self, name: &str, value: Bytes) -> Result<()> {
+        self.state.lock().check_space()?;
+        self.sync_batches().await;
+        self.state.lock().records.insert(name.to_owned(), value);
+        Ok(())
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        0
+    }
+}
