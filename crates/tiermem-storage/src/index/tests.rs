@@ -200,7 +200,7 @@ async fn damaged_files_give_corrupt() {
         ("deletion", |path| std::fs::remove_file(path).unwrap()),
     ];
     for (damage_name, damage) in damages {
-        for file_name in ["current", "v1", "tables/0"] {
+        for file_name in ["current", "v1", "tables"] {
             let directory = tempfile::tempdir().unwrap();
             let tasks = Tasks::default();
             let index = LsmIndex::open(directory.path(), &tasks).unwrap();
@@ -208,7 +208,8 @@ async fn damaged_files_give_corrupt() {
             index.write(rows.collect());
             index.flush().await.unwrap();
             drop(index);
-            damage(&directory.path().join(file_name));
+            let path = directory.path().join(file_name);
+            damage(&if path.is_dir() { list_files(&path).remove(0) } else { path });
             let error = match LsmIndex::open(directory.path(), &tasks) {
                 Err(error) => error,
                 Ok(index) => {
