@@ -200,7 +200,7 @@ async fn damaged_files_give_corrupt() {
         ("deletion", |path| std::fs::remove_file(path).unwrap()),
     ];
     for (damage_name, damage) in damages {
-        for file_name in ["current", "v1", "tables"] {
+        for path_prefix in ["current", "v", "tables/"] {
             let directory = tempfile::tempdir().unwrap();
             let tasks = Tasks::default();
             let index = LsmIndex::open(directory.path(), &tasks).unwrap();
@@ -208,19 +208,25 @@ async fn damaged_files_give_corrupt() {
             index.write(rows.collect());
             index.flush().await.unwrap();
             drop(index);
-            let path = directory.path().join(file_name);
-            damage(&if path.is_dir() { list_files(&path).remove(0) } else { path });
+            let files =
+                [list_files(directory.path()), list_files(&directory.path().join("tables"))];
+            for path in files.concat() {
+                if path.strip_prefix(&directory).unwrap().to_str().unwrap().starts_with(path_prefix)
+                {
+                    damage(&path);
+                }
+            }
             let error = match LsmIndex::open(directory.path(), &tasks) {
                 Err(error) => error,
                 Ok(index) => {
                     let snapshot = index.snapshot();
                     let error = (0..100).find_map(|key| snapshot.get(&[key]).err());
-                    assert!(error.is_some(), "{damage_name} of {file_name} was not detected");
+                    assert!(error.is_some(), "{damage_name} of {path_prefix} was not detected");
                     tasks.wait_until_stopped().await.unwrap()
                 }
             };
             let is_corrupt = matches!(error, StorageError::Corrupt(_));
-            assert!(is_corrupt, "{damage_name} of {file_name}: {error:?}");
+            assert!(is_corrupt, "{damage_name} of {path_prefix}: {error:?}");
         }
     }
 }
