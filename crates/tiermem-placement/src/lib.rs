@@ -1,1 +1,29 @@
-//! Cost model, placement loop and migration planning of tiermem, without I/O.
+//! Placement decisions of a shard leader. Everything here is a synchronous function of an index
+//! snapshot and a [`Context`]; the node performs the I/O.
+//!
+//! - [`cost`] picks the cheapest state that meets a latency target, and [`Policy`] turns it into
+//!   thresholds.
+//! - [`evaluate_group`] compares the desired with the actual placement. It yields a [`Job`] or the
+//!   next due time. [`History`] damps oscillation.
+//! - [`planner`] decides which copies of one payload to add and to drop, for every kind of job.
+//! - [`Attempt`] runs a batch of jobs under one epoch.
+//! - [`dram`], [`space`] and [`packs`] select what to promote, to evict and to compact.
+//!
+//! No promise of the store depends on these decisions: the shard rejects unsafe changes.
+
+mod attempt;
+pub mod cost;
+pub mod dram;
+mod evaluation;
+mod history;
+mod job;
+pub mod packs;
+pub mod planner;
+mod policy;
+pub mod space;
+
+pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};
+pub use evaluation::{Context, Decision, evaluate_group, plan_touch};
+pub use history::{DemotionCause, History};
+pub use job::{Job, Purpose};
+pub use policy::{ArchiveLatencyFilter, Policy};

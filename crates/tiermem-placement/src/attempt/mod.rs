@@ -1,0 +1,194 @@
+//! One migration attempt: a batch of jobs under one epoch.
+//!
+//! The driver commits `BeginMigration`, creates the attempt with the new epoch, performs its
+//! actions one at a time, and commits `CloseAttempts`. It may stop at any step.
+//!
+//! Invariants:
+//! - A staged entry only adds copies. Copies are dropped in or after the cutover, by a plan that
+//!   is made from the snapshot of that step.
+//! - A group with a failed copy does not change its tier.
+//! - Each step reads a bounded number of rows, and each entry has a bounded number of changes.
+//! - A round ends at the version at which it began, and rounds are bounded, so no writer delays
+//!   the cutover. Later payloads keep the copies with which they were acknowledged.
+
+mod progress;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use progress::{Budget, Progress};
+use tiermem_proto::{Epoch, GroupKey, Location, PackId};
+use tiermem_shard::{GroupRelocation, PayloadRecord, Relocate, RelocateError, Slot};
+use tiermem_storage::{Result, index::IndexRead};
+
+use crate::planner::Additions;
+use crate::{Context, Job};
+
+/// The size of a full pack, and of a full batch of jobs.
+pub const PACK_BYTES: u64 = 16 << 20;
+/// The changes at which an entry is full. One group adds at most as many again.
+const ENTRY_CHANGE_COUNT: usize = 1024;
+
+/// One payload to copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyTask {
+    /// Its group.
+    pub group: GroupKey,
+    /// Its position in the version log.
+    pub slot: Slot,
+    /// Its existing copies.
+    pub payload: PayloadRecord,
+    /// The copies to make.
+    pub additions: Additions,
+}
+
+/// The result of [`Action::Copy`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CopyReport {
+    /// Each task with its new, durable copies. They are fewer than planned after a failure.
+    pub copies: Vec<(CopyTask, Vec<Location>)>,
+    /// The uploaded packs.
+    pub pack_sizes: Vec<(PackId, u64)>,
+}
+
+/// The next step of the driver.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Make these copies, then call [`Attempt::record_copies`]. Each group is contiguous.
+    Copy(Vec<CopyTask>),
+    /// Commit this entry, then call [`Attempt::record_relocation`].
+    Relocate(Relocate),
+    /// The step has read its limit of rows. Let other work run, then continue.
+    Yield,
+    /// Every job has an outcome.
+    Finish,
+}
+
+/// How a job ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobOutcome {
+    /// The group has reached the desired state.
+    Completed,
+    /// Some copies could not be made. The others are in use.
+    Incomplete,
+    /// The shard refused an entry, a later attempt began, or the group was deleted.
+    Abandoned(RelocateError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Copying,
+    Staging,
+    CuttingOver,
+}
+
+/// The state of an attempt.
+#[derive(Debug)]
+pub struct Attempt {
+    epoch: Epoch,
+    phase: Phase,
+    groups: BTreeMap<GroupKey, Progress>,
+    pack_sizes: BTreeMap<PackId, u64>,
+    /// The groups of the entry that awaits its result.
+    proposed: Vec<GroupKey>,
+}
+
+impl Attempt {
+    /// Starts `jobs`, which have distinct groups, after their `BeginMigration` yielded `epoch`.
+    pub fn new(epoch: Epoch, jobs: Vec<Job>) -> Self {
+        let groups = jobs.into_iter().map(|job| (job.group.clone(), Progress::new(job))).collect();
+        let (pack_sizes, proposed) = Default::default();
+        Self { epoch, phase: Phase::Copying, groups, pack_sizes, proposed }
+    }
+
+    /// Decides the next step. `index` includes all earlier entries of the attempt.
+    pub fn plan_step(&mut self, index: &dyn IndexRead, context: &Context<'_>) -> Result<Action> {
+        if self.phase == Phase::Staging {
+            let staged = self.collect_entry(|progress| Ok(progress.stage_copies()))?;
+            if !staged.is_empty() {
+                return Ok(self.build_entry(staged));
+            }
+            self.phase = Phase::Copying;
+        }
+        let (epoch, mut budget) = (self.epoch, Budget::default());
+        if self.phase == Phase::Copying {
+            let mut tasks = Vec::new();
+            for progress in self.groups.values_mut() {
+                progress.plan_copies(index, epoch, context, &mut budget, &mut tasks)?;
+            }
+            if budget.is_exhausted() {
+                self.phase = Phase::Staging;
+            }
+            if !tasks.is_empty() {
+                return Ok(Action::Copy(tasks));
+            }
+            if self.groups.values().any(Progress::is_copying) {
+                return Ok(Action::Yield);
+            }
+            self.phase = Phase::CuttingOver;
+            budget = Budget::default();
+        }
+        let groups = self
+            .collect_entry(|progress| progress.plan_cutover(index, epoch, context, &mut budget))?;
+        Ok(match () {
+            () if !groups.is_empty() => self.build_entry(groups),
+            () if self.groups.values().any(|progress| progress.outcome.is_none()) => Action::Yield,
+            () => Action::Finish,
+        })
+    }
+
+    /// Cancels the automatic demotion of each group with a touch that is not persisted yet.
+    pub fn record_touches(&mut self, is_touched: impl Fn(&GroupKey) -> bool) {
+        for (_, progress) in self.groups.iter_mut().filter(|(group, _)| is_touched(group)) {
+            progress.is_touched = true;
+        }
+    }
+
+    /// Accepts the result of [`Action::Copy`].
+    pub fn record_copies(&mut self, report: CopyReport) {
+        self.pack_sizes.extend(report.pack_sizes);
+        for (task, added) in report.copies {
+            let progress = self.groups.get_mut(&task.group).expect("task of another attempt");
+            progress.record_copy(task, added);
+        }
+    }
+
+    /// Accepts the result of [`Action::Relocate`].
+    pub fn record_relocation(&mut self, results: Vec<Result<(), RelocateError>>) {
+        assert_eq!(results.len(), self.proposed.len(), "expected one result for each group");
+        for (group, result) in self.proposed.drain(..).zip(results) {
+            self.groups.get_mut(&group).expect("group of another attempt").record_entry(result);
+        }
+    }
+
+    /// The outcome of each job. A job that has not finished counts as incomplete.
+    pub fn list_outcomes(&self) -> Vec<(GroupKey, JobOutcome)> {
+        let get_outcome = |progress: &Progress| progress.outcome.unwrap_or(JobOutcome::Incomplete);
+        self.groups.iter().map(|(group, progress)| (group.clone(), get_outcome(progress))).collect()
+    }
+
+    fn collect_entry(
+        &mut self,
+        mut plan: impl FnMut(&mut Progress) -> Result<Option<GroupRelocation>>,
+    ) -> Result<Vec<GroupRelocation>> {
+        let (mut groups, mut change_count) = (Vec::new(), 0);
+        for progress in self.groups.values_mut().filter(|progress| progress.outcome.is_none()) {
+            if change_count >= ENTRY_CHANGE_COUNT {
+                break;
+            }
+            if let Some(relocation) = plan(progress)? {
+                change_count += relocation.changes.len() + 1;
+                groups.push(relocation);
+            }
+        }
+        Ok(groups)
+    }
+
+    fn build_entry(&mut self, groups: Vec<GroupRelocation>) -> Action {
+        self.proposed = groups.iter().map(|relocation| relocation.group.clone()).collect();
+        let changes = groups.iter().flat_map(|relocation| &relocation.changes);
+        let packs: BTreeSet<PackId> =
+            changes.flat_map(|change| &change.added).filter_map(Location::pack).collect();
+        let pack_sizes = packs.into_iter().map(|pack| (pack, self.pack_sizes[&pack])).collect();
+        Action::Relocate(Relocate { epoch: self.epoch, pack_sizes, groups })
+    }
+}

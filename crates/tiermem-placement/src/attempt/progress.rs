@@ -1,0 +1,344 @@
+//! The progress of one group within an attempt.
+
+use std::collections::BTreeMap;
+
+use tiermem_proto::{Epoch, Location, PayloadId};
+use tiermem_shard::{
+    Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, PayloadRecord,
+    RelocateError, Slot, query,
+};
+use tiermem_storage::{Result, index::IndexRead};
+
+use super::{CopyTask, ENTRY_CHANGE_COUNT, JobOutcome, PACK_BYTES};
+use crate::evaluation::{Unsettled, build_schedule, get_upload_cutoff};
+use crate::planner::{merge_locations, plan_additions, plan_removals};
+use crate::{Context, DemotionCause, History, Job, Purpose};
+
+/// The initial copy and the catch-up rounds.
+const ROUND_COUNT: u32 = 3;
+const STEP_BYTES: u64 = 3 * PACK_BYTES;
+const STEP_ROW_COUNT: usize = 8192;
+
+/// The work of one step.
+#[derive(Debug, Default)]
+pub(super) struct Budget {
+    bytes: u64,
+    row_count: usize,
+}
+
+impl Budget {
+    pub fn is_exhausted(&self) -> bool {
+        self.bytes >= STEP_BYTES || self.row_count >= STEP_ROW_COUNT
+    }
+}
+
+/// A scan of the version log up to a fixed version.
+#[derive(Clone, Copy, Debug)]
+struct Scan {
+    next: Slot,
+    end_version: u64,
+}
+
+impl Scan {
+    /// Reads the next rows, and whether they are the last. The caller advances the scan.
+    fn read_page(
+        &self,
+        index: &dyn IndexRead,
+        job: &Job,
+    ) -> Result<(Vec<(Slot, PayloadRecord)>, bool)> {
+        if self.next.version > self.end_version {
+            return Ok((Vec::new(), true));
+        }
+        let mut rows = query::list_payloads(index, &job.group, self.next, ENTRY_CHANGE_COUNT)?;
+        rows.retain(|(slot, _)| slot.version <= self.end_version);
+        let is_last = rows.len() < ENTRY_CHANGE_COUNT;
+        Ok((rows, is_last))
+    }
+
+    fn advance_past(&mut self, slot: Slot) {
+        self.next = Slot { ordinal: slot.ordinal + 1, ..slot };
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Progress {
+    job: Job,
+    pub outcome: Option<JobOutcome>,
+    pub is_touched: bool,
+    /// The version at which the next round starts.
+    round_start: u64,
+    round_count: u32,
+    /// The current round, and later the pass that drops copies.
+    scan: Option<Scan>,
+    /// Durable copies that no entry has added yet.
+    copies: BTreeMap<Slot, (PayloadId, Vec<Location>)>,
+    has_failed_copy: bool,
+    is_cut_over: bool,
+    /// The proposed entry ends the job.
+    is_last_entry: bool,
+    unsettled: Unsettled,
+}
+
+impl Progress {
+    pub fn new(job: Job) -> Self {
+        Self {
+            round_start: *job.versions.start(),
+            job,
+            outcome: None,
+            is_touched: false,
+            round_count: 0,
+            scan: None,
+            copies: BTreeMap::new(),
+            has_failed_copy: false,
+            is_cut_over: false,
+            is_last_entry: false,
+            unsettled: Unsettled::default(),
+        }
+    }
+
+    pub fn is_copying(&self) -> bool {
+        // A repair continues past an unreadable payload, because every other copy counts.
+        self.outcome.is_none()
+            && self.round_count < ROUND_COUNT
+            && (!self.has_failed_copy || self.job.purpose == Purpose::Repair)
+    }
+
+    /// Reads the group, and cancels an automatic change of tier whose basis has changed.
+    fn refresh_group(
+        &mut self,
+        index: &dyn IndexRead,
+        epoch: Epoch,
+        context: &Context<'_>,
+    ) -> Result<Option<GroupRecord>> {
+        let record = query::get_group(index, &self.job.group)?;
+        let Some(record) = record.filter(|record| record.placement.epoch == epoch) else {
+            self.outcome = Some(JobOutcome::Abandoned(RelocateError::Fenced));
+            return Ok(None);
+        };
+        let job = &mut self.job;
+        let is_touched = self.is_touched || record.placement.last_access_time != job.access_time;
+        let is_obsolete = match job.target {
+            None => false,
+            Some(DurableTier::Nvme) => record.placement.hold_time.is_some(),
+            Some(DurableTier::Archive) => is_touched || record.placement.hold_time != job.hold_time,
+        };
+        if is_obsolete && job.purpose != Purpose::Move && !self.is_cut_over {
+            job.target = None;
+            job.repack_above = None;
+            job.upload_until = job.upload_until.and(get_upload_cutoff(context));
+        }
+        Ok(Some(record))
+    }
+
+    /// Continues the current round, or starts the next one.
+    pub fn plan_copies(
+        &mut self,
+        index: &dyn IndexRead,
+        epoch: Epoch,
+        context: &Context<'_>,
+        budget: &mut Budget,
+        tasks: &mut Vec<CopyTask>,
+    ) -> Result<()> {
+        if !self.is_copying() || budget.is_exhausted() {
+            return Ok(());
+        }
+        let Some(record) = self.refresh_group(index, epoch, context)? else { return Ok(()) };
+        let job = &self.job;
+        let tier = job.target.unwrap_or(record.placement.tier);
+        let scan = self.scan.get_or_insert(Scan {
+            next: Slot { version: self.round_start, ordinal: 0 },
+            end_version: record.version.min(*job.versions.end()),
+        });
+        let initial_task_count = tasks.len();
+        loop {
+            let (rows, is_last) = scan.read_page(index, job)?;
+            for (slot, payload) in rows {
+                if budget.is_exhausted() {
+                    return Ok(());
+                }
+                budget.row_count += 1;
+                scan.advance_past(slot);
+                if !job.covers(&payload, context.topology) {
+                    continue;
+                }
+                let goal = job.get_goal(tier, slot);
+                let additions = plan_additions(&job.group, &payload, &goal, context.topology);
+                self.has_failed_copy |= additions.lacks_holders;
+                if !additions.is_empty() {
+                    budget.bytes += u64::from(payload.size);
+                    tasks.push(CopyTask { group: job.group.clone(), slot, payload, additions });
+                }
+            }
+            if is_last {
+                break;
+            }
+        }
+        self.round_start = self.round_start.max(scan.end_version + 1);
+        self.scan = None;
+        // No time passes in a round without copies, so there is nothing to catch up with.
+        let has_copied = tasks.len() > initial_task_count;
+        self.round_count = if has_copied { self.round_count + 1 } else { ROUND_COUNT };
+        Ok(())
+    }
+
+    pub fn record_copy(&mut self, task: CopyTask, added: Vec<Location>) {
+        let planned_count = task.additions.holders.len() + usize::from(task.additions.upload);
+        self.has_failed_copy |= added.len() < planned_count;
+        if !added.is_empty() {
+            self.copies.insert(task.slot, (task.payload.id, added));
+        }
+    }
+
+    /// Adds a bounded number of the finished copies, and drops none.
+    pub fn stage_copies(&mut self) -> Option<GroupRelocation> {
+        let changes: Vec<_> = std::iter::from_fn(|| self.copies.pop_first())
+            .take(ENTRY_CHANGE_COUNT)
+            .map(|(slot, (id, added))| LocationChange { slot, id, added, removed: Vec::new() })
+            .collect();
+        let group = self.job.group.clone();
+        (!changes.is_empty()).then_some(GroupRelocation { group, changes, cutover: None })
+    }
+
+    /// Plans the cutover, or a staged entry before it or a release after it. A small group needs
+    /// one entry. The last entry of a large group repeats the tier, to store the next due time.
+    pub fn plan_cutover(
+        &mut self,
+        index: &dyn IndexRead,
+        epoch: Epoch,
+        context: &Context<'_>,
+        budget: &mut Budget,
+    ) -> Result<Option<GroupRelocation>> {
+        if budget.is_exhausted() {
+            return Ok(None);
+        }
+        let Some(record) = self.refresh_group(index, epoch, context)? else { return Ok(None) };
+        let mut scan = self.scan.filter(|_| self.is_cut_over).unwrap_or(Scan {
+            next: Slot { version: *self.job.versions.start(), ordinal: 0 },
+            end_version: record.version.min(*self.job.versions.end()),
+        });
+        let (rows, is_last) = scan.read_page(index, &self.job)?;
+        budget.row_count += rows.len();
+        if !is_last && !self.copies.is_empty() {
+            return Ok(self.stage_copies());
+        }
+        if self.has_failed_copy {
+            self.job.target = None;
+        }
+        let tier = self.job.target.unwrap_or(record.placement.tier);
+        let (mut changes, mut needs_evaluation) = (Vec::new(), false);
+        for (slot, mut payload) in rows {
+            scan.advance_past(slot);
+            let had_pack = payload.locations.iter().any(|copy| copy.pack().is_some());
+            if let Some(change) = self.plan_change(slot, &mut payload, tier, context) {
+                let has_pack = payload.locations.iter().any(|copy| copy.pack().is_some());
+                let is_only_in_archive = has_pack && payload.locations.len() == 1;
+                needs_evaluation |= had_pack && !has_pack;
+                needs_evaluation |= is_only_in_archive && tier == DurableTier::Nvme;
+                changes.push(change);
+            }
+            self.unsettled.observe_payload(slot, &payload, context.topology);
+        }
+        self.copies.clear();
+        let sets_schedule = !self.job.purpose.is_maintenance() && !self.has_failed_copy;
+        let cutover = if needs_evaluation || (sets_schedule && (is_last || !self.is_cut_over)) {
+            let is_settled = sets_schedule && is_last && !needs_evaluation;
+            Some(self.build_cutover(record, scan.end_version, is_settled, context)?)
+        } else {
+            None
+        };
+        (self.scan, self.is_cut_over, self.is_last_entry) = (Some(scan), true, is_last);
+        if changes.is_empty() && cutover.is_none() {
+            self.record_entry(Ok(()));
+            return Ok(None);
+        }
+        Ok(Some(GroupRelocation { group: self.job.group.clone(), changes, cutover }))
+    }
+
+    /// Plans the final locations of `payload`, and stores them in it.
+    fn plan_change(
+        &mut self,
+        slot: Slot,
+        payload: &mut PayloadRecord,
+        tier: DurableTier,
+        context: &Context<'_>,
+    ) -> Option<LocationChange> {
+        let copied = self.copies.remove(&slot).filter(|(id, _)| *id == payload.id);
+        let mut added = copied.map(|(_, added)| added).unwrap_or_default();
+        if added.is_empty() && !self.job.covers(payload, context.topology) {
+            return None;
+        }
+        let previous = payload.locations.clone();
+        merge_locations(&mut payload.locations, &added);
+        let goal = self.job.get_goal(tier, slot);
+        let surplus = plan_removals(&self.job.group, payload, &goal, context.topology);
+        payload.locations.retain(|copy| !surplus.contains(copy));
+        added.retain(|copy| !surplus.contains(copy));
+        let is_on_kept_holder =
+            |old: &Location| payload.locations.iter().any(|new| new.holder() == old.holder());
+        let removed: Vec<_> = previous.into_iter().filter(|old| !is_on_kept_holder(old)).collect();
+        let id = payload.id;
+        (!added.is_empty() || !removed.is_empty()).then_some(LocationChange {
+            slot,
+            id,
+            added,
+            removed,
+        })
+    }
+
+    /// Unless the group `is_settled` up to `end_version`, it is due at once, so that the next
+    /// leader completes an interrupted release.
+    fn build_cutover(
+        &self,
+        mut record: GroupRecord,
+        end_version: u64,
+        is_settled: bool,
+        context: &Context<'_>,
+    ) -> Result<Cutover> {
+        let (job, now) = (&self.job, context.now);
+        let placement = &mut record.placement;
+        let mut history = History::decode(&placement.history)?;
+        let is_explicit = job.purpose == Purpose::Move;
+        match job.target {
+            _ if self.is_cut_over => {}
+            None => {}
+            Some(DurableTier::Nvme) => history.record_promotion(is_explicit, now),
+            Some(DurableTier::Archive) => {
+                let cause = match job.purpose {
+                    Purpose::Move => DemotionCause::Explicit,
+                    Purpose::SpaceRelief => DemotionCause::SpaceRelief,
+                    _ => DemotionCause::Aging,
+                };
+                history.record_demotion(cause, now, placement.last_access_time);
+                if job.repack_above.is_some() {
+                    history.repacked_version = self.round_start - 1;
+                }
+            }
+        }
+        if let Some(tier) = job.target {
+            // A touch that was persisted before the request must not end the hold.
+            let hold_time = job.hold_time.filter(|_| is_explicit).map(|t| t.max(job.access_time));
+            placement.hold_time = hold_time.filter(|time| placement.last_access_time <= *time);
+            placement.tier = tier;
+        }
+        if is_settled {
+            history.settled_version = self.unsettled.get_settled_version(end_version);
+            record.version = end_version;
+        } else {
+            history.settled_version = history.settled_version.min(*job.versions.start());
+        }
+        let mut schedule = build_schedule(&job.group, &record, &history, &self.unsettled, context);
+        if !is_settled {
+            (schedule.due_time, schedule.due_time_if_changed) = (now, now);
+        }
+        Ok(Cutover { tier: record.placement.tier, hold_time: record.placement.hold_time, schedule })
+    }
+
+    pub fn record_entry(&mut self, result: Result<(), RelocateError>) {
+        self.outcome = match result {
+            Err(error) => Some(JobOutcome::Abandoned(error)),
+            Ok(()) if !self.is_last_entry => None,
+            Ok(()) if self.has_failed_copy => Some(JobOutcome::Incomplete),
+            Ok(()) => Some(JobOutcome::Completed),
+        };
+    }
+}

@@ -1,0 +1,38 @@
+//! The payloads that follow a group into DRAM.
+
+use tiermem_shard::{ObjectKind, PayloadRecord, Slot};
+
+/// The newest rows of the version log that a promotion considers.
+pub const CANDIDATE_ROW_COUNT: usize = 1024;
+/// Larger blobs enter DRAM only when they are read.
+const MAX_BLOB_BYTES: u32 = 16 << 10;
+/// Older trace records enter DRAM only when they are read.
+const TRACE_TAIL_BYTES: u64 = 16 << 10;
+const MAX_GROUP_BYTES: u64 = 4 << 20;
+
+/// Selects from the `newest_first` rows of a group what its next turn is likely to read, within a
+/// sixteenth of `capacity_bytes`.
+pub fn select_payloads(
+    mut newest_first: Vec<(Slot, PayloadRecord)>,
+    capacity_bytes: u64,
+) -> Vec<(Slot, PayloadRecord)> {
+    let mut remaining_bytes = MAX_GROUP_BYTES.min(capacity_bytes / 16);
+    let mut trace_bytes = 0;
+    newest_first.retain(|(_, payload)| {
+        let size = u64::from(payload.size);
+        let is_needed = match payload.kind {
+            ObjectKind::State | ObjectKind::Vector => true,
+            ObjectKind::Blob => payload.size <= MAX_BLOB_BYTES,
+            ObjectKind::Trace => {
+                trace_bytes += size;
+                trace_bytes - size < TRACE_TAIL_BYTES
+            }
+        };
+        let is_selected = is_needed && size <= remaining_bytes;
+        if is_selected {
+            remaining_bytes -= size;
+        }
+        is_selected
+    });
+    newest_first
+}

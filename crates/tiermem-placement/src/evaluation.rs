@@ -1,0 +1,208 @@
+//! The comparison of the desired with the actual placement of one group.
+//!
+//! It depends only on the replicated state and the [`Context`], so a new leader resumes where the
+//! previous one stopped. A group stays due until a cutover or a schedule replaces its due time.
+
+use std::time::Duration;
+
+use tiermem_proto::{AgingTime, GroupKey};
+use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Schedule, Slot, Touch, query};
+use tiermem_storage::{Result, index::IndexRead};
+
+use crate::history::MIN_RESIDENCY;
+use crate::job::SAMPLE_ROW_COUNT;
+use crate::planner::Topology;
+use crate::space::Pressure;
+use crate::{DemotionCause, History, Job, Policy, Purpose};
+
+/// How often a group that space relief demoted checks for free space.
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// What the leader knows beside the index.
+#[derive(Clone, Copy, Debug)]
+pub struct Context<'a> {
+    /// The thresholds.
+    pub policy: &'a Policy,
+    /// The holders.
+    pub topology: &'a Topology,
+    /// How full they are.
+    pub pressure: Pressure,
+    /// The current time.
+    pub now: AgingTime,
+}
+
+/// The result of an evaluation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// The placement differs from the desired one.
+    Migrate(Job),
+    /// Nothing is to do before the due time, which is in the future.
+    Wait(Schedule),
+}
+
+/// The payloads of a group that still need an upload or have surplus copies.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Unsettled {
+    first_version: Option<u64>,
+    oldest_write_time: Option<AgingTime>,
+}
+
+impl Unsettled {
+    /// Accounts for one payload. Calls are in version order.
+    pub fn observe_payload(&mut self, slot: Slot, payload: &PayloadRecord, topology: &Topology) {
+        if !topology.is_backed(payload) || payload.locations.len() > 2 {
+            self.first_version.get_or_insert(slot.version);
+            let oldest = self.oldest_write_time.get_or_insert(payload.write_time);
+            *oldest = payload.write_time.min(*oldest);
+        }
+    }
+
+    /// The new `History::settled_version`, after all payloads up to `group_version`.
+    pub fn get_settled_version(&self, group_version: u64) -> u64 {
+        self.first_version.unwrap_or(group_version + 1)
+    }
+
+    fn get_upload_time(&self, policy: &Policy) -> AgingTime {
+        let due = self.oldest_write_time.zip(policy.get_upload_delay());
+        due.map_or(AgingTime::NEVER, |(write_time, delay)| write_time + delay)
+    }
+}
+
+/// Decides what `group` needs now.
+pub fn evaluate_group(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    context: &Context<'_>,
+) -> Result<Decision> {
+    let mut history = History::decode(&record.placement.history)?;
+    let (usage, now) = (record.usage, context.now);
+    let mut unsettled = Unsettled::default();
+    let is_move_due = compute_move_time(record, &history, context) <= now;
+    let job = match record.placement.tier {
+        DurableTier::Archive if is_move_due => {
+            Some(Job::promote(group, record, Purpose::Promotion))
+        }
+        DurableTier::Nvme if is_move_due => {
+            Some(Job::demote(index, group, record, Purpose::Demotion)?)
+        }
+        // An interrupted release, an abandoned promotion or an import has left local copies.
+        DurableTier::Archive if usage.fresh_bytes + usage.warm_bytes > 0 => {
+            Some(Job { target: None, ..Job::demote(index, group, record, Purpose::Demotion)? })
+        }
+        DurableTier::Archive => None,
+        // Repair has dropped the lost local copy of a warm payload.
+        DurableTier::Nvme if usage.cold_bytes > 0 => {
+            Some(Job { target: None, ..Job::promote(group, record, Purpose::Promotion) })
+        }
+        DurableTier::Nvme => match get_upload_cutoff(context) {
+            None => None,
+            Some(cutoff) => {
+                let mut job = Job::upload(group, record, Purpose::Demotion, cutoff)?;
+                let start = Slot { version: *job.versions.start(), ordinal: 0 };
+                let rows = query::list_payloads(index, group, start, SAMPLE_ROW_COUNT)?;
+                for (slot, payload) in &rows {
+                    unsettled.observe_payload(*slot, payload, context.topology);
+                }
+                history.settled_version = unsettled.get_settled_version(record.version);
+                let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
+                if is_conclusive {
+                    let old = rows.iter().filter(|(_, payload)| payload.write_time <= cutoff);
+                    let old_bytes = old.map(|(_, payload)| u64::from(payload.size)).sum();
+                    job.estimated_bytes = job.estimated_bytes.min(old_bytes);
+                }
+                (!is_conclusive || unsettled.get_upload_time(context.policy) <= now).then_some(job)
+            }
+        },
+    };
+    Ok(job.map_or_else(
+        || Decision::Wait(build_schedule(group, record, &history, &unsettled, context)),
+        Decision::Migrate,
+    ))
+}
+
+/// The latest write time of the payloads that an upload includes. It includes those that are
+/// almost due, so a busy group is uploaded at most eight times in each `upload_delay`.
+pub(crate) fn get_upload_cutoff(context: &Context<'_>) -> Option<AgingTime> {
+    context.policy.get_upload_delay().map(|delay| context.now - delay / 8 * 7)
+}
+
+/// The time from which the group belongs on the other tier, or should be checked for that.
+fn compute_move_time(record: &GroupRecord, history: &History, context: &Context<'_>) -> AgingTime {
+    let Context { policy, now, .. } = *context;
+    let access_time = record.placement.last_access_time;
+    if record.placement.hold_time.is_some() {
+        return AgingTime::NEVER;
+    }
+    if record.placement.tier == DurableTier::Nvme {
+        // A touch may be later than the persisted one by up to the granularity.
+        return policy
+            .find_demotion_threshold(record.logical_bytes)
+            .map_or(AgingTime::NEVER, |idle| {
+                history.residency_end.max(access_time + idle + policy.get_touch_granularity())
+            });
+    }
+    if now.duration_since(access_time) >= policy.find_promotion_threshold(record.logical_bytes) {
+        return AgingTime::NEVER;
+    }
+    match history.demotion {
+        Some(demotion)
+            if demotion.cause == DemotionCause::SpaceRelief
+                && demotion.access_time == access_time =>
+        {
+            let check_time =
+                if context.pressure == Pressure::Low { now } else { now + SPACE_CHECK_INTERVAL };
+            check_time.max(demotion.time + MIN_RESIDENCY)
+        }
+        _ => now,
+    }
+}
+
+/// Computes the next evaluation of a group whose placement and `unsettled` payloads are as given.
+pub(crate) fn build_schedule(
+    group: &GroupKey,
+    record: &GroupRecord,
+    history: &History,
+    unsettled: &Unsettled,
+    context: &Context<'_>,
+) -> Schedule {
+    let Context { policy, now, .. } = *context;
+    let access_time = record.placement.last_access_time;
+    let is_on_nvme = record.placement.tier == DurableTier::Nvme;
+    let upload_time = match unsettled.first_version {
+        Some(_) if !is_on_nvme => now,
+        _ => unsettled.get_upload_time(policy),
+    };
+    let due_time = compute_move_time(record, history, context).min(upload_time);
+    // A busy group always changes, so it must not become due at once. A change of any other group
+    // is a touch that ends a hold or a stay in the archive, or an import of old data.
+    let is_busy = is_on_nvme && now.duration_since(access_time) < policy.hot_window();
+    let recheck_time = if is_busy { now + policy.get_write_delay() / 8 } else { now };
+    Schedule {
+        group: group.clone(),
+        observed_version: record.version,
+        observed_access_time: access_time,
+        due_time,
+        due_time_if_changed: due_time.min(recheck_time),
+        history: history.encode(),
+    }
+}
+
+/// The touch to persist for a read at `time`; `None` if the persisted one is recent enough.
+pub fn plan_touch(
+    group: &GroupKey,
+    record: &GroupRecord,
+    time: AgingTime,
+    policy: &Policy,
+) -> Option<Touch> {
+    let placement = &record.placement;
+    let group = group.clone();
+    if placement.hold_time.is_some() || placement.tier == DurableTier::Archive {
+        // The touch must count as later than the cutover even if the aging clock is stopped.
+        let previous = placement.last_access_time.max(placement.hold_time.unwrap_or_default());
+        let time_after = time.max(previous + Duration::from_micros(1));
+        return Some(Touch { group, time: time_after, due_time: time });
+    }
+    let is_stale = time.duration_since(placement.last_access_time) > policy.get_touch_granularity();
+    is_stale.then_some(Touch { group, time, due_time: AgingTime::NEVER })
+}

@@ -1,0 +1,128 @@
+//! The state that the placement loop keeps in `Placement::history`, and the damping rules.
+//!
+//! Invariants:
+//! - Damping delays only automatic demotions.
+//! - A group that returns from an automatic demotion stays on NVMe for at least a day, so it
+//!   crosses between NVMe and the archive at most twice in any day. That is its move budget.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{AgingTime, codec};
+use tiermem_storage::{Result, StorageError};
+
+const FORMAT_VERSION: u8 = 1;
+/// The time on NVMe after a return from the archive. It doubles with each further reversal.
+pub(crate) const MIN_RESIDENCY: Duration = Duration::from_secs(86_400);
+const MAX_DOUBLING_COUNT: u8 = 4;
+
+/// Why a group went to the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DemotionCause {
+    /// Its latency target allowed it.
+    Aging,
+    /// The NVMe tier was full. Aging does not undo this; a touch or ample space does.
+    SpaceRelief,
+    /// A client moved it. The return is not a reversal.
+    Explicit,
+}
+
+/// The cutover that put a group into the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Demotion {
+    pub cause: DemotionCause,
+    pub time: AgingTime,
+    /// The `last_access_time` of the group at the cutover.
+    pub access_time: AgingTime,
+}
+
+/// What the placement loop remembers about a group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Payloads with lower versions have an archive copy and no surplus local copies.
+    pub(crate) settled_version: u64,
+    /// Payloads up to this version have been repacked, and never are again.
+    pub(crate) repacked_version: u64,
+    /// Present while the group is in the archive.
+    pub(crate) demotion: Option<Demotion>,
+    /// No automatic demotion happens before this time.
+    pub(crate) residency_end: AgingTime,
+    reversal_count: u8,
+}
+
+impl History {
+    /// Decodes `Placement::history`, which is empty for a new group.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        match bytes.split_first() {
+            None => Ok(Self::default()),
+            Some((&FORMAT_VERSION, encoded)) => Ok(codec::decode(encoded)?),
+            Some((version, _)) => Err(StorageError::Fatal(format!(
+                "placement history has format_version={version}, expected {FORMAT_VERSION}"
+            ))),
+        }
+    }
+
+    /// Encodes the value of `Placement::history`.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&(FORMAT_VERSION, self)).into()
+    }
+
+    /// Records a cutover to the archive.
+    pub fn record_demotion(&mut self, cause: DemotionCause, now: AgingTime, access: AgingTime) {
+        self.demotion = Some(Demotion { cause, time: now, access_time: access });
+    }
+
+    /// Records a cutover to NVMe.
+    pub fn record_promotion(&mut self, is_explicit: bool, now: AgingTime) {
+        let Some(demotion) = self.demotion.take() else { return };
+        if is_explicit || demotion.cause == DemotionCause::Explicit {
+            return;
+        }
+        // A group that stayed in the archive for long had really cooled.
+        let is_reversal = now.duration_since(demotion.time) < self.get_residency() * 2;
+        self.reversal_count =
+            if is_reversal { (self.reversal_count + 1).min(MAX_DOUBLING_COUNT + 1) } else { 0 };
+        self.residency_end = now + self.get_residency();
+    }
+
+    fn get_residency(&self) -> Duration {
+        MIN_RESIDENCY * (1 << self.reversal_count.saturating_sub(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn residency_doubles_on_reversal_and_resets_after_long_stay() {
+        use DemotionCause::{Aging, Explicit, SpaceRelief};
+        let cases = [
+            ("explicit move", Explicit, 0, 0),
+            ("first reversal", Aging, 0, 1),
+            ("second reversal", SpaceRelief, 1, 2),
+            ("third reversal", Aging, 0, 4),
+            ("fourth reversal", Aging, 0, 8),
+            ("fifth reversal", Aging, 0, 16),
+            ("upper limit", Aging, 0, 16),
+            ("long stay in the archive", Aging, 40, 1),
+        ];
+        let mut history = History::default();
+        for (case_name, cause, archive_days, expected_days) in cases {
+            let demotion_time = history.residency_end;
+            history.record_demotion(cause, demotion_time, demotion_time);
+            let now = demotion_time + MIN_RESIDENCY * archive_days;
+            history.record_promotion(false, now);
+            let residency = history.residency_end.duration_since(now);
+            assert_eq!(residency, MIN_RESIDENCY * expected_days, "case: {case_name}");
+            assert_eq!(History::decode(&history.encode()), Ok(history));
+        }
+    }
+
+    #[test]
+    fn decode_rejects_unknown_format_version() {
+        assert_eq!(History::decode(&[]), Ok(History::default()));
+        assert!(History::decode(&[9]).unwrap_err().to_string().contains("format_version=9"));
+    }
+}

@@ -1,0 +1,208 @@
+//! A migration of one group.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use tiermem_proto::{AgingTime, FileId, GroupKey};
+use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Slot, query};
+use tiermem_storage::{Result, index::IndexRead};
+
+use crate::planner::{Goal, Topology};
+use crate::{History, PACK_BYTES};
+
+/// The rows that a decision reads. If they are inconclusive, the attempt reads the rest.
+pub(crate) const SAMPLE_ROW_COUNT: usize = 512;
+/// The rows from which the scatter of a group is judged.
+const SCATTER_ROW_COUNT: usize = 4096;
+
+/// Why a group migrates, from the most to the least urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// Replaces copies in damaged files and on failed or draining nodes, without the archive.
+    Repair,
+    /// A client waits for it.
+    Move,
+    /// Copies payloads from the archive to NVMe.
+    Promotion,
+    /// Empties sparse segments.
+    SegmentCompaction,
+    /// Uploads and drops copies early, because the holders are nearly full.
+    SpaceRelief,
+    /// Uploads and drops copies to save cost.
+    Demotion,
+    /// Empties sparse packs.
+    PackCompaction,
+}
+
+impl Purpose {
+    /// Whether a job may fence a running job with purpose `other` on the same group.
+    pub fn preempts(self, other: Self) -> bool {
+        self < other && self <= Self::Promotion
+    }
+
+    /// Whether it changes only the payloads with a copy in certain files.
+    pub fn is_maintenance(self) -> bool {
+        matches!(self, Self::Repair | Self::SegmentCompaction | Self::PackCompaction)
+    }
+}
+
+/// The desired state of one group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Job {
+    /// The group.
+    pub group: GroupKey,
+    /// Its priority and scope.
+    pub purpose: Purpose,
+    /// The new tier; `None` keeps the current one.
+    pub target: Option<DurableTier>,
+    /// The bytes to copy, or an upper bound. It sizes batches.
+    pub estimated_bytes: u64,
+    /// The part of the version log to process.
+    pub(crate) versions: RangeInclusive<u64>,
+    pub(crate) upload_until: Option<AgingTime>,
+    /// Archive copies of payloads above this version are written again.
+    pub(crate) repack_above: Option<u64>,
+    pub(crate) evacuated: BTreeSet<FileId>,
+    /// An automatic demotion is cancelled if the `last_access_time` of the group differs.
+    pub(crate) access_time: AgingTime,
+    /// For an explicit move, its time. Otherwise the hold on which the decision is based.
+    pub(crate) hold_time: Option<AgingTime>,
+}
+
+impl Job {
+    /// A job over the whole group that keeps its tier and uploads nothing.
+    pub(crate) fn new(group: &GroupKey, record: &GroupRecord, purpose: Purpose) -> Self {
+        Self {
+            group: group.clone(),
+            purpose,
+            target: None,
+            estimated_bytes: 0,
+            versions: record.created_version..=u64::MAX,
+            upload_until: None,
+            repack_above: None,
+            evacuated: BTreeSet::new(),
+            access_time: record.placement.last_access_time,
+            hold_time: record.placement.hold_time,
+        }
+    }
+
+    /// Gives every payload a local copy.
+    pub(crate) fn promote(group: &GroupKey, record: &GroupRecord, purpose: Purpose) -> Self {
+        let (target, estimated_bytes) = (Some(DurableTier::Nvme), record.usage.cold_bytes);
+        Self { target, estimated_bytes, ..Self::new(group, record, purpose) }
+    }
+
+    /// Uploads the payloads written until `until`, and leaves them one local copy.
+    pub(crate) fn upload(
+        group: &GroupKey,
+        record: &GroupRecord,
+        purpose: Purpose,
+        until: AgingTime,
+    ) -> Result<Self> {
+        let settled_version = History::decode(&record.placement.history)?.settled_version;
+        Ok(Self {
+            estimated_bytes: record.usage.fresh_bytes,
+            versions: settled_version.max(record.created_version)..=u64::MAX,
+            upload_until: Some(until),
+            ..Self::new(group, record, purpose)
+        })
+    }
+
+    /// Leaves only archive copies. A scattered group is repacked, unless space is short.
+    pub(crate) fn demote(
+        index: &dyn IndexRead,
+        group: &GroupKey,
+        record: &GroupRecord,
+        purpose: Purpose,
+    ) -> Result<Self> {
+        let usage = record.usage;
+        let repacked_version = History::decode(&record.placement.history)?.repacked_version;
+        let repack = purpose != Purpose::SpaceRelief
+            && record.placement.tier == DurableTier::Nvme
+            && usage.warm_bytes > 0
+            && is_scattered(index, group, record, repacked_version)?;
+        Ok(Self {
+            target: Some(DurableTier::Archive),
+            estimated_bytes: usage.fresh_bytes + if repack { usage.warm_bytes } else { 0 },
+            upload_until: Some(AgingTime::NEVER),
+            repack_above: repack.then_some(repacked_version),
+            ..Self::new(group, record, purpose)
+        })
+    }
+
+    /// An explicit move, which holds `tier` until the next touch.
+    pub fn plan_move(
+        index: &dyn IndexRead,
+        group: &GroupKey,
+        record: &GroupRecord,
+        tier: DurableTier,
+        request_time: AgingTime,
+    ) -> Result<Self> {
+        let job = match tier {
+            DurableTier::Nvme => Self::promote(group, record, Purpose::Move),
+            DurableTier::Archive => Self::demote(index, group, record, Purpose::Move)?,
+        };
+        Ok(Self { hold_time: Some(request_time), ..job })
+    }
+
+    /// Moves the copies of a group out of `evacuated`, and out of the files that need repair.
+    /// `versions` bounds the payloads in those files. `None` if the group has no such copy.
+    pub fn plan_maintenance(
+        index: &dyn IndexRead,
+        group: &GroupKey,
+        record: &GroupRecord,
+        purpose: Purpose,
+        evacuated: BTreeSet<FileId>,
+        versions: RangeInclusive<u64>,
+        topology: &Topology,
+    ) -> Result<Option<Self>> {
+        let versions = record.created_version.max(*versions.start())..=*versions.end();
+        if *versions.start() > record.version.min(*versions.end()) {
+            return Ok(None);
+        }
+        let start = Slot { version: *versions.start(), ordinal: 0 };
+        let mut job = Self { versions, evacuated, ..Self::new(group, record, purpose) };
+        let mut rows = query::list_payloads(index, group, start, SAMPLE_ROW_COUNT)?;
+        rows.retain(|(slot, _)| job.versions.contains(&slot.version));
+        let affected = rows.iter().filter(|(_, payload)| job.covers(payload, topology));
+        job.estimated_bytes = affected.map(|(_, payload)| u64::from(payload.size)).sum();
+        Ok((job.estimated_bytes > 0 || rows.len() == SAMPLE_ROW_COUNT).then_some(job))
+    }
+
+    /// Whether the job may change the locations of `payload`.
+    pub(crate) fn covers(&self, payload: &PayloadRecord, topology: &Topology) -> bool {
+        let is_affected = |file| match self.purpose {
+            Purpose::Repair => topology.needs_repair(file),
+            _ => self.evacuated.contains(&file),
+        };
+        !self.purpose.is_maintenance() || payload.locations.iter().any(|c| is_affected(c.file))
+    }
+
+    /// The desired state of the payload at `slot` while the group is on `tier`.
+    pub(crate) fn get_goal(&self, tier: DurableTier, slot: Slot) -> Goal<'_> {
+        Goal {
+            tier,
+            upload_until: self.upload_until,
+            repack: self.repack_above.is_some_and(|version| slot.version > version),
+            restore: matches!(self.purpose, Purpose::Move | Purpose::Promotion),
+            evacuated: &self.evacuated,
+        }
+    }
+}
+
+/// Whether the payloads above `repacked_version` would be in more than twice as many packs as
+/// their size needs.
+fn is_scattered(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    repacked_version: u64,
+) -> Result<bool> {
+    let start = Slot { version: record.created_version.max(repacked_version + 1), ordinal: 0 };
+    let rows = query::list_payloads(index, group, start, SCATTER_ROW_COUNT)?;
+    // `None` stands for the pack that the demotion writes.
+    let packs: BTreeSet<_> =
+        rows.iter().map(|(_, row)| row.locations.iter().find_map(|copy| copy.pack())).collect();
+    let bytes: u64 = rows.iter().map(|(_, row)| u64::from(row.size)).sum();
+    Ok(packs.len() as u64 > 2 * bytes.div_ceil(PACK_BYTES))
+}

@@ -1,0 +1,184 @@
+//! Which copies of one payload to add and to drop. Demotion, promotion, repair, drain and
+//! compaction differ only in their [`Goal`] and [`Topology`].
+//!
+//! Invariant: [`plan_removals`] looks only at the copies that exist, and leaves three local copies
+//! or an intact archive copy. It is therefore safe whichever additions have failed.
+
+use std::collections::BTreeSet;
+
+use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId};
+use tiermem_shard::{DurableTier, PayloadRecord};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::cost::FRESH_COPY_COUNT;
+
+/// The holders and files of a shard, as its leader sees them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Topology {
+    /// Nodes that accept new copies.
+    pub eligible: BTreeSet<NodeId>,
+    /// Nodes whose copies stay, even if they are restarting. It includes `eligible`.
+    pub retained: BTreeSet<NodeId>,
+    /// Nodes whose copies are readable and must move. Copies on all other nodes are lost.
+    pub draining: BTreeSet<NodeId>,
+    /// Nodes that are short of space, and get a copy only if no other node can.
+    pub full: BTreeSet<NodeId>,
+    /// Files that are missing or corrupt.
+    pub damaged: BTreeSet<FileId>,
+}
+
+impl Topology {
+    /// Whether the copies in `file` must be replaced.
+    pub fn needs_repair(&self, file: FileId) -> bool {
+        self.damaged.contains(&file)
+            || matches!(file, FileId::Segment(segment) if !self.retained.contains(&segment.node))
+    }
+
+    /// Whether `payload` has an intact archive copy.
+    pub fn is_backed(&self, payload: &PayloadRecord) -> bool {
+        let is_intact = |copy: &Location| !self.damaged.contains(&copy.file);
+        payload.locations.iter().any(|copy| copy.pack().is_some() && is_intact(copy))
+    }
+}
+
+/// The desired state of a payload.
+#[derive(Clone, Copy, Debug)]
+pub struct Goal<'a> {
+    /// With an archive copy, it keeps one local copy on `Nvme` and none on `Archive`.
+    pub tier: DurableTier,
+    /// It is uploaded if it has no archive copy and was written at or before this time.
+    pub upload_until: Option<AgingTime>,
+    /// Its archive copy is written again.
+    pub repack: bool,
+    /// A missing local copy is rebuilt from the archive.
+    pub restore: bool,
+    /// Files that must lose their references.
+    pub evacuated: &'a BTreeSet<FileId>,
+}
+
+impl Goal<'_> {
+    fn count_required_copies(&self, is_backed: bool) -> usize {
+        match (is_backed, self.tier) {
+            (false, _) => FRESH_COPY_COUNT,
+            (true, DurableTier::Nvme) => 1,
+            (true, DurableTier::Archive) => 0,
+        }
+    }
+}
+
+/// The copies to make.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Additions {
+    /// An archive copy.
+    pub upload: bool,
+    /// A local copy on each of these nodes.
+    pub holders: Vec<NodeId>,
+    /// There are too few eligible nodes to reach the goal.
+    pub lacks_holders: bool,
+}
+
+impl Additions {
+    /// Whether there is no copy to make.
+    pub fn is_empty(&self) -> bool {
+        !self.upload && self.holders.is_empty()
+    }
+}
+
+/// The state of a local copy, from the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Condition {
+    Intact,
+    Leaving,
+    Lost,
+}
+
+fn list_local_copies(
+    payload: &PayloadRecord,
+    goal: &Goal<'_>,
+    topology: &Topology,
+) -> Vec<(Condition, NodeId, Location)> {
+    let describe_copy = |copy: &Location| {
+        let node = copy.holder()?;
+        let is_retained = topology.retained.contains(&node);
+        let condition = match () {
+            () if topology.damaged.contains(&copy.file) => Condition::Lost,
+            () if is_retained && !goal.evacuated.contains(&copy.file) => Condition::Intact,
+            () if is_retained || topology.draining.contains(&node) => Condition::Leaving,
+            () => Condition::Lost,
+        };
+        Some((condition, node, *copy))
+    };
+    payload.locations.iter().filter_map(describe_copy).collect()
+}
+
+/// Orders nodes by rendezvous hashing. The small payloads of a group prefer the same node, so a
+/// recall asks one holder. The chunks of large values spread over all nodes.
+fn rank_holder(group: &GroupKey, payload: &PayloadRecord, node: NodeId) -> u64 {
+    let is_chunk = payload.size as usize == tiermem_proto::limits::MAX_PAYLOAD_BYTES;
+    let stripe = if is_chunk { 1 + payload.id.sequence / 8 } else { 0 };
+    xxh3_64_with_seed(group.as_bytes(), stripe << 32 | u64::from(node.0))
+}
+
+/// Selects the copies that `payload` lacks.
+pub fn plan_additions(
+    group: &GroupKey,
+    payload: &PayloadRecord,
+    goal: &Goal<'_>,
+    topology: &Topology,
+) -> Additions {
+    let is_backed = topology.is_backed(payload);
+    let upload = if is_backed {
+        let is_evacuated = |copy: &Location| goal.evacuated.contains(&copy.file);
+        goal.repack || payload.locations.iter().any(|c| c.pack().is_some() && is_evacuated(c))
+    } else {
+        goal.upload_until.is_some_and(|time| payload.write_time <= time)
+    };
+    let copies = list_local_copies(payload, goal, topology);
+    let get_condition = |node: NodeId| copies.iter().find(|c| c.1 == node).map(|copy| copy.0);
+    let needs_restore = is_backed && copies.iter().all(|copy| copy.0 == Condition::Lost);
+    let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();
+    let missing_count =
+        goal.count_required_copies(is_backed || upload).saturating_sub(intact_count);
+    if missing_count == 0 || (needs_restore && !goal.restore) {
+        return Additions { upload, ..Additions::default() };
+    }
+    let mut holders: Vec<NodeId> = topology.eligible.iter().copied().collect();
+    holders.retain(|node| get_condition(*node) != Some(Condition::Intact));
+    // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
+    holders.sort_by_key(|node| {
+        let is_compacted = get_condition(*node) == Some(Condition::Leaving);
+        (!is_compacted, topology.full.contains(node), rank_holder(group, payload, *node))
+    });
+    holders.truncate(missing_count);
+    Additions { upload, lacks_holders: holders.len() < missing_count, holders }
+}
+
+/// Selects the surplus copies of `payload`, whose locations include the finished additions.
+pub fn plan_removals(
+    group: &GroupKey,
+    payload: &PayloadRecord,
+    goal: &Goal<'_>,
+    topology: &Topology,
+) -> Vec<Location> {
+    let is_backed = topology.is_backed(payload);
+    let mut copies = list_local_copies(payload, goal, topology);
+    copies.sort_by_key(|(condition, node, _)| {
+        let (is_eligible, is_full) =
+            (topology.eligible.contains(node), topology.full.contains(node));
+        (*condition, !is_eligible, is_full, rank_holder(group, payload, *node))
+    });
+    let readable_count = copies.iter().filter(|copy| copy.0 != Condition::Lost).count();
+    let required_count = goal.count_required_copies(is_backed);
+    let kept_count = if is_backed { required_count.min(readable_count) } else { required_count };
+    let mut removed: Vec<Location> = copies.iter().skip(kept_count).map(|copy| copy.2).collect();
+    if !is_backed && readable_count >= FRESH_COPY_COUNT {
+        removed.extend(payload.locations.iter().filter(|copy| copy.pack().is_some()));
+    }
+    removed
+}
+
+/// Adds copies as the shard does: each replaces the one on its node, or in the archive.
+pub fn merge_locations(locations: &mut Vec<Location>, added: &[Location]) {
+    locations.retain(|old| added.iter().all(|new| new.holder() != old.holder()));
+    locations.extend(added);
+}

@@ -1,0 +1,239 @@
+//! The thresholds that follow from the configuration and the cost model.
+
+use std::time::Duration;
+
+use tiermem_config::{Config, Prices};
+use tiermem_proto::{AgingTime, codec};
+
+use crate::cost::{self, Inputs, State, TARGET_PREFIX_BYTES};
+
+const HOT_TARGET: Duration = Duration::from_millis(1);
+const RECALL_TARGET: Duration = Duration::from_millis(50);
+const IDLE_TARGET: Duration = Duration::from_secs(1);
+const MIN_RECALL_WINDOW: Duration = Duration::from_millis(100);
+const MAX_TOUCH_GRANULARITY: Duration = Duration::from_secs(60);
+const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
+/// Increment it when a change of the code alters due times.
+const RULES_VERSION: u32 = 1;
+
+/// The placement policy of a cluster. All durations are aging time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Policy {
+    hot_window: Duration,
+    recall_window: Duration,
+    upload_delay: Duration,
+    prices: Prices,
+    archive_p99: Duration,
+}
+
+impl Policy {
+    /// The archive p99 that applies until a measurement contradicts it.
+    pub const DEFAULT_ARCHIVE_P99: Duration = Duration::from_millis(200);
+
+    /// Derives the policy from `config`.
+    pub fn new(config: &Config) -> Self {
+        let recall_window = config.policy.recall_window.max(MIN_RECALL_WINDOW);
+        Self {
+            hot_window: config.policy.hot_window.min(recall_window),
+            recall_window,
+            upload_delay: config.policy.upload_delay,
+            prices: config.prices.clone(),
+            archive_p99: Self::DEFAULT_ARCHIVE_P99,
+        }
+    }
+
+    /// Replaces the archive p99 with the result of an [`ArchiveLatencyFilter`].
+    pub fn set_archive_p99(&mut self, archive_p99: Duration) {
+        self.archive_p99 = archive_p99;
+    }
+
+    /// The prices of the tiers.
+    pub fn prices(&self) -> &Prices {
+        &self.prices
+    }
+
+    /// The idle time up to which a group needs DRAM latency.
+    pub fn hot_window(&self) -> Duration {
+        self.hot_window
+    }
+
+    /// Identifies the thresholds. Due times must be recomputed when it changes.
+    pub fn compute_fingerprint(&self) -> u64 {
+        let windows = (self.hot_window, self.recall_window, self.upload_delay);
+        let inputs = (RULES_VERSION, windows, &self.prices, classify_latency(self.archive_p99));
+        xxhash_rust::xxh3::xxh3_64(&codec::encode(&inputs))
+    }
+
+    /// The due time that a commit at `write_time` carries: no migration is needed before it.
+    pub fn compute_due_time_after_write(&self, write_time: AgingTime) -> AgingTime {
+        write_time + self.get_write_delay()
+    }
+
+    /// The shortest time from a write to a migration of its payloads.
+    pub fn get_write_delay(&self) -> Duration {
+        self.upload_delay.min(self.recall_window)
+    }
+
+    /// Touches within this time of the persisted one are not persisted.
+    pub fn get_touch_granularity(&self) -> Duration {
+        MAX_TOUCH_GRANULARITY.min(self.recall_window / 64)
+    }
+
+    /// Applies the cost model to a group that may use the archive.
+    pub fn choose_state(&self, size_bytes: u64, idle: Duration, has_nvme_space: bool) -> State {
+        let latency_target = match idle {
+            _ if idle < self.hot_window => HOT_TARGET,
+            _ if idle < self.recall_window => RECALL_TARGET,
+            _ => IDLE_TARGET,
+        };
+        // The latest touch, as a rate that decays to almost zero within the recall window.
+        let decay_seconds = self.recall_window.as_secs_f64() / 32.0;
+        let reads_per_second = (-idle.as_secs_f64() / decay_seconds).exp() / decay_seconds;
+        let inputs = Inputs {
+            size_bytes: size_bytes.max(1),
+            latency_target,
+            reads_per_month: reads_per_second * SECONDS_PER_MONTH,
+            archive_p99: self.archive_p99,
+            has_nvme_space,
+            can_use_archive: true,
+        };
+        cost::choose_state(&self.prices, &inputs)
+    }
+
+    /// The age at which an unchanged payload is uploaded, unless three local copies cost less.
+    pub fn get_upload_delay(&self) -> Option<Duration> {
+        let inputs = build_reference_inputs(self.archive_p99);
+        let estimate_cost = |state| cost::estimate_monthly_cost(state, &self.prices, &inputs);
+        (estimate_cost(State::Warm) < estimate_cost(State::Fresh)).then_some(self.upload_delay)
+    }
+
+    /// The idle time from which the archive is the best tier for a group, if there is one.
+    pub fn find_demotion_threshold(&self, size_bytes: u64) -> Option<Duration> {
+        let eighths = (1..8).map(|count| self.recall_window / 8 * count);
+        eighths
+            .chain([self.recall_window])
+            .find(|idle| self.choose_state(size_bytes, *idle, true) == State::Cold)
+    }
+
+    /// The idle time below which a group leaves the archive. It is lower than the demotion
+    /// threshold, and a slow archive does not raise it, so an outage promotes nothing.
+    pub fn find_promotion_threshold(&self, size_bytes: u64) -> Duration {
+        self.find_demotion_threshold(size_bytes).unwrap_or(self.recall_window) / 4 * 3
+    }
+}
+
+fn build_reference_inputs(archive_p99: Duration) -> Inputs {
+    Inputs {
+        size_bytes: TARGET_PREFIX_BYTES,
+        latency_target: IDLE_TARGET,
+        reads_per_month: 0.0,
+        archive_p99,
+        has_nvme_space: true,
+        can_use_archive: true,
+    }
+}
+
+/// Counts the latency targets that an archive with `archive_p99` misses.
+fn classify_latency(archive_p99: Duration) -> usize {
+    let latency = cost::estimate_latency(State::Cold, &build_reference_inputs(archive_p99));
+    [RECALL_TARGET, IDLE_TARGET].into_iter().filter(|target| latency > *target).count()
+}
+
+/// Adopts a measured archive p99 only after it has met or missed other targets than the current
+/// value for ten minutes, so that a load spike or an outage changes no threshold.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveLatencyFilter {
+    archive_p99: Duration,
+    disagreement_time: Duration,
+}
+
+impl Default for ArchiveLatencyFilter {
+    fn default() -> Self {
+        Self { archive_p99: Policy::DEFAULT_ARCHIVE_P99, disagreement_time: Duration::ZERO }
+    }
+}
+
+impl ArchiveLatencyFilter {
+    const ADOPTION_DELAY: Duration = Duration::from_secs(600);
+
+    /// Records `measured` for `elapsed` wall-clock time, and returns the p99 to plan with.
+    pub fn record_measurement(
+        &mut self,
+        measured: Option<Duration>,
+        elapsed: Duration,
+    ) -> Duration {
+        match measured.filter(|p99| classify_latency(*p99) != classify_latency(self.archive_p99)) {
+            None => self.disagreement_time = Duration::ZERO,
+            Some(_) if self.disagreement_time < Self::ADOPTION_DELAY => {
+                self.disagreement_time += elapsed;
+            }
+            Some(archive_p99) => *self = Self { archive_p99, disagreement_time: Duration::ZERO },
+        }
+        self.archive_p99
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_secs(86_400);
+
+    #[test]
+    fn demotion_threshold_follows_size_and_archive_latency() {
+        let cases = [
+            ("empty group", 0, 200, Some(62 * DAY)),
+            ("one GiB", 1 << 30, 200, Some(62 * DAY)),
+            ("fast archive, large group", 1 << 30, 5, Some(62 * DAY / 8)),
+            ("fast archive, small group", 100, 5, Some(62 * DAY / 4)),
+            ("slow archive", 1 << 20, 3000, None),
+        ];
+        for (case_name, size_bytes, p99_ms, expected) in cases {
+            let mut policy = Policy::new(&Config::default());
+            policy.set_archive_p99(Duration::from_millis(p99_ms));
+            assert_eq!(policy.find_demotion_threshold(size_bytes), expected, "case: {case_name}");
+            assert!(policy.find_promotion_threshold(size_bytes) < expected.unwrap_or(62 * DAY));
+        }
+    }
+
+    #[test]
+    fn short_recall_window_applies_to_smallest_group() {
+        let mut config = Config::default();
+        config.policy.recall_window = Duration::from_secs(1);
+        assert_eq!(Policy::new(&config).find_demotion_threshold(1), Some(Duration::from_secs(1)));
+    }
+
+    #[test]
+    fn expensive_archive_disables_uploads() {
+        let mut config = Config::default();
+        assert_eq!(Policy::new(&config).get_upload_delay(), Some(config.policy.upload_delay));
+        config.prices.archive = 0.2;
+        assert_eq!(Policy::new(&config).get_upload_delay(), None);
+    }
+
+    #[test]
+    fn fingerprint_changes_only_with_thresholds() {
+        let mut config = Config::default();
+        let mut policy = Policy::new(&config);
+        let original = policy.compute_fingerprint();
+        policy.set_archive_p99(Duration::from_millis(350));
+        assert_eq!(policy.compute_fingerprint(), original);
+        policy.set_archive_p99(Duration::from_millis(5));
+        assert_ne!(policy.compute_fingerprint(), original);
+        config.policy.time_scale = 1000.0;
+        assert_eq!(Policy::new(&config).compute_fingerprint(), original);
+        config.policy.recall_window = DAY;
+        assert_ne!(Policy::new(&config).compute_fingerprint(), original);
+    }
+
+    #[test]
+    fn latency_filter_ignores_short_outage() {
+        let (slow, minute) = (Duration::from_secs(5), Duration::from_secs(60));
+        let mut filter = ArchiveLatencyFilter::default();
+        for measured in [[Some(slow); 9], [None; 9], [Some(slow); 9]].concat() {
+            assert_eq!(filter.record_measurement(measured, minute), Policy::DEFAULT_ARCHIVE_P99);
+        }
+        filter.record_measurement(Some(slow), minute);
+        assert_eq!(filter.record_measurement(Some(slow), minute), slow);
+    }
+}

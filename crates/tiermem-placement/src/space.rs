@@ -1,0 +1,96 @@
+//! Space relief for holders that are nearly full.
+//!
+//! Relief starts at 80% and aims at 70%. Promotions stop at 80%, and untouched groups return only
+//! below 50%, so the space rule and the age rule do not undo each other.
+
+use tiermem_proto::{AgingTime, GroupKey};
+use tiermem_shard::{DurableTier, GroupRecord, Usage};
+use tiermem_storage::{Result, index::IndexRead};
+
+use crate::cost::FRESH_COPY_COUNT;
+use crate::{Context, History, Job, Purpose};
+
+const TARGET_UTILIZATION: f64 = 0.7;
+
+/// How full the NVMe tier is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    /// Groups that relief demoted may return.
+    #[default]
+    Low,
+    /// Nothing moves because of space.
+    Moderate,
+    /// Relief runs, and promotions wait.
+    High,
+    /// Commits are about to be refused, so relief ignores residencies and holds.
+    Critical,
+}
+
+impl Pressure {
+    /// Classifies a utilization between 0 and 1.
+    pub fn classify(utilization: f64) -> Self {
+        match utilization {
+            ..0.5 => Self::Low,
+            ..0.8 => Self::Moderate,
+            ..0.95 => Self::High,
+            _ => Self::Critical,
+        }
+    }
+}
+
+/// Combines the utilizations of the eligible holders: their mean, or that of the third emptiest if
+/// it is higher, because a commit needs three.
+pub fn combine_utilizations(mut utilizations: Vec<f64>) -> f64 {
+    utilizations.sort_by(f64::total_cmp);
+    let third = utilizations.iter().take(FRESH_COPY_COUNT).next_back();
+    let mean = utilizations.iter().sum::<f64>() / utilizations.len().max(1) as f64;
+    mean.max(third.copied().unwrap_or(0.0))
+}
+
+fn count_local_bytes(usage: Usage) -> u64 {
+    usage.fresh_bytes * FRESH_COPY_COUNT as u64 + usage.warm_bytes
+}
+
+/// Plans jobs that free the share of the local copies of `groups` by which `utilization` exceeds
+/// the target. It uploads first, which keeps the latency targets, and then drops the last local
+/// copies. Both go coldest first.
+pub fn plan_relief(
+    index: &dyn IndexRead,
+    mut groups: Vec<(GroupKey, GroupRecord)>,
+    utilization: f64,
+    can_upload: bool,
+    context: &Context<'_>,
+) -> Result<Vec<Job>> {
+    groups.retain(|(_, record)| count_local_bytes(record.usage) > 0);
+    groups.sort_by_key(|(_, record)| record.placement.last_access_time);
+    let local_bytes: u64 = groups.iter().map(|(_, record)| count_local_bytes(record.usage)).sum();
+    let excess_share = (1.0 - TARGET_UTILIZATION / utilization).max(0.0);
+    let mut excess_bytes = (local_bytes as f64 * excess_share).ceil() as u64;
+    let mut jobs = vec![None; groups.len()];
+    for ((group, record), job) in groups.iter().zip(&mut jobs) {
+        let fresh_bytes = record.usage.fresh_bytes;
+        if can_upload && excess_bytes > 0 && fresh_bytes > 0 {
+            excess_bytes = excess_bytes.saturating_sub(fresh_bytes * (FRESH_COPY_COUNT as u64 - 1));
+            *job = Some(Job::upload(group, record, Purpose::SpaceRelief, context.now)?);
+        }
+    }
+    for ((group, record), job) in groups.iter().zip(&mut jobs) {
+        let placement = &record.placement;
+        let is_damped = placement.tier == DurableTier::Nvme
+            && (placement.hold_time.is_some()
+                || History::decode(&placement.history)?.residency_end > context.now);
+        let uploaded_bytes = if can_upload { record.usage.fresh_bytes } else { 0 };
+        let freed_bytes = record.usage.warm_bytes + uploaded_bytes;
+        let is_allowed = !is_damped || context.pressure == Pressure::Critical;
+        if excess_bytes > 0 && freed_bytes > 0 && is_allowed {
+            excess_bytes = excess_bytes.saturating_sub(freed_bytes);
+            *job = Some(Job {
+                target: (placement.tier == DurableTier::Nvme).then_some(DurableTier::Archive),
+                upload_until: can_upload.then_some(AgingTime::NEVER),
+                estimated_bytes: uploaded_bytes,
+                ..Job::demote(index, group, record, Purpose::SpaceRelief)?
+            });
+        }
+    }
+    Ok(jobs.into_iter().flatten().collect())
+}
