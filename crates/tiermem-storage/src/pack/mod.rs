@@ -1,79 +1,206 @@
-//! The archive tier: immutable, self-describing packs in an object store.
-#![allow(unused_variables, clippy::unused_async)]
+//! The archive tier: immutable, self-describing packs in an object store. Invariants:
+//! - An upload never replaces an object, and a name is derived from a [`PackId`], which is never
+//!   reused. So a late PUT or DELETE cannot affect another pack.
+//! - Every returned payload has passed its checksum.
+//! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
+mod client;
+mod coalesce;
+mod connect;
+mod format;
+mod latency;
+mod retry;
+mod single_flight;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::ObjectStore;
-use tiermem_proto::{BootId, GroupKey, PackId, ShardId, api::ArchiveTraffic};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{GetRange, ObjectStore};
+use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::{BootId, PackId, ShardId, api::ArchiveTraffic};
+use tokio::sync::Semaphore;
 
+use self::client::{ArchiveClient, FetchedRange};
+use self::coalesce::{MAX_RANGE_BYTES, PlannedRange, plan_ranges};
+pub use self::connect::connect;
+pub use self::format::PackBuilder;
+use self::format::{FOOTER_BYTES, Footer, format_pack_path, format_shard_prefix, parse_pack_path};
+use self::single_flight::SingleFlight;
 use crate::scheduler::Priority;
-use crate::{DirectoryEntry, Extent, Payload, Result};
+use crate::{DirectoryEntry, Extent, Result, StorageError};
 
-/// Assembles one pack in memory. Payloads are stored in the order in which they are added.
-#[derive(Default)]
-pub struct PackBuilder {}
-
-impl PackBuilder {
-    /// Verifies `payload` against its checksum, adds it and returns its offset.
-    pub fn add(&mut self, group: &GroupKey, payload: Payload) -> Result<u64> {
-        todo!()
-    }
-
-    /// The payload bytes added so far.
-    pub fn payload_bytes(&self) -> u64 {
-        todo!()
-    }
-}
+/// The most concurrent GETs of one read.
+const MAX_PARALLEL_RANGES: usize = 16;
+/// The bytes that background GETs may have in flight, so that they leave bandwidth to recalls.
+const BACKGROUND_BYTES: usize = 16 << 20;
+/// The least that a background GET counts toward that limit, which bounds the connections.
+const MIN_BACKGROUND_GET_BYTES: u64 = 128 << 10;
+/// The first GET of `read_directory`. It holds the directory of about 8,000 payloads.
+const DIRECTORY_PREFETCH_BYTES: u64 = 256 << 10;
 
 /// The packs of one cluster.
-pub struct PackStore {}
+pub struct PackStore {
+    client: Arc<ArchiveClient>,
+    cluster_id: BootId,
+    single_flight: SingleFlight,
+    background_bytes: Semaphore,
+}
 
 impl PackStore {
     /// Uses the keys of `store` that belong to `cluster_id`.
+    ///
+    /// `store` reports that it is full with HTTP status 507, or with an error whose source is
+    /// [`StorageError::Full`].
     pub fn new(store: Arc<dyn ObjectStore>, cluster_id: BootId) -> Self {
-        todo!()
+        Self {
+            client: Arc::new(ArchiveClient::new(store)),
+            cluster_id,
+            single_flight: SingleFlight::default(),
+            background_bytes: Semaphore::new(BACKGROUND_BYTES),
+        }
     }
 
     /// Uploads a pack and returns its size. After an error the pack may exist, now or later.
     pub async fn upload(&self, pack: PackId, builder: PackBuilder) -> Result<u64> {
-        todo!()
+        let (body, footer) = builder.finish(pack);
+        let size = body.content_length() as u64;
+        let path = format_pack_path(self.cluster_id, pack);
+        self.client.create(&path, body, &footer.encode()).await?;
+        Ok(size)
     }
 
     /// Reads and verifies `extents`, in order. Neighboring extents share one ranged GET,
     /// concurrent readers of the same bytes share one fetch, and slow GETs are hedged.
+    ///
+    /// Each result owns its buffer, so keeping one does not retain the others.
     pub async fn read(
         &self,
         pack: PackId,
         extents: &[Extent],
         priority: Priority,
     ) -> Result<Vec<Bytes>> {
-        todo!()
+        let mut payloads = vec![Bytes::new(); extents.len()];
+        let mut reads = stream::iter(plan_ranges(extents))
+            .map(|planned| self.read_range(pack, planned, extents, priority))
+            .buffer_unordered(MAX_PARALLEL_RANGES);
+        while let Some(range_payloads) = reads.try_next().await? {
+            for (index, payload) in range_payloads {
+                payloads[index] = payload;
+            }
+        }
+        Ok(payloads)
+    }
+
+    async fn read_range(
+        &self,
+        pack: PackId,
+        planned: PlannedRange,
+        extents: &[Extent],
+        priority: Priority,
+    ) -> Result<Vec<(usize, Bytes)>> {
+        let extract_payloads = |fetched: FetchedRange| -> Result<Vec<_>> {
+            let extract =
+                |index| Ok((index, self.extract_payload(pack, &fetched, extents[index])?));
+            planned.extent_indexes.iter().copied().map(extract).collect()
+        };
+        match extract_payloads(self.fetch_range(pack, planned.range.clone(), priority).await?) {
+            Ok(payloads) => Ok(payloads),
+            // Damage in transit must not be reported as damage to the only durable copy.
+            Err(_) => {
+                extract_payloads(self.fetch_range(pack, planned.range.clone(), priority).await?)
+            }
+        }
+    }
+
+    async fn fetch_range(
+        &self,
+        pack: PackId,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<FetchedRange> {
+        let is_urgent = matches!(priority, Priority::Foreground | Priority::Promotion);
+        let _permit = if is_urgent {
+            None
+        } else {
+            let weight = (range.end - range.start).clamp(MIN_BACKGROUND_GET_BYTES, MAX_RANGE_BYTES);
+            let permit = self.background_bytes.acquire_many(weight as u32).await;
+            Some(permit.expect("the semaphore is never closed"))
+        };
+        let (client, cluster_id) = (self.client.clone(), self.cluster_id);
+        let get_range = GetRange::Bounded(range.clone());
+        let fetch = async move {
+            client.get(&format_pack_path(cluster_id, pack), get_range, is_urgent).await
+        };
+        self.single_flight.join_or_start(pack, range, is_urgent, fetch).await
+    }
+
+    fn extract_payload(
+        &self,
+        pack: PackId,
+        fetched: &FetchedRange,
+        extent: Extent,
+    ) -> Result<Bytes> {
+        let Extent { offset, size, checksum } = extent;
+        let data = &fetched.data[(offset - fetched.offset) as usize..][..size as usize];
+        let actual = compute_checksum(data);
+        if actual != checksum {
+            return Err(StorageError::Corrupt(format!(
+                "the {size} bytes at offset {offset} of pack {} have checksum {actual:#010x}, \
+                 expected {checksum:#010x}",
+                format_pack_path(self.cluster_id, pack)
+            )));
+        }
+        let is_whole_buffer = data.len() == fetched.data.len();
+        Ok(if is_whole_buffer { fetched.data.clone() } else { Bytes::copy_from_slice(data) })
     }
 
     /// Lists the payloads of a pack.
     pub async fn read_directory(&self, pack: PackId) -> Result<Vec<DirectoryEntry>> {
-        todo!()
+        let path = format_pack_path(self.cluster_id, pack);
+        let mut suffix =
+            self.client.get(&path, GetRange::Suffix(DIRECTORY_PREFETCH_BYTES), false).await?;
+        let footer = Footer::decode(&path, &suffix.data)?;
+        if footer.directory_offset < suffix.offset {
+            suffix =
+                self.client.get(&path, GetRange::Offset(footer.directory_offset), false).await?;
+        }
+        let start = footer.directory_offset.saturating_sub(suffix.offset) as usize;
+        let end = suffix.data.len().saturating_sub(FOOTER_BYTES);
+        // An offset outside the object selects no bytes, which fail the checksum.
+        footer.decode_directory(&path, pack, suffix.data.get(start..end).unwrap_or_default())
     }
 
-    /// Lists the packs that `shard` wrote, with their sizes.
+    /// Lists the packs that `shard` wrote, with their sizes, in the order of their IDs. Objects
+    /// with other names are ignored.
     pub async fn list_packs(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
-        todo!()
+        let objects = self.client.list(&format_shard_prefix(self.cluster_id, shard)).await?;
+        let mut packs: Vec<_> = objects
+            .iter()
+            .filter_map(|object| {
+                Some((parse_pack_path(self.cluster_id, shard, &object.location)?, object.size))
+            })
+            .collect();
+        packs.sort_unstable();
+        Ok(packs)
     }
 
     /// Deletes a released pack. An absent pack is not an error.
     pub async fn delete(&self, pack: PackId) -> Result<()> {
-        todo!()
+        self.client.delete(&format_pack_path(self.cluster_id, pack)).await
     }
 
     /// The smoothed p99 of the time to the first byte of a GET; `None` without enough samples.
     pub fn get_latency_p99(&self) -> Option<Duration> {
-        todo!()
+        self.client.latency.lock().get_p99()
     }
 
     /// The requests and bytes since the node started.
     pub fn get_traffic(&self) -> ArchiveTraffic {
-        todo!()
+        *self.client.traffic.lock()
     }
 }

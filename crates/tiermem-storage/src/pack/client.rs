@@ -1,0 +1,208 @@
+//! Object store requests with retries, latency samples and traffic counters.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::{
+    GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path,
+};
+use parking_lot::Mutex;
+use tiermem_proto::api::ArchiveTraffic;
+use tokio::time::{Instant, sleep};
+
+use super::latency::LatencyTracker;
+use super::retry::{AttemptError, Overlap, Progress, run_attempts};
+use crate::{Result, StorageError};
+
+const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of the first PUT attempt is this plus the transfer time at the rate below. It
+/// doubles with each attempt.
+const BASE_PUT_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_PUT_BYTES_PER_SECOND: u64 = 512 << 10;
+const LIST_PAGE_LENGTH: usize = 1000;
+
+/// The result of a GET.
+#[derive(Clone)]
+pub(super) struct FetchedRange {
+    /// The position of `data` in the object.
+    pub offset: u64,
+    /// Owns a buffer of exactly its length.
+    pub data: Bytes,
+}
+
+pub(super) struct ArchiveClient {
+    store: Arc<dyn ObjectStore>,
+    pub latency: Mutex<LatencyTracker>,
+    pub traffic: Mutex<ArchiveTraffic>,
+}
+
+impl ArchiveClient {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self { store, latency: Mutex::default(), traffic: Mutex::default() }
+    }
+
+    fn overlap_on_stall(&self) -> Overlap<'static> {
+        let stall_delay = MIN_STALL_DELAY.max(2 * self.latency.lock().get_hedge_delay());
+        Overlap { stall_delay: Some(stall_delay), hedge: None }
+    }
+
+    pub async fn get(&self, path: &Path, range: GetRange, is_hedged: bool) -> Result<FetchedRange> {
+        let try_acquire_hedge = || self.latency.lock().try_acquire_hedge();
+        let mut overlap = self.overlap_on_stall();
+        if is_hedged {
+            overlap.hedge = Some((self.latency.lock().get_hedge_delay(), &try_acquire_hedge));
+        }
+        let progress = Progress::default();
+        let start_time = Instant::now();
+        let fetched = run_attempts(&|| format!("GET {path}"), overlap, &progress, |_| {
+            self.attempt_get(path, range.clone(), &progress)
+        })
+        .await?;
+        if let Some(first_byte_time) = progress.get_first_time() {
+            self.latency.lock().record_sample(Instant::now(), first_byte_time - start_time);
+        }
+        Ok(fetched)
+    }
+
+    async fn attempt_get(
+        &self,
+        path: &Path,
+        range: GetRange,
+        progress: &Progress,
+    ) -> Result<FetchedRange, AttemptError> {
+        self.traffic.lock().get_requests += 1;
+        let options = GetOptions { range: Some(range.clone()), ..GetOptions::default() };
+        let response = self.store.get_opts(path, options).await?;
+        progress.record();
+        let size = response.meta.size;
+        let Range { start, end } = match range {
+            GetRange::Bounded(range) => range,
+            GetRange::Offset(start) => start.min(size)..size,
+            GetRange::Suffix(length) => size.saturating_sub(length)..size,
+        };
+        if end > size {
+            let message = format!("pack {path} has {size} bytes, expected at least {end}");
+            return Err(StorageError::Corrupt(message).into());
+        }
+        let length = (end - start) as usize;
+        let mut data = Vec::with_capacity(length);
+        let mut body = response.into_stream();
+        while let Some(chunk) = body.try_next().await? {
+            progress.record();
+            self.traffic.lock().downloaded_bytes += chunk.len() as u64;
+            data.extend_from_slice(&chunk);
+        }
+        if data.len() != length {
+            let reason = format!("the response body has {} bytes, expected {length}", data.len());
+            return Err(AttemptError::Transient(reason));
+        }
+        Ok(FetchedRange { offset: start, data: data.into() })
+    }
+
+    /// Creates an object that ends with `footer`, and never replaces one. An existing object with
+    /// the same footer counts as success: an earlier attempt may complete without a response.
+    pub async fn create(&self, path: &Path, body: PutPayload, footer: &[u8]) -> Result<()> {
+        let transfer_time = body.content_length() as u64 / MIN_PUT_BYTES_PER_SECOND;
+        let first_timeout = BASE_PUT_TIMEOUT + Duration::from_secs(transfer_time);
+        let (body, progress) = (&body, &Progress::default());
+        let start_attempt = |attempt_index: u32| async move {
+            let timeout = first_timeout * (1 << attempt_index);
+            tokio::select! {
+                biased;
+                result = self.attempt_create(path, body.clone(), footer, progress) => result,
+                () = sleep(timeout) => {
+                    Err(AttemptError::Transient(format!("no response for {timeout:?}")))
+                }
+            }
+        };
+        let description = || format!("PUT {path}");
+        tokio::select! {
+            biased;
+            result = run_attempts(&description, Overlap::default(), progress, start_attempt) => result,
+            never = self.probe_liveness(path, progress) => match never {},
+        }
+    }
+
+    async fn attempt_create(
+        &self,
+        path: &Path,
+        body: PutPayload,
+        footer: &[u8],
+        progress: &Progress,
+    ) -> Result<(), AttemptError> {
+        let size = body.content_length() as u64;
+        self.traffic.lock().put_requests += 1;
+        match self.store.put_opts(path, body, PutMode::Create.into()).await {
+            Ok(_) => {}
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                match self.attempt_get(path, GetRange::Suffix(footer.len() as u64), progress).await
+                {
+                    Ok(existing) if existing.data == footer => {}
+                    Ok(_) => {
+                        let message = format!("pack {path} already exists with other contents");
+                        return Err(StorageError::Corrupt(message).into());
+                    }
+                    // S3 also reports a conflict while an earlier attempt is still running.
+                    Err(AttemptError::Final(StorageError::NotFound(reason))) => {
+                        return Err(AttemptError::Transient(reason));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            Err(error) => return Err(error.into()),
+        }
+        self.traffic.lock().uploaded_bytes += size;
+        Ok(())
+    }
+
+    /// A PUT reports no progress, so HEAD requests tell a slow transfer from an unreachable archive.
+    async fn probe_liveness(&self, path: &Path, progress: &Progress) -> std::convert::Infallible {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let probe = |_| async {
+                self.traffic.lock().get_requests += 1;
+                Ok(self.store.head(path).await?)
+            };
+            let (overlap, probe_progress) = (self.overlap_on_stall(), Progress::default());
+            let result = run_attempts(&String::new, overlap, &probe_progress, probe).await;
+            if matches!(result, Ok(_) | Err(StorageError::NotFound(_))) {
+                progress.record();
+            }
+        }
+    }
+
+    pub async fn delete(&self, path: &Path) -> Result<()> {
+        let start_attempt = |_| async {
+            self.traffic.lock().delete_requests += 1;
+            Ok(self.store.delete(path).await?)
+        };
+        let (overlap, progress) = (self.overlap_on_stall(), Progress::default());
+        match run_attempts(&|| format!("DELETE {path}"), overlap, &progress, start_attempt).await {
+            Err(StorageError::NotFound(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    pub async fn list(&self, prefix: &Path) -> Result<Vec<ObjectMeta>> {
+        let progress = Progress::default();
+        let start_attempt = |_| async {
+            self.traffic.lock().list_requests += 1;
+            let mut objects = Vec::new();
+            let mut listing = self.store.list(Some(prefix));
+            while let Some(object) = listing.try_next().await? {
+                progress.record();
+                if !objects.is_empty() && objects.len() % LIST_PAGE_LENGTH == 0 {
+                    self.traffic.lock().list_requests += 1;
+                }
+                objects.push(object);
+            }
+            Ok(objects)
+        };
+        let overlap = self.overlap_on_stall();
+        run_attempts(&|| format!("LIST {prefix}"), overlap, &progress, start_attempt).await
+    }
+}

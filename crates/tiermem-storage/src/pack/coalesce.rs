@@ -1,0 +1,67 @@
+//! Plans the ranged GETs of a read.
+
+use std::ops::Range;
+
+use crate::Extent;
+
+/// The longest gap that one GET spans. At 100 MB/s it takes 10 ms, a tenth of a GET's latency.
+const MAX_GAP_BYTES: u64 = 1 << 20;
+/// The longest GET. One connection limits throughput, so larger reads use parallel ranges.
+pub(super) const MAX_RANGE_BYTES: u64 = 4 << 20;
+
+/// One GET and the extents that it covers entirely.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct PlannedRange {
+    pub range: Range<u64>,
+    /// Indexes into the extents of the read.
+    pub extent_indexes: Vec<usize>,
+}
+
+/// Covers `extents`, which may be unordered or repeated, with few ranges.
+pub(super) fn plan_ranges(extents: &[Extent]) -> Vec<PlannedRange> {
+    let mut indexes: Vec<usize> = (0..extents.len()).filter(|i| extents[*i].size > 0).collect();
+    indexes.sort_by_key(|index| extents[*index].offset);
+    let mut plan: Vec<PlannedRange> = Vec::new();
+    for index in indexes {
+        let start = extents[index].offset;
+        let end = start + u64::from(extents[index].size);
+        match plan.last_mut() {
+            Some(PlannedRange { range, extent_indexes })
+                if start <= range.end + MAX_GAP_BYTES && end - range.start <= MAX_RANGE_BYTES =>
+            {
+                range.end = range.end.max(end);
+                extent_indexes.push(index);
+            }
+            _ => plan.push(PlannedRange { range: start..end, extent_indexes: vec![index] }),
+        }
+    }
+    plan
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plan_ranges_returns_expected_ranges() {
+        const MIB: u64 = 1 << 20;
+        let five_payloads = (0..5).map(|index| (index * MIB, MIB)).collect();
+        let cases = [
+            ("no extent", vec![], vec![]),
+            ("empty extent", vec![(7, 0)], vec![]),
+            ("unordered and repeated", vec![(10, 5), (0, 10), (10, 5)], vec![(0, 15)]),
+            ("longest gap", vec![(0, 1), (MIB + 1, 1)], vec![(0, MIB + 2)]),
+            ("longer gap", vec![(0, 1), (MIB + 2, 1)], vec![(0, 1), (MIB + 2, MIB + 3)]),
+            ("large read", five_payloads, vec![(0, 4 * MIB), (4 * MIB, 5 * MIB)]),
+        ];
+        for (case_name, extents, expected) in cases {
+            let extents: Vec<_> = extents
+                .into_iter()
+                .map(|(offset, size)| Extent { offset, size: size as u32, checksum: 0 })
+                .collect();
+            let plan = plan_ranges(&extents);
+            let ranges: Vec<_> = plan.iter().map(|get| (get.range.start, get.range.end)).collect();
+            assert_eq!(ranges, expected, "case: {case_name}");
+        }
+    }
+}

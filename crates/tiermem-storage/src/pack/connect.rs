@@ -1,0 +1,138 @@
+//! Opens an S3 bucket.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpClient, HttpConnector};
+use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
+use object_store::{path::Path, prefix::PrefixStore};
+use reqwest::Url;
+
+use crate::{Result, StorageError};
+
+/// Supplies one configured client to `object_store`.
+#[derive(Debug)]
+struct FixedConnector(reqwest::Client);
+
+impl HttpConnector for FixedConnector {
+    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.0.clone()))
+    }
+}
+
+/// Opens `url` (`s3://bucket/prefix`) without sending a request.
+///
+/// For AWS itself, the credentials come from the `AWS_*` environment variables or else from the
+/// instance role. With an `endpoint`, or `AWS_ENDPOINT_URL`, they come only from the environment,
+/// and requests are unsigned if it has none. A loopback endpoint never uses a proxy.
+pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>> {
+    let (bucket, prefix) = parse_bucket_url(url)?;
+    // An error means that the process already has a provider.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+
+    let mut builder = AmazonS3Builder::from_env();
+    let endpoint = endpoint
+        .map(str::to_owned)
+        .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
+        .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
+    if let Some(endpoint) = endpoint {
+        builder = configure_endpoint(&builder, &endpoint)?;
+    }
+    // `PackStore` owns timeouts and retries. Signing the body would hash each pack on a runtime
+    // thread, and the pack has its own checksums.
+    let store = builder
+        .with_bucket_name(bucket)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+        .with_unsigned_payload(true)
+        .with_disable_bulk_delete(true)
+        .build()
+        .map_err(|error| {
+            StorageError::Fatal(format!("cannot open archive.url {url:?}: {error}"))
+        })?;
+    Ok(Arc::new(PrefixStore::new(store, prefix)))
+}
+
+fn parse_bucket_url(url: &str) -> Result<(&str, Path)> {
+    let parsed = url.strip_prefix("s3://").and_then(|location| {
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let is_valid_bucket = bucket.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && bucket.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+        is_valid_bucket.then_some((bucket, Path::parse(prefix).ok()?))
+    });
+    parsed.ok_or_else(|| {
+        StorageError::Fatal(format!("archive.url is {url:?}, expected s3://BUCKET/PREFIX"))
+    })
+}
+
+/// Takes only the region and static credentials from `environment`, so that no credential
+/// service is ever contacted.
+fn configure_endpoint(environment: &AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
+    use AmazonS3ConfigKey::{AccessKeyId, Region, SecretAccessKey, Token};
+    let url = Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    let url = url.ok_or_else(|| {
+        StorageError::Fatal(format!(
+            "archive.endpoint is {endpoint:?}, expected http://HOST:PORT or https://HOST"
+        ))
+    })?;
+
+    let mut builder = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true);
+    let get_variable = |key| environment.get_config_value(&key).filter(|value| !value.is_empty());
+    for key in [Region, AccessKeyId, SecretAccessKey, Token] {
+        if let Some(value) = get_variable(key) {
+            builder = builder.with_config(key, value);
+        }
+    }
+    if get_variable(AccessKeyId).is_none() && get_variable(SecretAccessKey).is_none() {
+        // The empty static key replaces the instance metadata provider.
+        builder =
+            builder.with_skip_signature(true).with_access_key_id("").with_secret_access_key("");
+    }
+
+    let mut client = reqwest::Client::builder().http1_only();
+    if is_loopback(&url) {
+        client = client.no_proxy();
+    }
+    if url.scheme() == "http" {
+        // Plain HTTP must work on a machine without a certificate store.
+        client = client.tls_certs_only([]);
+    }
+    let client = client.build().map_err(|error| {
+        StorageError::Fatal(format!("cannot create an HTTP client for {endpoint:?}: {error}"))
+    })?;
+    Ok(builder.with_http_connector(FixedConnector(client)))
+}
+
+fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let address = host.parse::<IpAddr>();
+    host == "localhost" || address.is_ok_and(|ip| ip.is_loopback() || ip.is_unspecified())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_locations_name_the_key_and_the_value() {
+        let endpoint = "http://127.0.0.1:0";
+        for url in ["", "bucket", "s3://", "s3:///prefix", "gs://bucket", "s3://bucket/../x"] {
+            let message = connect(url, Some(endpoint)).unwrap_err().to_string();
+            assert!(message.contains(&format!("archive.url is {url:?}")), "{message}");
+        }
+        for endpoint in ["", "127.0.0.1:0", "localhost:0", "ftp://127.0.0.1:0"] {
+            let message = connect("s3://bucket", Some(endpoint)).unwrap_err().to_string();
+            assert!(message.contains(&format!("archive.endpoint is {endpoint:?}")), "{message}");
+        }
+    }
+
+    #[test]
+    fn loopback_hosts_are_recognized() {
+        let cases = [("localhost", true), ("127.0.0.9", true), ("[::1]", true), ("s3.test", false)];
+        for (host, expected) in cases {
+            let url = Url::parse(&format!("http://{host}")).unwrap();
+            assert_eq!(is_loopback(&url), expected, "host: {host}");
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Tests over an in-memory object store. `tiermem-archive` tests the pack store under HTTP faults.
+
+use futures::future::try_join_all;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStoreExt, memory::InMemory};
+use tiermem_proto::{Epoch, GroupKey, PayloadId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::*;
+use crate::Payload;
+
+const CLUSTER_ID: BootId = BootId([1; 16]);
+const PACK: PackId =
+    PackId { shard: ShardId(1), epoch: Epoch(7), boot: BootId([2; 16]), ordinal: 0 };
+const LATENCY: Duration = Duration::from_millis(100);
+const HANG: Duration = Duration::from_secs(3600);
+
+struct Fixture {
+    objects: Arc<ThrottledStore<InMemory>>,
+    packs: PackStore,
+    entries: Vec<DirectoryEntry>,
+    extents: Vec<Extent>,
+    payloads: Vec<Bytes>,
+}
+
+fn build_pack(sizes: &[usize]) -> (PackBuilder, Vec<DirectoryEntry>, Vec<Bytes>) {
+    let mut builder = PackBuilder::default();
+    let (mut entries, mut payloads) = (Vec::new(), Vec::new());
+    for (index, size) in sizes.iter().enumerate() {
+        let group = GroupKey::new("tenant", "namespace", &(index / 3).to_string());
+        let data: Bytes = (0..*size).map(|position| (position % 251 + index) as u8).collect();
+        let id = PayloadId { boot: PACK.boot, sequence: index as u64 };
+        let checksum = compute_checksum(&data);
+        let offset = builder.add(&group, Payload { id, checksum, data: data.clone() }).unwrap();
+        let extent = Extent { offset, size: *size as u32, checksum };
+        entries.push(DirectoryEntry { group, id, extent });
+        payloads.push(data);
+    }
+    (builder, entries, payloads)
+}
+
+impl Fixture {
+    async fn upload(sizes: &[usize]) -> Self {
+        let config = ThrottleConfig { wait_get_per_call: LATENCY, ..ThrottleConfig::default() };
+        let objects = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        let packs = PackStore::new(objects.clone(), CLUSTER_ID);
+        let (builder, entries, payloads) = build_pack(sizes);
+        packs.upload(PACK, builder).await.unwrap();
+        let extents = entries.iter().map(|entry| entry.extent).collect();
+        Self { objects, packs, entries, extents, payloads }
+    }
+
+    async fn read_all(&self) -> Result<Vec<Bytes>> {
+        self.packs.read(PACK, &self.extents, Priority::Foreground).await
+    }
+
+    fn set_get_latency(&self, latency: Duration) {
+        self.objects.config_mut(|config| config.wait_get_per_call = latency);
+    }
+
+    async fn modify_pack(&self, modify: impl FnOnce(&mut Vec<u8>)) {
+        let path = format_pack_path(CLUSTER_ID, PACK);
+        let mut bytes = self.objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+        modify(&mut bytes);
+        self.objects.put(&path, bytes.into()).await.unwrap();
+    }
+}
+
+#[test]
+fn futures_are_send() {
+    fn assert_send(_: impl Send) {}
+    let packs = PackStore::new(Arc::new(InMemory::new()), CLUSTER_ID);
+    assert_send(packs.upload(PACK, PackBuilder::default()));
+    assert_send(packs.read(PACK, &[], Priority::Foreground));
+    assert_send((packs.read_directory(PACK), packs.list_packs(PACK.shard), packs.delete(PACK)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_round_trip_with_few_parallel_gets() {
+    let cases = [
+        ("empty pack", vec![], 0),
+        ("small group", vec![1, 700, 40_000, 9], 1),
+        ("directory longer than the prefetch", vec![3; 30_000], 1),
+        ("large payloads", vec![1 << 20; 9], 3),
+    ];
+    for (case_name, sizes, expected_get_count) in cases {
+        let mut fixture = Fixture::upload(&sizes).await;
+        fixture.extents.reverse();
+        fixture.payloads.reverse();
+        let start_time = Instant::now();
+        let payloads = fixture.read_all().await.unwrap();
+        assert!(start_time.elapsed() < 2 * LATENCY, "case: {case_name}");
+        assert!(payloads == fixture.payloads, "case: {case_name}");
+        assert!(payloads.iter().all(Bytes::is_unique), "case: {case_name}");
+        assert_eq!(fixture.packs.get_traffic().get_requests, expected_get_count);
+        assert_eq!(fixture.packs.read_directory(PACK).await.unwrap(), fixture.entries);
+    }
+}
+
+#[test]
+fn builder_refuses_a_damaged_payload() {
+    let mut builder = PackBuilder::default();
+    let id = PayloadId { boot: PACK.boot, sequence: 0 };
+    let payload = Payload { id, checksum: 1, data: Bytes::from_static(b"data") };
+    let result = builder.add(&GroupKey::new("t", "n", "g"), payload);
+    assert!(matches!(result, Err(StorageError::Corrupt(_))), "{result:?}");
+    assert_eq!(builder.payload_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_is_idempotent_and_never_replaces_a_pack() {
+    let fixture = Fixture::upload(&[10, 20]).await;
+    fixture.packs.upload(PACK, build_pack(&[10, 20]).0).await.unwrap();
+    let result = fixture.packs.upload(PACK, build_pack(&[20, 10]).0).await;
+    assert!(matches!(result, Err(StorageError::Corrupt(_))), "{result:?}");
+    assert_eq!(fixture.read_all().await.unwrap(), fixture.payloads);
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_covers_one_shard_of_one_cluster() {
+    let Fixture { objects, packs, .. } = &Fixture::upload(&[10]).await;
+    packs.upload(PackId { shard: ShardId(10), ..PACK }, build_pack(&[1]).0).await.unwrap();
+    let other_cluster = PackStore::new(objects.clone(), BootId([9; 16]));
+    other_cluster.upload(PackId { ordinal: 1, ..PACK }, build_pack(&[1]).0).await.unwrap();
+    let foreign_path = format!("{}/notes.pack", format_shard_prefix(CLUSTER_ID, PACK.shard));
+    objects.put(&foreign_path.into(), "text".into()).await.unwrap();
+
+    let size = objects.head(&format_pack_path(CLUSTER_ID, PACK)).await.unwrap().size;
+    assert_eq!(packs.list_packs(PACK.shard).await.unwrap(), [(PACK, size)]);
+    packs.delete(PACK).await.unwrap();
+    packs.delete(PACK).await.unwrap();
+    assert_eq!(packs.list_packs(PACK.shard).await.unwrap(), []);
+    assert!(matches!(packs.read_directory(PACK).await, Err(StorageError::NotFound(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_bit_flip_and_truncation_is_detected() {
+    let size = Fixture::upload(&[5, 6]).await.packs.get_traffic().uploaded_bytes as usize;
+    for position in 0..size {
+        for is_truncation in [false, true] {
+            let fixture = Fixture::upload(&[5, 6]).await;
+            fixture
+                .modify_pack(|bytes| match is_truncation {
+                    true => bytes.truncate(position),
+                    false => bytes[position] ^= 1,
+                })
+                .await;
+            let error = match position < 11 {
+                true => fixture.read_all().await.unwrap_err(),
+                false => fixture.packs.read_directory(PACK).await.unwrap_err(),
+            };
+            assert!(matches!(error, StorageError::Corrupt(_)), "position {position}: {error:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unknown_format_version_is_named() {
+    let fixture = Fixture::upload(&[5]).await;
+    let footer = Footer { directory_offset: 0, directory_checksum: 0, format_version: 2 };
+    fixture.modify_pack(|bytes| *bytes = footer.encode()).await;
+    let error = fixture.packs.read_directory(PACK).await.unwrap_err();
+    assert!(matches!(&error, StorageError::Fatal(text) if text.contains("format version 2")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_readers_share_a_get_that_outlives_its_initiator() {
+    let fixture = Fixture::upload(&[10, 20, 30]).await;
+    let read_one = |extent| fixture.packs.read(PACK, extent, Priority::Foreground);
+    let (cancelled, results) = tokio::join!(
+        biased;
+        timeout(LATENCY / 2, fixture.read_all()),
+        try_join_all(fixture.extents.chunks(1).map(read_one))
+    );
+    assert!(cancelled.is_err());
+    assert_eq!(results.unwrap().concat(), fixture.payloads);
+    assert_eq!(fixture.packs.get_traffic().get_requests, 1);
+    fixture.read_all().await.unwrap();
+    assert_eq!(fixture.packs.get_traffic().get_requests, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_get_is_hedged_or_retried() {
+    for (priority, expected_ms) in [(Priority::Foreground, 350), (Priority::Scrub, 1100)] {
+        let fixture = Fixture::upload(&[10]).await;
+        fixture.set_get_latency(HANG);
+        let start_time = Instant::now();
+        let (result, ()) =
+            tokio::join!(fixture.packs.read(PACK, &fixture.extents, priority), async {
+                sleep(LATENCY).await;
+                fixture.set_get_latency(LATENCY);
+            });
+        assert_eq!(result.unwrap(), fixture.payloads);
+        assert_eq!(start_time.elapsed().as_millis(), expected_ms, "priority: {priority:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_archive_answers_and_silent_archive_times_out() {
+    let fixture = Fixture::upload(&[10]).await;
+    let upload = |ordinal| fixture.packs.upload(PackId { ordinal, ..PACK }, build_pack(&[1]).0);
+    fixture.objects.config_mut(|config| config.wait_put_per_call = Duration::from_secs(30));
+    fixture.set_get_latency(Duration::from_secs(3));
+    assert_eq!(fixture.read_all().await.unwrap(), fixture.payloads);
+    upload(1).await.unwrap();
+
+    fixture.set_get_latency(HANG);
+    let start_time = Instant::now();
+    let (read_result, upload_result) = tokio::join!(fixture.read_all(), upload(2));
+    assert_eq!(start_time.elapsed().as_secs(), 5);
+    for error in [read_result.unwrap_err(), upload_result.unwrap_err()] {
+        assert!(matches!(&error, StorageError::Unavailable(text) if text.contains("archive")));
+    }
+}
