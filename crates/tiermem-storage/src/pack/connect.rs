@@ -29,6 +29,7 @@ impl HttpConnector for FixedConnector {
 pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>> {
     let (bucket, prefix) = parse_bucket_url(url)?;
     // An error means that the process already has a provider.
+    #[allow(deprecated, reason = "the alternative, aws-lc-rs, adds a native build dependency")]
     let _ = rustls::crypto::ring::default_provider().install_default();
 
     let mut builder = AmazonS3Builder::from_env();
