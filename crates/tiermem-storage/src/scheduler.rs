@@ -1,6 +1,39 @@
-//! The I/O scheduler.
+//! The I/O scheduler: it admits background work at a rate that foreground latency permits.
+//!
+//! Foreground work is never queued; it only reports its latency. Background work is split into
+//! chunks, which are admitted in priority order, evenly spaced, and with few bytes in flight.
+//!
+//! Invariants:
+//! - The rate never falls below a floor, and a waiting chunk gains priority with time, so all
+//!   background work finishes.
+//! - Without foreground load, no rate applies.
 
+mod controller;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub use controller::LatencyClass;
+use controller::{Admission, RateController};
+
+/// The largest background request. A foreground request waits behind at most one.
+pub const CHUNK_BYTES: u64 = 256 << 10;
+/// The charge for a small request, whose cost is not its size.
+const MIN_CHARGE_BYTES: u64 = 16 << 10;
+/// The bytes in flight without foreground load.
+const IDLE_IN_FLIGHT_BYTES: u64 = 8 * CHUNK_BYTES;
+/// A chunk that has waited this long ranks with new chunks of the next higher priority.
+const AGING_INTERVAL: Duration = Duration::from_millis(250);
+/// Unused time that carries over, because timers have a resolution of 1 ms.
+const BURST_DURATION: Duration = Duration::from_millis(2);
+/// The longest sleep of the first waiter before it looks at the rate again.
+const MAX_SLEEP: Duration = Duration::from_millis(50);
 
 /// The class of an I/O request, from the most to the least urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,4 +50,195 @@ pub enum Priority {
     Demotion,
     /// Verifies checksums.
     Scrub,
+}
+
+/// The state of a scheduler, for metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SchedulerStatus {
+    /// The limit on background work under foreground load.
+    pub rate_bytes_per_second: u64,
+    /// The value below which that limit never falls.
+    pub floor_bytes_per_second: u64,
+    /// The background bytes admitted since the start.
+    pub admitted_bytes: u64,
+    /// The chunks that await admission.
+    pub waiter_count: usize,
+}
+
+/// The scheduler of one disk.
+pub struct Scheduler {
+    state: Mutex<State>,
+}
+
+/// The rank of a waiter: its arrival time, delayed by its priority, and its arrival number.
+type Rank = (Instant, u64);
+
+struct State {
+    is_enabled: bool,
+    controller: RateController,
+    waiters: BTreeMap<Rank, Arc<Notify>>,
+    arrival_count: u64,
+    next_admission: Instant,
+    in_flight_bytes: u64,
+    admitted_bytes: u64,
+}
+
+enum Decision {
+    Admit,
+    WaitUntil(Instant),
+    WaitForNotification,
+}
+
+impl Default for Scheduler {
+    fn default() -> Self {
+        let now = Instant::now();
+        let state = State {
+            is_enabled: true,
+            controller: RateController::new(now),
+            waiters: BTreeMap::new(),
+            arrival_count: 0,
+            next_admission: now,
+            in_flight_bytes: 0,
+            admitted_bytes: 0,
+        };
+        Self { state: Mutex::new(state) }
+    }
+}
+
+impl Scheduler {
+    /// Waits until background work that costs as much as `bytes` of disk traffic may start.
+    /// Foreground work never waits. Nothing is held afterwards, so calls can nest.
+    pub async fn acquire(&self, priority: Priority, bytes: u64) {
+        let mut remaining_bytes = if priority == Priority::Foreground { 0 } else { bytes };
+        while remaining_bytes > 0 {
+            let chunk_bytes = remaining_bytes.min(CHUNK_BYTES);
+            self.wait_for_admission(priority, chunk_bytes, 0).await;
+            remaining_bytes -= chunk_bytes;
+        }
+    }
+
+    /// Reports the latency of one foreground operation.
+    pub fn record_latency(&self, class: LatencyClass, latency: Duration) {
+        self.state.lock().controller.record_latency(class, latency, Instant::now());
+    }
+
+    /// Turns admission control on or off. It is on by default. Off, background work runs as fast
+    /// as it can and foreground p99 suffers, so turn it off only to measure that; see
+    /// `journal/io-scheduler.md`.
+    pub fn set_enabled(&self, is_enabled: bool) {
+        let mut state = self.state.lock();
+        state.is_enabled = is_enabled;
+        state.notify_first_waiter();
+    }
+
+    /// Returns the current rate and counters.
+    pub fn get_status(&self) -> SchedulerStatus {
+        let state = self.state.lock();
+        SchedulerStatus {
+            rate_bytes_per_second: state.controller.get_rate() as u64,
+            floor_bytes_per_second: state.controller.get_floor() as u64,
+            admitted_bytes: state.admitted_bytes,
+            waiter_count: state.waiters.len(),
+        }
+    }
+
+    /// Runs one background disk request of at most [`CHUNK_BYTES`] once it is admitted.
+    pub(crate) async fn run_chunk<T>(
+        &self,
+        priority: Priority,
+        bytes: u64,
+        request: impl Future<Output = T>,
+    ) -> T {
+        let charged_bytes = bytes.clamp(MIN_CHARGE_BYTES, CHUNK_BYTES);
+        self.wait_for_admission(priority, charged_bytes, charged_bytes).await;
+        let _in_flight = InFlightGuard { scheduler: self, bytes: charged_bytes };
+        let start_time = Instant::now();
+        let output = request.await;
+        if bytes >= CHUNK_BYTES / 2 {
+            self.state.lock().controller.record_transfer(bytes, start_time.elapsed());
+        }
+        output
+    }
+
+    async fn wait_for_admission(&self, priority: Priority, bytes: u64, in_flight_bytes: u64) {
+        let notify = Arc::new(Notify::new());
+        let waiter = {
+            let mut state = self.state.lock();
+            state.arrival_count += 1;
+            let rank = (Instant::now() + AGING_INTERVAL * priority as u32, state.arrival_count);
+            state.waiters.insert(rank, notify.clone());
+            WaiterGuard { scheduler: self, rank }
+        };
+        loop {
+            let decision = self.state.lock().try_admit(waiter.rank, bytes, in_flight_bytes);
+            match decision {
+                Decision::Admit => return,
+                Decision::WaitUntil(deadline) => tokio::time::sleep_until(deadline).await,
+                Decision::WaitForNotification => notify.notified().await,
+            }
+        }
+    }
+}
+
+impl State {
+    fn try_admit(&mut self, rank: Rank, bytes: u64, in_flight_bytes: u64) -> Decision {
+        if self.is_enabled && self.waiters.keys().next() != Some(&rank) {
+            return Decision::WaitForNotification;
+        }
+        let now = Instant::now();
+        let (rate, in_flight_limit) = match self.controller.get_admission(now) {
+            _ if !self.is_enabled => (None, u64::MAX),
+            Admission::Unlimited => (None, IDLE_IN_FLIGHT_BYTES),
+            Admission::Limited { bytes_per_second } => (Some(bytes_per_second), CHUNK_BYTES),
+            Admission::Paused => return Decision::WaitUntil(now + MAX_SLEEP),
+        };
+        if rate.is_some() && self.next_admission > now {
+            return Decision::WaitUntil(self.next_admission.min(now + MAX_SLEEP));
+        }
+        if in_flight_bytes > 0 && self.in_flight_bytes + in_flight_bytes > in_flight_limit {
+            return Decision::WaitForNotification;
+        }
+        if let Some(rate) = rate {
+            let earliest = now.checked_sub(BURST_DURATION).unwrap_or(now);
+            let interval = Duration::from_secs_f64(bytes as f64 / rate);
+            self.next_admission = self.next_admission.max(earliest) + interval;
+        }
+        self.in_flight_bytes += in_flight_bytes;
+        self.admitted_bytes += bytes;
+        self.controller.record_admission(bytes);
+        Decision::Admit
+    }
+
+    fn notify_first_waiter(&self) {
+        if let Some(notify) = self.waiters.values().next() {
+            notify.notify_one();
+        }
+    }
+}
+
+/// Leaves the queue, after admission or cancellation.
+struct WaiterGuard<'a> {
+    scheduler: &'a Scheduler,
+    rank: Rank,
+}
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.scheduler.state.lock();
+        state.waiters.remove(&self.rank);
+        state.notify_first_waiter();
+    }
+}
+
+struct InFlightGuard<'a> {
+    scheduler: &'a Scheduler,
+    bytes: u64,
+}
+
+impl Drop for InFlightGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.scheduler.state.lock();
+        state.in_flight_bytes -= self.bytes;
+        state.notify_first_waiter();
+    }
 }

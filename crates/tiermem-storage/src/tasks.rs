@@ -42,6 +42,11 @@ impl Tasks {
         self.stop();
     }
 
+    /// The error that stopped the node, if any.
+    pub fn get_failure(&self) -> Option<StorageError> {
+        self.failure.get().cloned()
+    }
+
     /// Waits until the node stops, and returns the error that stopped it.
     pub async fn wait_until_stopped(&self) -> Option<StorageError> {
         self.token.cancelled().await;

@@ -1,4 +1,111 @@
 //! The directory of segment files.
+//!
+//! Fault model: after a power loss, each sector of an unsynced write is old or new, and an
+//! unsynced create, rename, delete or change of length may be undone. Synced bytes can still be
+//! damaged, so the layer above checksums everything.
+
+mod direct;
+mod memory;
+
+use std::fmt;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tiermem_proto::{NodeId, SegmentId};
+
+pub use direct::DirectDisk;
+pub use memory::MemoryDisk;
+
+use crate::Result;
+
+/// The alignment of writes. A write never shares a block with an earlier one.
+pub const BLOCK_BYTES: u64 = 4096;
+
+/// Rounds `byte_count` up to whole blocks.
+pub const fn round_up_to_block(byte_count: u64) -> u64 {
+    byte_count.next_multiple_of(BLOCK_BYTES)
+}
+
+/// The name of a file on a [`Disk`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileName {
+    /// `NODE-BOOT-SEQUENCE.segment`.
+    Segment(SegmentId),
+    /// `NODE-BOOT-SEQUENCE.spare`: a deleted segment whose blocks await reuse.
+    Spare(SegmentId),
+}
+
+impl FileName {
+    /// Parses the result of `to_string`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (stem, extension) = text.split_once('.')?;
+        let mut fields = stem.split('-');
+        let id = SegmentId {
+            node: NodeId(fields.next()?.parse().ok()?),
+            boot: fields.next()?.parse().ok()?,
+            sequence: fields.next()?.parse().ok()?,
+        };
+        let name = if extension == "spare" { Self::Spare(id) } else { Self::Segment(id) };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (id, extension) = match self {
+            Self::Segment(id) => (id, "segment"),
+            Self::Spare(id) => (id, "spare"),
+        };
+        write!(formatter, "{}-{}-{:010}.{extension}", id.node, id.boot, id.sequence)
+    }
+}
+
+/// Whether a write ends with `fdatasync`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// The bytes become durable with a later sync.
+    Deferred,
+    /// The bytes, and all completed writes and truncations of the file, are durable on return.
+    Synced,
+}
 
 /// A flat directory of files with aligned, uncached I/O.
-pub trait Disk: Send + Sync {}
+///
+/// An absent file is `NotFound`, a full device `Full`, an unreadable block `Corrupt`, and a failed
+/// write or sync `Fatal`. An operation whose future is dropped may still take effect.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Lists all files with their lengths, in name order.
+    async fn list_files(&self) -> Result<Vec<(FileName, u64)>>;
+
+    /// Creates an empty file. `name` must not exist.
+    async fn create_file(&self, name: FileName) -> Result<()>;
+
+    /// Renames a file. `new_name` must not exist.
+    async fn rename_file(&self, old_name: FileName, new_name: FileName) -> Result<()>;
+
+    /// Deletes a file.
+    async fn delete_file(&self, name: FileName) -> Result<()>;
+
+    /// Makes all completed creates, renames and deletes durable.
+    async fn sync_directory(&self) -> Result<()>;
+
+    /// Reads `length` bytes at any `offset`, or fewer at the end of the file.
+    async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes>;
+
+    /// Writes the concatenation of `buffers`, padded with zeros to whole blocks. `offset` is a
+    /// multiple of [`BLOCK_BYTES`]. After an error, any part of the range may have been written.
+    async fn write(
+        &self,
+        name: FileName,
+        offset: u64,
+        buffers: Vec<Bytes>,
+        durability: Durability,
+    ) -> Result<()>;
+
+    /// Shortens a file to `length`, a multiple of [`BLOCK_BYTES`], and syncs it.
+    async fn truncate(&self, name: FileName, length: u64) -> Result<()>;
+
+    /// The free space of the device, which other files share.
+    async fn get_free_bytes(&self) -> Result<u64>;
+}

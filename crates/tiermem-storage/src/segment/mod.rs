@@ -1,18 +1,53 @@
-//! The NVMe tier: append-only, self-describing segment files.
-#![allow(unused_variables, clippy::unused_async)]
+//! The NVMe tier: append-only, self-describing segment files. `format.rs` specifies their bytes.
+//!
+//! Invariants:
+//! - A location is returned only after its bytes and the name of its file have been synced.
+//! - An acknowledged block is never rewritten while its segment exists.
+//! - Only segments that this store created receive writes, and no name is used twice.
+//! - Every byte that is returned has passed its checksum.
+
+mod catalog;
+mod files;
+mod format;
+mod part;
+mod scan;
+#[cfg(test)]
+mod tests;
+mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{BootId, GroupKey, Location, NodeId, SegmentId};
+use tokio::sync::{mpsc, oneshot};
 
-use crate::disk::Disk;
-use crate::scheduler::Priority;
-use crate::{DirectoryEntry, Extent, Payload, Result, Tasks};
+use crate::disk::{Disk, FileName};
+use crate::scheduler::{CHUNK_BYTES, Priority, Scheduler};
+use crate::{DirectoryEntry, Extent, Payload, Result, StorageError, Tasks};
+use catalog::Catalog;
+use files::{Reservation, SegmentFiles};
+use part::{Part, WRITER_COUNT};
+use scan::Scanner;
+use writer::{Message, WriteRequest, Writer};
 
-/// How long a payload is expected to live. Each lifetime has its own open segment.
+/// The parts of one call that are queued at once, so that small calls pass a large one.
+const PART_CONCURRENCY: usize = 4;
+/// The disk reads of one call that are in flight at once.
+const READ_CONCURRENCY: usize = 16;
+/// Extents that are at most this far apart share a disk read.
+const MAX_READ_GAP_BYTES: u64 = 16 << 10;
+/// A disk read takes no further extent beyond this size.
+const MAX_READ_BYTES: u64 = 1 << 20;
+const FREE_SPACE_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a payload is expected to live. Each lifetime has its own open segment for
+/// foreground writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lifetime {
     /// State and vector pages, which the next turn overwrites.
@@ -58,7 +93,12 @@ pub struct SegmentSummary {
 }
 
 /// The segments of one node.
-pub struct SegmentStore {}
+pub struct SegmentStore {
+    files: Arc<SegmentFiles>,
+    node: NodeId,
+    segment_bytes: u64,
+    writers: [mpsc::UnboundedSender<Message>; WRITER_COUNT],
+}
 
 impl SegmentStore {
     /// Lists the segments on `disk` without reading them, and starts the writer.
@@ -67,17 +107,71 @@ impl SegmentStore {
         options: SegmentOptions,
         tasks: &Tasks,
     ) -> Result<Arc<Self>> {
-        todo!()
+        let mut catalog = Catalog::new(options);
+        for (name, length) in disk.list_files().await? {
+            match name {
+                FileName::Segment(id) => catalog.update_segment(id, length, false),
+                FileName::Spare(_) => disk.delete_file(name).await?,
+            }
+        }
+        let files = Arc::new(SegmentFiles {
+            disk,
+            scheduler: Arc::default(),
+            catalog: Mutex::new(catalog),
+            tasks: tasks.clone(),
+        });
+        files.refresh_free_bytes().await?;
+        let weak_files = Arc::downgrade(&files);
+        tasks.spawn(async move {
+            loop {
+                tokio::time::sleep(FREE_SPACE_REFRESH_INTERVAL).await;
+                let Some(files) = weak_files.upgrade() else { return };
+                if let Err(error) = files.stop_if_fatal(files.refresh_free_bytes().await) {
+                    tracing::warn!(%error, "cannot measure the free space");
+                }
+            }
+        });
+        let segment_bytes = (options.capacity_bytes / 64).clamp(256 << 10, 64 << 20);
+        let writers = std::array::from_fn(|_| Writer::spawn(&files, segment_bytes));
+        Ok(Arc::new(Self { files, node: options.node, segment_bytes, writers }))
     }
 
     /// Writes and fsyncs the payloads, together with concurrent calls, and returns their
-    /// locations in order. A failed fsync stops the node.
+    /// locations in order. A failed fsync stops the node. A call that fails or is cancelled may
+    /// leave unreferenced payloads.
     pub async fn write(
         &self,
         writes: Vec<SegmentWrite>,
         priority: Priority,
     ) -> Result<Vec<Location>> {
-        todo!()
+        writes.iter().try_for_each(validate_write)?;
+        let part_bytes = CHUNK_BYTES.min(self.segment_bytes / 4);
+        let (parts, positions) = part::split_into_parts(&writes, priority, part_bytes);
+        let required_bytes = parts.iter().map(Part::compute_max_charge).sum();
+        let mut reservation = Reservation::acquire(&self.files, required_bytes, priority).await?;
+        let submissions = parts.into_iter().map(|part| {
+            let reservation = reservation.split_off(part.compute_max_charge());
+            self.call_writer(part.writer_index, move |reply| {
+                Message::Write(WriteRequest { part, priority, reservation, reply })
+            })
+        });
+        let submissions: Vec<_> = submissions.collect();
+        let mut results = stream::iter(submissions).buffered(PART_CONCURRENCY);
+        let mut part_locations = Vec::new();
+        while let Some(result) = results.try_next().await? {
+            part_locations.push(result.map_err(|error| match error {
+                StorageError::Full(cause) => {
+                    let cause = format!(": {cause}");
+                    self.files.catalog.lock().create_full_error(required_bytes, priority, &cause)
+                }
+                other => other,
+            })?);
+        }
+        let locations = positions.into_iter().map(|(part_index, offset)| {
+            let first: Location = part_locations[part_index];
+            Location { offset: first.offset + offset, ..first }
+        });
+        Ok(locations.collect())
     }
 
     /// Reads and verifies `extents`, in order. Neighboring extents share one disk read.
@@ -87,51 +181,182 @@ impl SegmentStore {
         extents: &[Extent],
         priority: Priority,
     ) -> Result<Vec<Bytes>> {
-        todo!()
+        let length = self.get_summary(segment)?.physical_bytes;
+        let get_end = |extent: &Extent| extent.offset.saturating_add(extent.size.into());
+        if let Some(extent) = extents.iter().find(|extent| get_end(extent) > length) {
+            return Err(create_extent_error(segment, extent, "is beyond the end of the file"));
+        }
+        let mut order: Vec<usize> = (0..extents.len()).collect();
+        order.sort_by_key(|index| extents[*index].offset);
+        let mut ranges: Vec<(u64, u64, Vec<usize>)> = Vec::new();
+        for index in order {
+            let extent = &extents[index];
+            match ranges.last_mut() {
+                Some((start, end, indexes))
+                    if extent.offset <= *end + MAX_READ_GAP_BYTES
+                        && get_end(extent) - *start <= MAX_READ_BYTES =>
+                {
+                    *end = get_end(extent).max(*end);
+                    indexes.push(index);
+                }
+                _ => ranges.push((extent.offset, get_end(extent), vec![index])),
+            }
+        }
+        let reads = ranges.into_iter().map(|(start, end, indexes)| async move {
+            let data = self.files.read_range(segment, start, end - start, priority).await?;
+            Ok::<_, StorageError>((start, data, indexes))
+        });
+        let reads: Vec<_> = reads.collect();
+        let read_extents = async {
+            let mut payloads = vec![Bytes::new(); extents.len()];
+            let mut results = stream::iter(reads).buffer_unordered(READ_CONCURRENCY);
+            while let Some((start, data, indexes)) = results.try_next().await? {
+                for index in indexes {
+                    let extent = &extents[index];
+                    let range =
+                        (extent.offset - start) as usize..(get_end(extent) - start) as usize;
+                    if data.get(range.clone()).map(compute_checksum) != Some(extent.checksum) {
+                        return Err(create_extent_error(segment, extent, "fails its checksum"));
+                    }
+                    payloads[index] = data.slice(range);
+                }
+            }
+            Ok(payloads)
+        };
+        self.finish_read(segment, read_extents.await)
     }
 
     /// Lists all segments in ID order.
     pub fn list_segments(&self) -> Vec<SegmentSummary> {
-        todo!()
+        self.files.catalog.lock().list_segments()
     }
 
     /// Resets the idle time of `segments`, to delay their collection while an operation uses them.
     pub fn hold(&self, segments: &[SegmentId]) {
-        todo!()
+        let mut catalog = self.files.catalog.lock();
+        segments.iter().for_each(|segment| catalog.hold_segment(*segment));
     }
 
     /// Closes the open segments, so that they can be compacted or deleted.
     pub async fn seal_open_segments(&self) -> Result<()> {
-        todo!()
+        let seals = (0..self.writers.len()).map(|index| self.call_writer(index, Message::Seal));
+        futures::future::try_join_all(seals).await.map(drop)
     }
 
-    /// Lists the payloads of a closed segment. The list of a segment that was open during a crash
-    /// ends before its torn tail.
+    /// Lists the payloads of a closed segment, in offset order. The list of a segment that was
+    /// open during a crash ends before its torn tail; damage before that tail is `Corrupt`.
     pub async fn read_directory(
         &self,
         segment: SegmentId,
         priority: Priority,
     ) -> Result<Vec<DirectoryEntry>> {
-        todo!()
+        let length = self.get_closed_length(segment)?;
+        let mut scanner = Scanner::new(&self.files, segment, length, priority);
+        let result = match scanner.read_stored_directory().await {
+            Ok(Some(entries)) => Ok(entries),
+            Ok(None) | Err(StorageError::Corrupt(_)) => scanner.scan_batches().await,
+            Err(error) => Err(error),
+        };
+        self.finish_read(segment, result)
     }
 
-    /// Reads a whole closed segment and fails with `Corrupt` if a payload fails its checksum.
+    /// Reads a whole closed segment and fails with `Corrupt` if a header or a payload before its
+    /// torn tail fails its checksum.
     pub async fn verify(&self, segment: SegmentId, priority: Priority) -> Result<()> {
-        todo!()
+        let length = self.get_closed_length(segment)?;
+        let result = Scanner::new(&self.files, segment, length, priority).scan_batches().await;
+        self.finish_read(segment, result).map(drop)
     }
 
     /// Deletes a closed segment. The caller must have committed releases for every key in it.
+    /// An absent segment is not an error.
     pub async fn delete(&self, segment: SegmentId) -> Result<()> {
-        todo!()
+        match self.get_closed_length(segment) {
+            Err(StorageError::NotFound(_)) => return Ok(()),
+            result => result?,
+        };
+        self.files.scheduler.acquire(Priority::SpaceRelief, CHUNK_BYTES).await;
+        self.files.stop_if_fatal(self.files.delete_segment(segment).await)
     }
 
     /// The total size of all segments.
     pub fn used_bytes(&self) -> u64 {
-        todo!()
+        self.files.catalog.lock().get_used_bytes()
     }
 
     /// The bytes that foreground writes can still use, by the capacity and by the device.
     pub fn available_bytes(&self) -> u64 {
-        todo!()
+        self.files.catalog.lock().get_available_bytes(Priority::Foreground)
     }
+
+    /// The size at which a segment is closed. Its last batch and its directory come on top.
+    pub fn segment_bytes(&self) -> u64 {
+        self.segment_bytes
+    }
+
+    /// The scheduler of this disk, to which other background work can be charged.
+    pub fn scheduler(&self) -> &Arc<Scheduler> {
+        &self.files.scheduler
+    }
+
+    async fn call_writer<T>(
+        &self,
+        writer_index: usize,
+        create_message: impl FnOnce(oneshot::Sender<T>) -> Message,
+    ) -> Result<T> {
+        let (reply, receiver) = oneshot::channel();
+        // If the writer has stopped, the message is dropped, which the receiver reports.
+        let _ = self.writers[writer_index].send(create_message(reply));
+        match receiver.await {
+            Ok(value) => Ok(value),
+            Err(_) => Err(self.files.tasks.get_failure().unwrap_or_else(|| {
+                StorageError::Unavailable(format!("node {} has stopped", self.node))
+            })),
+        }
+    }
+
+    fn get_summary(&self, segment: SegmentId) -> Result<SegmentSummary> {
+        self.files.catalog.lock().get_summary(segment).ok_or_else(|| {
+            let name = FileName::Segment(segment);
+            StorageError::NotFound(format!("{name} does not exist on node {}", self.node))
+        })
+    }
+
+    fn get_closed_length(&self, segment: SegmentId) -> Result<u64> {
+        let summary = self.get_summary(segment)?;
+        if summary.is_open {
+            let name = FileName::Segment(segment);
+            return Err(StorageError::Unavailable(format!("{name} is still open for writes")));
+        }
+        Ok(summary.physical_bytes)
+    }
+
+    /// Reports `NotFound` if the segment was deleted during the read, because its file may have
+    /// been overwritten since.
+    fn finish_read<T>(&self, segment: SegmentId, result: Result<T>) -> Result<T> {
+        self.get_summary(segment)?;
+        self.files.stop_if_fatal(result)
+    }
+}
+
+fn validate_write(SegmentWrite { group, payload, .. }: &SegmentWrite) -> Result<()> {
+    let (size, key_length) = (payload.data.len(), group.as_bytes().len());
+    let problem = if !(1..=MAX_PAYLOAD_BYTES).contains(&size) {
+        format!("size={size} is not between 1 and {MAX_PAYLOAD_BYTES}")
+    } else if key_length > usize::from(u16::MAX) {
+        format!("key_length={key_length} exceeds {}", u16::MAX)
+    } else if compute_checksum(&payload.data) != payload.checksum {
+        format!("its bytes do not match checksum={:#010x}", payload.checksum)
+    } else {
+        return Ok(());
+    };
+    Err(StorageError::Corrupt(format!("cannot write {:?}: {problem}", payload.id)))
+}
+
+fn create_extent_error(segment: SegmentId, extent: &Extent, problem: &str) -> StorageError {
+    let Extent { offset, size, .. } = extent;
+    let name = FileName::Segment(segment);
+    StorageError::Corrupt(format!(
+        "the payload at offset={offset}, size={size} of {name} {problem}"
+    ))
 }

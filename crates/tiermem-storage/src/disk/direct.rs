@@ -1,0 +1,309 @@
+//! A [`Disk`] on a file system, with `O_DIRECT`. Each operation is one blocking task.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use super::{BLOCK_BYTES, Disk, Durability, FileName, round_up_to_block};
+use crate::{Result, StorageError};
+
+/// Leaves most of the common limit of 1,024 descriptors to sockets and the index.
+const MAX_CACHED_FILE_COUNT: usize = 128;
+
+thread_local! {
+    /// The aligned source of this thread's writes. Reuse avoids page faults and zeroing.
+    static WRITE_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Files that bypass the page cache, so that DRAM use is what the configuration says.
+pub struct DirectDisk {
+    directory: Arc<Directory>,
+}
+
+impl DirectDisk {
+    /// Opens `directory`, and creates it durably if it is absent. This call blocks.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let open_directory = || {
+            let path = std::path::absolute(directory)?;
+            let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
+            fs::create_dir_all(&path)?;
+            for parent in path.ancestors().skip(1).take(missing_count) {
+                File::open(parent)?.sync_all()?;
+            }
+            io::Result::Ok(Directory { handle: File::open(&path)?, path, cache: Mutex::default() })
+        };
+        let opened = open_directory().map_err(|error| {
+            convert_error(&error, format_args!("cannot open directory {}", directory.display()))
+        })?;
+        Ok(Self { directory: Arc::new(opened) })
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Directory) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let directory = self.directory.clone();
+        match tokio::task::spawn_blocking(move || operation(&directory)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => Err(StorageError::Unavailable("the runtime is shutting down".into())),
+        }
+    }
+}
+
+#[async_trait]
+impl Disk for DirectDisk {
+    async fn list_files(&self) -> Result<Vec<(FileName, u64)>> {
+        self.run_blocking(|directory| {
+            directory.list_files().map_err(|error| {
+                convert_error(&error, format_args!("cannot list {}", directory.path.display()))
+            })
+        })
+        .await
+    }
+
+    async fn create_file(&self, name: FileName) -> Result<()> {
+        self.run_blocking(move |directory| {
+            let result = File::create_new(directory.get_path(name));
+            result.map(drop).map_err(directory.describe_error("create", name))
+        })
+        .await
+    }
+
+    async fn rename_file(&self, old_name: FileName, new_name: FileName) -> Result<()> {
+        self.run_blocking(move |directory| {
+            let result = fs::rename(directory.get_path(old_name), directory.get_path(new_name));
+            directory.close_file(old_name);
+            result.map_err(directory.describe_error("rename", old_name))
+        })
+        .await
+    }
+
+    async fn delete_file(&self, name: FileName) -> Result<()> {
+        self.run_blocking(move |directory| {
+            let result = fs::remove_file(directory.get_path(name));
+            directory.close_file(name);
+            result.map_err(directory.describe_error("delete", name))
+        })
+        .await
+    }
+
+    async fn sync_directory(&self) -> Result<()> {
+        self.run_blocking(|directory| {
+            directory.handle.sync_all().map_err(|error| convert_sync_error(&error, &directory.path))
+        })
+        .await
+    }
+
+    async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes> {
+        self.run_blocking(move |directory| {
+            let file = directory.open_file(name)?;
+            read_aligned(&file, offset, length).map_err(|error| {
+                StorageError::Corrupt(format!(
+                    "cannot read {} at offset={offset}, length={length}: {error}",
+                    directory.get_path(name).display()
+                ))
+            })
+        })
+        .await
+    }
+
+    async fn write(
+        &self,
+        name: FileName,
+        offset: u64,
+        buffers: Vec<Bytes>,
+        durability: Durability,
+    ) -> Result<()> {
+        self.run_blocking(move |directory| {
+            let file = directory.open_file(name)?;
+            write_aligned(&file, offset, &buffers)
+                .map_err(directory.describe_error("write", name))?;
+            match durability {
+                Durability::Deferred => Ok(()),
+                Durability::Synced => directory.sync_file(&file, name),
+            }
+        })
+        .await
+    }
+
+    async fn truncate(&self, name: FileName, length: u64) -> Result<()> {
+        self.run_blocking(move |directory| {
+            let file = directory.open_file(name)?;
+            file.set_len(length).map_err(directory.describe_error("truncate", name))?;
+            directory.sync_file(&file, name)
+        })
+        .await
+    }
+
+    async fn get_free_bytes(&self) -> Result<u64> {
+        self.run_blocking(|directory| {
+            let statistics = rustix::fs::fstatvfs(&directory.handle).map_err(|error| {
+                let path = directory.path.display();
+                convert_error(&error.into(), format_args!("cannot query the free space of {path}"))
+            })?;
+            Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        })
+        .await
+    }
+}
+
+struct Directory {
+    path: PathBuf,
+    handle: File,
+    cache: Mutex<FileCache>,
+}
+
+/// The least recently used descriptors. Files are opened and closed outside its lock.
+#[derive(Default)]
+struct FileCache {
+    files: BTreeMap<FileName, (Arc<File>, u64)>,
+    use_count: u64,
+    removal_count: u64,
+}
+
+impl Directory {
+    fn get_path(&self, name: FileName) -> PathBuf {
+        self.path.join(name.to_string())
+    }
+
+    fn describe_error(
+        &self,
+        verb: &'static str,
+        name: FileName,
+    ) -> impl FnOnce(io::Error) -> StorageError {
+        move |error| {
+            convert_error(&error, format_args!("cannot {verb} {}", self.get_path(name).display()))
+        }
+    }
+
+    fn list_files(&self) -> io::Result<Vec<(FileName, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            match entry.file_name().to_str().and_then(FileName::parse) {
+                Some(name) => files.push((name, entry.metadata()?.len())),
+                None => tracing::warn!(path = %entry.path().display(), "ignoring an unknown file"),
+            }
+        }
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    fn open_file(&self, name: FileName) -> Result<Arc<File>> {
+        let (use_count, removal_count) = {
+            let cache = &mut *self.cache.lock();
+            cache.use_count += 1;
+            if let Some((file, last_use)) = cache.files.get_mut(&name) {
+                *last_use = cache.use_count;
+                return Ok(file.clone());
+            }
+            (cache.use_count, cache.removal_count)
+        };
+        let mut options = OpenOptions::new();
+        options.read(true).write(true);
+        #[cfg(target_os = "linux")]
+        std::os::unix::fs::OpenOptionsExt::custom_flags(
+            &mut options,
+            rustix::fs::OFlags::DIRECT.bits().cast_signed(),
+        );
+        let file = options.open(self.get_path(name)).map_err(self.describe_error("open", name))?;
+        let file = Arc::new(file);
+
+        let mut cache = self.cache.lock();
+        // A cached descriptor of a file that was deleted meanwhile would keep its blocks allocated.
+        if cache.removal_count == removal_count {
+            cache.files.entry(name).or_insert_with(|| (file.clone(), use_count));
+        }
+        if cache.files.len() > MAX_CACHED_FILE_COUNT {
+            let oldest = cache.files.iter().min_by_key(|(_, (_, last_use))| *last_use);
+            let _evicted = oldest.map(|(name, _)| *name).and_then(|name| cache.files.remove(&name));
+            drop(cache);
+        }
+        Ok(file)
+    }
+
+    fn close_file(&self, name: FileName) {
+        let mut cache = self.cache.lock();
+        cache.removal_count += 1;
+        let _file = cache.files.remove(&name);
+        drop(cache);
+    }
+
+    fn sync_file(&self, file: &File, name: FileName) -> Result<()> {
+        file.sync_data().map_err(|error| convert_sync_error(&error, &self.get_path(name)))
+    }
+}
+
+fn convert_error(error: &io::Error, context: impl Display) -> StorageError {
+    let message = format!("{context}: {error}");
+    match (error.kind(), Errno::from_io_error(error)) {
+        (ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge, _) => {
+            StorageError::Full(message)
+        }
+        (ErrorKind::NotFound, _) => StorageError::NotFound(message),
+        (_, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) => StorageError::Unavailable(message),
+        _ => StorageError::Fatal(message),
+    }
+}
+
+/// The kernel may have dropped the unsynced state, so no error of a sync is retried.
+fn convert_sync_error(error: &io::Error, path: &Path) -> StorageError {
+    StorageError::Fatal(format!("fsync of {} failed: {error}", path.display()))
+}
+
+/// Grows `buffer` to hold `length` bytes from a block-aligned address, and returns that index.
+fn align_buffer(buffer: &mut Vec<u8>, length: usize) -> usize {
+    let required_length = length + BLOCK_BYTES as usize;
+    if buffer.len() < required_length {
+        *buffer = vec![0; required_length];
+    }
+    buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize
+}
+
+fn read_aligned(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
+    let prefix_length = (offset % BLOCK_BYTES) as usize;
+    let aligned_offset = offset - prefix_length as u64;
+    let aligned_length = round_up_to_block((prefix_length + length) as u64) as usize;
+    let mut buffer = Vec::new();
+    let start = align_buffer(&mut buffer, aligned_length);
+    let mut read_length = 0;
+    // An unaligned count means the end of the file, where `O_DIRECT` could not continue.
+    while read_length < aligned_length && read_length.is_multiple_of(BLOCK_BYTES as usize) {
+        let target = &mut buffer[start + read_length..start + aligned_length];
+        match file.read_at(target, aligned_offset + read_length as u64) {
+            Ok(0) => break,
+            Ok(count) => read_length += count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    let end = read_length.min(prefix_length + length);
+    Ok(Bytes::from(buffer).slice(start + prefix_length.min(end)..start + end))
+}
+
+fn write_aligned(file: &File, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+    assert!(offset.is_multiple_of(BLOCK_BYTES), "offset={offset} is not block-aligned");
+    let length = round_up_to_block(buffers.iter().map(|buffer| buffer.len() as u64).sum()) as usize;
+    WRITE_BUFFER.with_borrow_mut(|storage| {
+        let start = align_buffer(storage, length);
+        let aligned = &mut storage[start..start + length];
+        let mut position = 0;
+        for buffer in buffers {
+            aligned[position..position + buffer.len()].copy_from_slice(buffer);
+            position += buffer.len();
+        }
+        aligned[position..].fill(0);
+        file.write_all_at(aligned, offset)
+    })
+}

@@ -1,0 +1,227 @@
+//! The feedback loop that sets the background rate. It does no I/O and reads no clock.
+//!
+//! Time is divided into windows. The latencies of *quiet* windows, which have almost no background
+//! work, form the baseline. In every other window the controller counts the operations that are
+//! slower than the baseline's p90 and p99 plus a tolerance. The rate rises while fewer than 10% and
+//! 1% are, and falls otherwise. If the baseline is missing or may be out of date, background work
+//! pauses for a *probe* window.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const MIN_WINDOW: Duration = Duration::from_millis(100);
+/// A window with fewer than `WINDOW_SAMPLE_COUNT` samples is extended up to this duration.
+const MAX_WINDOW: Duration = Duration::from_millis(400);
+const WINDOW_SAMPLE_COUNT: usize = 100;
+/// The time without a foreground operation after which no rate applies.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The fractions of operations above the quantiles that are controlled.
+const TAIL_FRACTIONS: [f64; 2] = [0.1, 0.01];
+const MIN_BASELINE_SAMPLE_COUNT: usize = 32;
+const MAX_BASELINE_SAMPLE_COUNT: usize = 2048;
+/// The most samples that one window adds to the baseline, so that it spans many windows.
+const MAX_WINDOW_SAMPLE_COUNT: usize = 128;
+/// The relative increase of the rate after a window without a slow operation.
+const GAIN: f64 = 0.15;
+const MIN_RATE_FACTOR: f64 = 0.5;
+/// The floor, as a fraction of the measured throughput of one background request.
+const FLOOR_FRACTION: f64 = 0.05;
+const MIN_FLOOR_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// A window is quiet if recent background traffic is below this fraction of the floor.
+const QUIET_FRACTION: f64 = 0.25;
+/// The time between probes while the baseline is missing or the rate is at the floor.
+const SHORT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between other probes. They are rare, because they also measure the background work of
+/// other processes on the same device.
+const LONG_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A kind of foreground operation. Each has its own baseline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LatencyClass {
+    /// A disk read. The segment store reports it.
+    Read,
+    /// A synced write. The segment store reports it.
+    Write,
+    /// A whole client read that did not wait for the archive. It also shows contention for the
+    /// CPU, the index and the network.
+    Request,
+}
+
+impl LatencyClass {
+    /// The permitted ratio of a quantile to its baseline.
+    fn get_tolerance(self) -> f64 {
+        match self {
+            Self::Read | Self::Request => 1.15,
+            Self::Write => 1.5,
+        }
+    }
+}
+
+/// What background work may do now.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Admission {
+    Unlimited,
+    Limited { bytes_per_second: f64 },
+    Paused,
+}
+
+#[derive(Default)]
+struct ClassState {
+    baseline: VecDeque<Duration>,
+    /// For each of `TAIL_FRACTIONS`, the latency above which an operation is slow.
+    thresholds: Option<[Duration; 2]>,
+    window_samples: Vec<Duration>,
+    sample_count: usize,
+    slow_counts: [usize; 2],
+}
+
+impl ClassState {
+    /// The number of slow operations in the window over the permitted number.
+    fn compute_pressure(&self) -> Option<f64> {
+        self.thresholds.filter(|_| self.sample_count > 0)?;
+        let ratios = TAIL_FRACTIONS.iter().zip(self.slow_counts).map(|(fraction, slow_count)| {
+            slow_count as f64 / (fraction * self.sample_count as f64).max(1.0)
+        });
+        ratios.reduce(f64::max)
+    }
+
+    fn extend_baseline(&mut self, tolerance: f64) {
+        if self.window_samples.is_empty() {
+            return;
+        }
+        self.baseline.extend(&self.window_samples);
+        self.baseline.drain(..self.baseline.len().saturating_sub(MAX_BASELINE_SAMPLE_COUNT));
+        if self.baseline.len() >= MIN_BASELINE_SAMPLE_COUNT {
+            let mut samples = Vec::from(self.baseline.clone());
+            self.thresholds = Some(TAIL_FRACTIONS.map(|fraction| {
+                let index = ((1.0 - fraction) * samples.len() as f64) as usize;
+                samples.select_nth_unstable(index).1.mul_f64(tolerance)
+            }));
+        }
+    }
+}
+
+pub(super) struct RateController {
+    classes: [(LatencyClass, ClassState); 3],
+    /// In bytes per second, as are the next two fields.
+    rate: f64,
+    /// The smoothed throughput of one background request.
+    request_throughput: f64,
+    /// The smoothed background traffic.
+    recent_traffic: f64,
+    window_start: Instant,
+    window_bytes: u64,
+    is_probing: bool,
+    last_quiet_time: Instant,
+    last_foreground_time: Option<Instant>,
+}
+
+impl RateController {
+    pub fn new(now: Instant) -> Self {
+        let classes = [LatencyClass::Read, LatencyClass::Write, LatencyClass::Request];
+        Self {
+            classes: classes.map(|class| (class, ClassState::default())),
+            rate: MIN_FLOOR_BYTES_PER_SECOND,
+            request_throughput: 0.0,
+            recent_traffic: 0.0,
+            window_start: now,
+            window_bytes: 0,
+            is_probing: false,
+            last_quiet_time: now,
+            last_foreground_time: None,
+        }
+    }
+
+    pub fn get_floor(&self) -> f64 {
+        (self.request_throughput * FLOOR_FRACTION).max(MIN_FLOOR_BYTES_PER_SECOND)
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        self.rate.max(self.get_floor())
+    }
+
+    pub fn get_admission(&mut self, now: Instant) -> Admission {
+        self.advance_window(now);
+        if self.last_foreground_time.is_none_or(|time| now - time >= IDLE_TIMEOUT) {
+            Admission::Unlimited
+        } else if self.is_probing {
+            Admission::Paused
+        } else {
+            Admission::Limited { bytes_per_second: self.get_rate() }
+        }
+    }
+
+    pub fn record_admission(&mut self, bytes: u64) {
+        self.window_bytes += bytes;
+    }
+
+    pub fn record_transfer(&mut self, bytes: u64, duration: Duration) {
+        if !duration.is_zero() {
+            let throughput = bytes as f64 / duration.as_secs_f64();
+            self.request_throughput += (throughput - self.request_throughput) / 32.0;
+        }
+    }
+
+    pub fn record_latency(&mut self, class: LatencyClass, latency: Duration, now: Instant) {
+        self.advance_window(now);
+        self.last_foreground_time = Some(now);
+        let state = &mut self.classes[class as usize].1;
+        state.sample_count += 1;
+        if state.window_samples.len() < MAX_WINDOW_SAMPLE_COUNT {
+            state.window_samples.push(latency);
+        }
+        for (count, threshold) in
+            state.slow_counts.iter_mut().zip(state.thresholds.iter().flatten())
+        {
+            *count += usize::from(latency > *threshold);
+        }
+    }
+
+    fn advance_window(&mut self, now: Instant) {
+        let elapsed = now - self.window_start;
+        let sample_count: usize = self.classes.iter().map(|(_, state)| state.sample_count).sum();
+        let is_complete = self.is_probing || sample_count >= WINDOW_SAMPLE_COUNT;
+        if elapsed < if is_complete { MIN_WINDOW } else { MAX_WINDOW } {
+            return;
+        }
+        let seconds = elapsed.as_secs_f64();
+        let traffic = self.window_bytes as f64 / seconds;
+        self.recent_traffic += (traffic - self.recent_traffic) * seconds.min(1.0);
+        let is_idle = traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION;
+
+        let pressures = self.classes.iter().filter_map(|(_, state)| state.compute_pressure());
+        let pressure = pressures.reduce(f64::max);
+        if is_idle || self.is_probing {
+            self.last_quiet_time = now;
+            for (class, state) in &mut self.classes {
+                state.extend_baseline(class.get_tolerance());
+            }
+            if is_idle {
+                // The next burst of background work starts slowly.
+                self.rate *= 1.0 - GAIN;
+            }
+        } else if sample_count > 0 {
+            self.adjust_rate(pressure.unwrap_or(0.0), traffic);
+        }
+
+        let is_baseline_suspect = pressure.is_none() || self.rate <= self.get_floor();
+        let interval = if is_baseline_suspect { SHORT_PROBE_INTERVAL } else { LONG_PROBE_INTERVAL };
+        self.is_probing = sample_count > 0 && now - self.last_quiet_time >= interval;
+        self.window_start = now;
+        self.window_bytes = 0;
+        for (_, state) in &mut self.classes {
+            state.window_samples.clear();
+            state.sample_count = 0;
+            state.slow_counts = [0; 2];
+        }
+    }
+
+    fn adjust_rate(&mut self, pressure: f64, traffic: f64) {
+        let factor = (1.0 + GAIN * (1.0 - pressure)).max(MIN_RATE_FACTOR);
+        // A rate far above the demand has not been tested, and would admit a later burst at once.
+        let ceiling = 2.0 * traffic.max(self.recent_traffic);
+        self.rate = (self.get_rate() * factor).min(ceiling).max(self.get_floor());
+    }
+}

@@ -1,0 +1,164 @@
+//! The segments of a store and the accounting of their space. It does no I/O.
+//!
+//! Invariant: an admitted write never takes `used_bytes` beyond the capacity. A write reserves an
+//! upper bound of its size, and a segment is charged for its directory before that is written.
+
+use std::collections::BTreeMap;
+
+use tiermem_proto::SegmentId;
+use tokio::time::Instant;
+
+use super::{SegmentOptions, SegmentSummary};
+use crate::scheduler::Priority;
+use crate::{Result, StorageError};
+
+const MIB: u64 = 1 << 20;
+
+struct SegmentState {
+    physical_bytes: u64,
+    is_open: bool,
+    last_use: Instant,
+}
+
+pub(super) struct Catalog {
+    options: SegmentOptions,
+    segments: BTreeMap<SegmentId, SegmentState>,
+    last_sequence: u64,
+    used_bytes: u64,
+    /// The space of admitted writes that are not yet part of a segment.
+    reserved_bytes: u64,
+    /// The last measurement, adjusted by the writes since.
+    device_free_bytes: u64,
+}
+
+impl Catalog {
+    pub fn new(options: SegmentOptions) -> Self {
+        Self {
+            options,
+            segments: BTreeMap::new(),
+            last_sequence: 0,
+            used_bytes: 0,
+            reserved_bytes: 0,
+            device_free_bytes: 0,
+        }
+    }
+
+    pub fn allocate_id(&mut self) -> SegmentId {
+        self.last_sequence += 1;
+        SegmentId { node: self.options.node, boot: self.options.boot, sequence: self.last_sequence }
+    }
+
+    /// Adds a segment or changes its state, and resets its idle time.
+    pub fn update_segment(&mut self, id: SegmentId, physical_bytes: u64, is_open: bool) {
+        if id.boot == self.options.boot {
+            self.last_sequence = self.last_sequence.max(id.sequence);
+        }
+        let state = SegmentState { physical_bytes, is_open, last_use: Instant::now() };
+        let old_bytes = self.segments.insert(id, state).map_or(0, |old| old.physical_bytes);
+        self.used_bytes = self.used_bytes + physical_bytes - old_bytes;
+        let growth_bytes = physical_bytes.saturating_sub(old_bytes);
+        self.device_free_bytes = self.device_free_bytes.saturating_sub(growth_bytes);
+    }
+
+    /// Marks a segment as closed, with its final size. Its idle time continues.
+    pub fn close_segment(&mut self, id: SegmentId, physical_bytes: u64) {
+        let state = self.segments.get_mut(&id).expect("an open segment cannot be deleted");
+        self.used_bytes = self.used_bytes + physical_bytes - state.physical_bytes;
+        state.physical_bytes = physical_bytes;
+        state.is_open = false;
+    }
+
+    pub fn remove_segment(&mut self, id: SegmentId) {
+        self.used_bytes -= self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
+    }
+
+    pub fn hold_segment(&mut self, id: SegmentId) {
+        if let Some(state) = self.segments.get_mut(&id) {
+            state.last_use = Instant::now();
+        }
+    }
+
+    pub fn get_summary(&self, id: SegmentId) -> Option<SegmentSummary> {
+        self.segments.get(&id).map(|state| state.summarize(id, Instant::now()))
+    }
+
+    pub fn list_segments(&self) -> Vec<SegmentSummary> {
+        let now = Instant::now();
+        self.segments.iter().map(|(id, state)| state.summarize(*id, now)).collect()
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn set_device_free_bytes(&mut self, free_bytes: u64) {
+        self.device_free_bytes = free_bytes;
+    }
+
+    pub fn get_available_bytes(&self, priority: Priority) -> u64 {
+        let (by_capacity, by_device) = self.compute_limits(priority);
+        by_capacity.min(by_device)
+    }
+
+    /// Whether a write of `required_bytes` fits the capacity but not the device.
+    pub fn is_limited_by_device(&self, required_bytes: u64, priority: Priority) -> bool {
+        let (by_capacity, by_device) = self.compute_limits(priority);
+        by_device < required_bytes && required_bytes <= by_capacity
+    }
+
+    pub fn reserve_bytes(&mut self, required_bytes: u64, priority: Priority) -> Result<()> {
+        if required_bytes > self.get_available_bytes(priority) {
+            return Err(self.create_full_error(required_bytes, priority, ""));
+        }
+        self.reserved_bytes += required_bytes;
+        Ok(())
+    }
+
+    pub fn release_bytes(&mut self, reserved_bytes: u64) {
+        self.reserved_bytes -= reserved_bytes;
+    }
+
+    pub fn create_full_error(
+        &self,
+        required_bytes: u64,
+        priority: Priority,
+        cause: &str,
+    ) -> StorageError {
+        StorageError::Full(format!(
+            "the NVMe tier of node {} is full: required_bytes={required_bytes}, free_bytes={} \
+             (capacity_bytes={}, used_bytes={}, device_free_bytes={}){cause}",
+            self.options.node,
+            self.get_available_bytes(priority),
+            self.options.capacity_bytes,
+            self.used_bytes,
+            self.device_free_bytes,
+        ))
+    }
+
+    /// The bytes that writes of `priority` can use, by the capacity and by the device.
+    fn compute_limits(&self, priority: Priority) -> (u64, u64) {
+        let capacity_bytes = self.options.capacity_bytes;
+        let reserve_bytes = (capacity_bytes / 16).max(4 * MIB).min(capacity_bytes / 4);
+        // The index and the Raft log share the device, and must be able to record a deletion.
+        let headroom_bytes = (capacity_bytes / 64).clamp(32 * MIB, 1024 * MIB);
+        // Only compaction may use all of the reserve: it alone returns more than it takes.
+        let quarter_count = match priority {
+            Priority::Foreground | Priority::Promotion => 4,
+            Priority::Repair | Priority::Demotion | Priority::Scrub => 2,
+            Priority::SpaceRelief => 0,
+        };
+        let withheld_bytes = self.reserved_bytes + reserve_bytes * quarter_count / 4;
+        let device_withheld_bytes = self.reserved_bytes + headroom_bytes * (4 + quarter_count) / 4;
+        (
+            capacity_bytes.saturating_sub(self.used_bytes + withheld_bytes),
+            self.device_free_bytes.saturating_sub(device_withheld_bytes),
+        )
+    }
+}
+
+impl SegmentState {
+    fn summarize(&self, id: SegmentId, now: Instant) -> SegmentSummary {
+        let Self { physical_bytes, is_open, last_use } = *self;
+        SegmentSummary { id, physical_bytes, is_open, idle_time: now - last_use }
+    }
+}

@@ -1,0 +1,123 @@
+//! Recovery of the directory of a closed segment, and verification of its content.
+
+use bytes::{Buf, Bytes};
+use tiermem_proto::SegmentId;
+use tiermem_proto::codec::compute_checksum;
+
+use super::files::SegmentFiles;
+use super::format::{FrameKind, HEADER_BYTES, Header, TRAILER_BYTES};
+use crate::disk::{BLOCK_BYTES, FileName};
+use crate::scheduler::{CHUNK_BYTES, Priority};
+use crate::{DirectoryEntry, Result, StorageError};
+
+const READ_AHEAD_BYTES: u64 = 4 * CHUNK_BYTES;
+
+/// Reads one segment through a buffer of bounded size.
+pub(super) struct Scanner<'a> {
+    files: &'a SegmentFiles,
+    segment: SegmentId,
+    length: u64,
+    priority: Priority,
+    buffer_offset: u64,
+    buffer: Bytes,
+}
+
+impl<'a> Scanner<'a> {
+    pub fn new(
+        files: &'a SegmentFiles,
+        segment: SegmentId,
+        length: u64,
+        priority: Priority,
+    ) -> Self {
+        Self { files, segment, length, priority, buffer_offset: 0, buffer: Bytes::new() }
+    }
+
+    /// Returns the stored directory, or `None` if it is absent or damaged.
+    pub async fn read_stored_directory(&mut self) -> Result<Option<Vec<DirectoryEntry>>> {
+        let last_block = self.read(self.length.saturating_sub(BLOCK_BYTES), BLOCK_BYTES).await?;
+        let trailer_start = last_block.len().saturating_sub(TRAILER_BYTES as usize);
+        let Ok(offset) = last_block.slice(trailer_start..).try_get_u64_le() else {
+            return Ok(None);
+        };
+        match self.read_header(offset).await? {
+            Some(header) if header.kind == FrameKind::Directory => {
+                Ok(header.decode_directory(&self.read_body(&header).await?))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Reads every batch and lists the payloads before the torn tail. Damage before that tail is
+    /// `Corrupt`.
+    pub async fn scan_batches(&mut self) -> Result<Vec<DirectoryEntry>> {
+        let mut entries = Vec::new();
+        let mut offset = 0;
+        let damage = loop {
+            let Some(header) = self.read_header(offset).await? else {
+                break "an invalid header".to_owned();
+            };
+            if header.kind == FrameKind::Directory {
+                return Ok(entries);
+            }
+            let Some(batch_entries) = header.decode_entries(&self.read_body(&header).await?) else {
+                break "invalid entries".to_owned();
+            };
+            if let Some(payload_offset) = self.find_damaged_payload(&batch_entries).await? {
+                break format!("a payload that fails its checksum at offset={payload_offset}");
+            }
+            entries.extend(batch_entries);
+            offset = header.get_end_offset();
+        };
+
+        let mut later_offset = offset + BLOCK_BYTES;
+        while later_offset < self.length {
+            if let Some(header) = self.read_header(later_offset).await?
+                && header.durable_offset > offset
+            {
+                return Err(StorageError::Corrupt(format!(
+                    "{} is corrupt: the batch at offset={offset} has {damage}, but the file was \
+                     synced through durable_offset={}",
+                    FileName::Segment(self.segment),
+                    header.durable_offset
+                )));
+            }
+            later_offset += BLOCK_BYTES;
+        }
+        Ok(entries)
+    }
+
+    async fn find_damaged_payload(&mut self, entries: &[DirectoryEntry]) -> Result<Option<u64>> {
+        for DirectoryEntry { extent, .. } in entries {
+            let data = self.read(extent.offset, extent.size.into()).await?;
+            if data.len() != extent.size as usize || compute_checksum(&data) != extent.checksum {
+                return Ok(Some(extent.offset));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_header(&mut self, offset: u64) -> Result<Option<Header>> {
+        Header::decode(&self.read(offset, HEADER_BYTES).await?, self.segment, offset)
+    }
+
+    async fn read_body(&mut self, header: &Header) -> Result<Bytes> {
+        self.read(header.offset + HEADER_BYTES, header.body_length.into()).await
+    }
+
+    /// Reads `length` bytes at `offset`, or fewer at the end of the segment.
+    async fn read(&mut self, offset: u64, length: u64) -> Result<Bytes> {
+        let end = offset.saturating_add(length).min(self.length);
+        if offset >= end {
+            return Ok(Bytes::new());
+        }
+        if offset < self.buffer_offset || end > self.buffer_offset + self.buffer.len() as u64 {
+            let start = offset - offset % BLOCK_BYTES;
+            let length = (start + READ_AHEAD_BYTES).clamp(end, self.length) - start;
+            self.buffer = self.files.read_range(self.segment, start, length, self.priority).await?;
+            self.buffer_offset = start;
+        }
+        let get_index =
+            |offset: u64| ((offset - self.buffer_offset) as usize).min(self.buffer.len());
+        Ok(self.buffer.slice(get_index(offset)..get_index(end)))
+    }
+}
