@@ -1,0 +1,106 @@
+//! The listener and its connections.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use tiermem_config::EmulatorConfig;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::gateway::Gateway;
+use crate::store::Store;
+use crate::{ArchiveError, Latency};
+
+/// The pause after a failed `accept`, as when the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The parameters of [`ArchiveServer::bind`].
+#[derive(Clone, Debug)]
+pub struct ArchiveOptions {
+    /// Holds the objects. It is created if it is absent.
+    pub data_directory: PathBuf,
+    /// Port 0 selects a free port.
+    pub listen_address: SocketAddr,
+    /// Latency, bandwidth and capacity.
+    pub emulator: EmulatorConfig,
+}
+
+/// An S3-compatible service that has locked its directory and listens on its port.
+pub struct ArchiveServer {
+    listener: TcpListener,
+    local_address: SocketAddr,
+    gateway: Arc<Gateway>,
+}
+
+impl ArchiveServer {
+    /// Listens, then opens or creates the data directory. Connections wait until [`Self::serve`].
+    pub async fn bind(options: ArchiveOptions) -> Result<Self, ArchiveError> {
+        let ArchiveOptions { data_directory, listen_address: address, emulator } = options;
+        let latency = Latency { min: emulator.latency_min, p99: emulator.latency_p99 };
+        latency.validate("latency_").map_err(ArchiveError::InvalidConfiguration)?;
+        if emulator.bandwidth.as_u64() == 0 {
+            let message = "bandwidth is 0, expected a positive size".to_owned();
+            return Err(ArchiveError::InvalidConfiguration(message));
+        }
+
+        let create_listen_error = |cause| ArchiveError::Listen { address, cause };
+        let listener = TcpListener::bind(address).await.map_err(create_listen_error)?;
+        let local_address = listener.local_addr().map_err(create_listen_error)?;
+        if !address.ip().is_loopback() {
+            tracing::warn!(%local_address, "the archive accepts requests without authentication");
+        }
+        let capacity = emulator.capacity.as_u64();
+        let store = tokio::task::spawn_blocking(move || Store::open(&data_directory, capacity))
+            .await
+            .expect("opening the store does not panic")?;
+        let gateway = Arc::new(Gateway::new(store, latency, emulator.bandwidth.as_u64()));
+        Ok(Self { listener, local_address, gateway })
+    }
+
+    /// The address on which the service listens.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Serves until `shutdown` completes, then closes all connections and unlocks the directory.
+    /// An interrupted write takes effect entirely or not at all.
+    pub async fn serve(self, shutdown: impl Future<Output = ()>) {
+        let Self { listener, gateway, .. } = self;
+        let tasks = gateway.tasks.clone();
+        let _stop_tasks_on_drop = tasks.stop_token.clone().drop_guard();
+        let mut shutdown = pin!(shutdown);
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                () = &mut shutdown => break,
+                accepted = listener.accept() => accepted,
+            };
+            match accepted {
+                Ok((socket, _)) => tasks.spawn(serve_connection(gateway.clone(), socket)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+        drop(listener);
+        tasks.stop_token.cancel();
+        tasks.tracker.close();
+        tasks.tracker.wait().await;
+    }
+}
+
+async fn serve_connection(gateway: Arc<Gateway>, socket: TcpStream) {
+    if let Err(error) = socket.set_nodelay(true) {
+        tracing::debug!(%error, "cannot set TCP_NODELAY");
+    }
+    let service = service_fn(|request| gateway.clone().handle_request(request));
+    if let Err(error) = http1::Builder::new().serve_connection(TokioIo::new(socket), service).await
+    {
+        tracing::debug!(%error, "a connection ended with an error");
+    }
+}
