@@ -4,6 +4,7 @@ mod keyspace;
 mod lsm;
 mod lsm_files;
 mod memory;
+mod scan;
 #[cfg(test)]
 mod tests;
 mod transaction;

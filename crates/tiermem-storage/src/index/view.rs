@@ -11,39 +11,22 @@ use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{AbstractTree, InternalValue, Memtable, SeqNo, Table, Tree};
 
 use super::lsm_files::ErrorReporter;
+use super::scan::{ScanRange, merge_sources};
 use super::{Direction, IndexRead, Rows};
 use crate::Result;
-
-type Items = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>;
-type RangeReader = dyn Fn(&View, &[u8], &[u8], SeqNo) -> Items + Send + Sync;
 
 /// The tables of one version of the tree. Their files stay readable until it is dropped.
 pub(super) struct TableSet {
     /// Runs of disjoint tables in key order. Newer runs come first.
     runs: Vec<Vec<Table>>,
-    /// A closure, because lsm-tree does not export the type of the version that it captures.
-    read_range: Box<RangeReader>,
 }
 
 impl TableSet {
-    /// Pins the latest version of `tree`.
-    ///
-    /// The caller must exclude flushes. A concurrent compaction is harmless: point reads and scans
-    /// may then use different tables, which hold the same rows.
+    /// Pins the latest version of `tree`. It waits for the version lock.
     pub fn capture(tree: &Tree) -> Self {
-        let super_version = tree.get_version_history_lock().latest_version();
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        Self {
-            runs: runs.map(|run| run.iter().cloned().collect()).collect(),
-            read_range: Box::new(move |view, start, end, sequence| {
-                let mut version = super_version.clone();
-                version.active_memtable = view.active.clone();
-                let sealed = view.sealed.clone().map(|memtable| (memtable, sequence));
-                let range = Bytes::copy_from_slice(start)..Bytes::copy_from_slice(end);
-                Box::new(Tree::create_internal_range(version, &range, sequence, sealed))
-            }),
-        }
+        Self { runs: runs.map(|run| run.iter().cloned().collect()).collect() }
     }
 
     /// The total size of the table files.
@@ -100,17 +83,22 @@ impl IndexRead for Snapshot {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
+        // The smallest key is one zero byte.
+        let start = if start.is_empty() { &[0] } else { start };
         if start >= end {
             return Box::new(std::iter::empty());
         }
-        let items = (self.view.tables.read_range)(&self.view, start, end, self.sequence);
-        let rows = items.map(|item| match item {
-            Ok(item) => Ok((item.key.user_key.into(), item.value.into())),
-            Err(error) => Err(self.view.errors.report(error)),
-        });
-        match direction {
-            Direction::Forward => Box::new(rows),
-            Direction::Reverse => Box::new(rows.rev()),
-        }
+        let range = ScanRange { start: start.into(), end: end.into(), direction };
+        let View { active, sealed, tables, errors } = &*self.view;
+        let memtables = std::iter::once(active).chain(sealed);
+        let sources: Vec<_> = memtables
+            .map(|memtable| range.scan_memtable(memtable, self.sequence))
+            .chain(tables.runs.iter().map(|run| range.scan_run(run)))
+            .collect();
+        Box::new(merge_sources(sources, direction).filter_map(|item| match item {
+            Ok(item) if item.is_tombstone() => None,
+            Ok(item) => Some(Ok((item.key.user_key.into(), item.value.into()))),
+            Err(error) => Some(Err(errors.report(error))),
+        }))
     }
 }
