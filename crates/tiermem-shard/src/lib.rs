@@ -11,20 +11,41 @@
 //! - A new reference to a segment needs a holder that has rejoined with the segment's boot and has
 //!   not fenced it. A new reference to a pack needs the open attempt that wrote it. A fenced file
 //!   without references is thus released for ever.
-#![allow(unused_variables)]
+//!
+//! The private module `keys` describes the row layout.
 
 mod command;
+mod commit;
+mod copies;
+mod files;
+mod garbage;
+mod keys;
+mod migration;
 pub mod query;
+mod read;
 mod record;
+mod request;
+mod rows;
+mod verify;
+mod writer;
 
 pub use command::*;
+pub use copies::LOCAL_COPY_COUNT;
+pub use files::is_pack_released;
 pub use record::*;
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
+pub use verify::{Audit, list_live_payloads, verify_invariants};
+
+use crate::keys::{Key, Table};
+use crate::rows::{Collector, FORMAT_VERSION, ShardRow};
+use crate::writer::{Writer, put_row};
 
 /// Writes the state of a new shard that owns `range`.
 pub fn initialize(transaction: &mut Transaction<'_>, range: KeyRange) {
-    todo!()
+    let record = ShardRecord { range, ..ShardRecord::default() };
+    let row = ShardRow { format_version: FORMAT_VERSION, record, collector: Collector::default() };
+    put_row(transaction, &Key::new(Table::Shard), &row);
 }
 
 /// Applies one committed command. An error means that the index is damaged.
@@ -33,5 +54,57 @@ pub fn apply(
     membership: &Membership,
     command: Command,
 ) -> Result<Outcome> {
-    todo!()
+    let mut writer = Writer::open(transaction, membership)?;
+    let outcome = execute_command(&mut writer, command)?;
+    for (key, value) in writer.finish() {
+        match value {
+            Some(value) => transaction.put(key, value),
+            None => transaction.delete(key),
+        }
+    }
+    Ok(outcome)
+}
+
+fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome> {
+    match command {
+        Command::Commit(commit) => return writer.commit(commit).map(Outcome::Write),
+        Command::DeleteNamespace { request, tenant, namespace } => {
+            return writer.delete_namespace(request, &tenant, &namespace).map(Outcome::Write);
+        }
+        Command::BeginMigration(groups) => {
+            return writer.begin_migration(&groups).map(Outcome::Began);
+        }
+        Command::Relocate(relocate) => return writer.relocate(&relocate).map(Outcome::Relocated),
+        Command::ReleaseSegments { node, fence, candidates } => {
+            return writer.release_segments(node, &fence, candidates);
+        }
+        Command::Touch(touches) => {
+            for Touch { group, time, due_time } in touches {
+                writer.update_group(&group, |record| record.placement.touch(time, due_time))?;
+            }
+        }
+        Command::Schedule(schedules) => {
+            for schedule in schedules {
+                writer.update_group(&schedule.group, |record| record.schedule(&schedule))?;
+            }
+        }
+        Command::CloseAttempts(epochs) => {
+            for epoch in epochs {
+                writer.shard.open_attempts.remove(&epoch);
+            }
+        }
+        Command::ForgetPacks(packs) => {
+            packs.into_iter().try_for_each(|pack| writer.forget_pack(pack))?;
+        }
+        Command::MarkDamaged(files) => {
+            files.into_iter().try_for_each(|file| writer.mark_damaged(file))?;
+        }
+        Command::FinishSegmentCheck { node, boot, damaged } => {
+            writer.finish_segment_check(node, boot, damaged)?;
+        }
+        Command::SetExcludedHolders(nodes) => writer.shard.excluded_holders = nodes,
+        Command::SetPolicyFingerprint(fingerprint) => writer.shard.policy_fingerprint = fingerprint,
+        Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,
+    }
+    Ok(Outcome::Done)
 }

@@ -1,51 +1,29 @@
 //! Reads of one snapshot of a shard. An error means that the index is damaged.
 
-use std::ops::Range;
+use tiermem_proto::{AgingTime, BootId, Error, FileId, GroupKey, NodeId, api, codec};
+use tiermem_storage::Result;
+use tiermem_storage::index::{IndexRead, Rows};
 
-use tiermem_proto::{AgingTime, Error, FileId, GroupKey, api};
-use tiermem_storage::{Result, index::IndexRead};
+use crate::keys::{self, Key, KeyReader, RowRange, Table};
+pub use crate::read::{ReadPlan, Slice, plan_read};
+use crate::rows::{self, NamespaceRow, get_row, get_shard_row};
+use crate::{
+    FileRecord, GroupRecord, PayloadRecord, Receipt, RequestKey, SegmentFence, ShardRecord, Slot,
+    WriteOutcome,
+};
 
-use crate::{FileRecord, GroupRecord, PayloadRecord, RequestKey, ShardRecord, Slot, WriteOutcome};
-
-/// A part of a payload that a read returns.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Slice {
-    /// Where to look the payload up again if a copy has gone.
-    pub slot: Slot,
-    /// The payload.
-    pub payload: PayloadRecord,
-    /// The returned bytes within the payload; not empty.
-    pub range: Range<u32>,
-}
-
-/// A read without its bytes.
-#[derive(Clone, Debug, PartialEq)]
-pub struct ReadPlan {
-    /// The group, if it exists.
-    pub group: Option<GroupRecord>,
-    /// Complete except for `data`, `records`, `streamed` and `tier`.
-    pub response: api::ReadResponse,
-    /// Their concatenation is all data, in the order `objects`, `ranges`, `traces`.
-    pub slices: Vec<Slice>,
-}
-
-/// Resolves a validated read. The inner error refuses a trace read of an object of another kind.
-pub fn plan_read(
-    index: &dyn IndexRead,
-    group: &GroupKey,
-    request: &api::ReadRequest,
-) -> Result<Result<ReadPlan, Error>> {
-    todo!()
-}
+/// The number of groups of a deleted namespace after which a listing returns a short page.
+const MAX_SKIPPED_GROUP_COUNT: usize = 10_000;
 
 /// Reads the state of the shard.
 pub fn get_shard(index: &dyn IndexRead) -> Result<ShardRecord> {
-    todo!()
+    Ok(get_shard_row(index)?.record)
 }
 
 /// Reads a group, unless it or its namespace was deleted.
 pub fn get_group(index: &dyn IndexRead, group: &GroupKey) -> Result<Option<GroupRecord>> {
-    todo!()
+    let Some(record) = rows::get_group_row(index, group)? else { return Ok(None) };
+    Ok((!rows::is_namespace_deleted(index, group, record.created_version)?).then_some(record))
 }
 
 /// Reads one payload. It may belong to a deleted object that has not been collected.
@@ -54,7 +32,7 @@ pub fn get_payload(
     group: &GroupKey,
     slot: Slot,
 ) -> Result<Option<PayloadRecord>> {
-    todo!()
+    get_row(index, &keys::encode_payload(group, slot))
 }
 
 /// Reads the recorded result of a request: `Duplicate` or `Refused`.
@@ -62,7 +40,8 @@ pub fn get_request_result(
     index: &dyn IndexRead,
     request: RequestKey,
 ) -> Result<Option<WriteOutcome>> {
-    todo!()
+    let result: Option<Result<Receipt, Error>> = get_row(index, &keys::encode_request(request))?;
+    Ok(result.map(|result| result.map_or_else(WriteOutcome::Refused, WriteOutcome::Duplicate)))
 }
 
 /// Reads up to `limit` rows of the version log of `group`, from `start` upward. Start at the
@@ -73,7 +52,8 @@ pub fn list_payloads(
     start: Slot,
     limit: usize,
 ) -> Result<Vec<(Slot, PayloadRecord)>> {
-    todo!()
+    let range = keys::encode_group(Table::Payloads, group).into_prefix_range();
+    decode_payloads(range.starting_at(keys::encode_payload(group, start)).scan(index), limit)
 }
 
 /// Reads the newest `limit` rows of the version log of `group` from `min_version`, newest first.
@@ -83,7 +63,19 @@ pub fn list_newest_payloads(
     min_version: u64,
     limit: usize,
 ) -> Result<Vec<(Slot, PayloadRecord)>> {
-    todo!()
+    let range = keys::select_versions(Table::Payloads, group, min_version, u64::MAX);
+    decode_payloads(range.scan_reverse(index), limit)
+}
+
+fn decode_payloads(rows: Rows<'_>, limit: usize) -> Result<Vec<(Slot, PayloadRecord)>> {
+    rows.take(limit)
+        .map(|row| {
+            let (key, value) = row?;
+            let mut reader = KeyReader::new(&key);
+            reader.skip_group()?;
+            Ok((reader.read_slot()?, codec::decode(&value)?))
+        })
+        .collect()
 }
 
 /// Reads up to `limit` groups with keys above `after`, in key order.
@@ -92,22 +84,50 @@ pub fn list_group_records(
     after: Option<&GroupKey>,
     limit: usize,
 ) -> Result<Vec<(GroupKey, GroupRecord)>> {
-    todo!()
+    let collector = get_shard_row(index)?.collector;
+    let after = after.map(|group| keys::encode_group(Table::Groups, group));
+    let rows = RowRange::of_table(Table::Groups).starting_after(after).scan(index);
+    let groups = rows.map(|row| {
+        let (key, value) = row?;
+        let group = KeyReader::new(&key).read_group()?;
+        let record: GroupRecord = codec::decode(&value)?;
+        let is_hidden = collector.is_hidden(index, &group, record.created_version)?;
+        Ok((!is_hidden).then_some((group, record)))
+    });
+    groups.filter_map(Result::transpose).take(limit).collect()
 }
 
-/// Reads up to `limit` entries of the due-time index above `after` that are due at `now`.
+/// Reads up to `limit` entries of the due-time index above `after` that are due at `now`. A group
+/// whose due time is `AgingTime::NEVER` has no entry.
 pub fn list_due_groups(
     index: &dyn IndexRead,
     after: Option<&(AgingTime, GroupKey)>,
     now: AgingTime,
     limit: usize,
 ) -> Result<Vec<(AgingTime, GroupKey)>> {
-    todo!()
+    let collector = get_shard_row(index)?.collector;
+    let after = after.map(|(due_time, group)| keys::encode_due_time(*due_time, group));
+    let end = Key::new(Table::DueTimes).with_integer(now.0).into_prefix_range().end;
+    let range = RowRange::of_table(Table::DueTimes).starting_after(after).ending_before(end);
+    let groups = range.scan(index).map(|row| {
+        let (key, value) = row?;
+        let mut reader = KeyReader::new(&key);
+        let (due_time, group) = (AgingTime(reader.read_integer()?), reader.read_group()?);
+        let is_hidden = collector.is_hidden(index, &group, codec::decode(&value)?)?;
+        Ok((!is_hidden).then_some((due_time, group)))
+    });
+    groups.filter_map(Result::transpose).take(limit).collect()
 }
 
 /// Reads the references to one file.
 pub fn get_file(index: &dyn IndexRead, file: FileId) -> Result<Option<FileRecord>> {
-    todo!()
+    get_row(index, &keys::encode_file(file))
+}
+
+/// Reads the fence of one boot of `node`. Without a stored fence, it covers nothing.
+pub fn get_fence(index: &dyn IndexRead, node: NodeId, boot: BootId) -> Result<SegmentFence> {
+    let fence = get_row(index, &keys::encode_fence(node, boot))?;
+    Ok(fence.unwrap_or(SegmentFence { boot, ..SegmentFence::default() }))
 }
 
 /// Reads up to `limit` file rows above `after`, in the order of `FileId`.
@@ -116,15 +136,24 @@ pub fn list_files(
     after: Option<FileId>,
     limit: usize,
 ) -> Result<Vec<(FileId, FileRecord)>> {
-    todo!()
+    let range = RowRange::of_table(Table::Files).starting_after(after.map(keys::encode_file));
+    let files = range.scan(index).take(limit).map(|row| {
+        let (key, value) = row?;
+        Ok((KeyReader::new(&key).read_file()?, codec::decode(&value)?))
+    });
+    files.collect()
 }
 
 /// Whether `CollectGarbage` with `request_floor_us` would remove a row.
 pub fn has_garbage(index: &dyn IndexRead, request_floor_us: u64) -> Result<bool> {
-    todo!()
+    let rows::ShardRow { record, collector, .. } = get_shard_row(index)?;
+    let expired = collector.select_expired_requests(request_floor_us.max(record.request_floor_us));
+    Ok(collector.queue_head < collector.queue_tail
+        || expired.scan(index).next().transpose()?.is_some())
 }
 
-/// Lists the group names of a namespace that have `prefix` and are above `cursor`.
+/// Lists the group names of a namespace that have `prefix` and are above `cursor`. Only an
+/// empty `next_cursor` ends the listing: a page may be short while a deletion is being collected.
 pub fn list_groups(
     index: &dyn IndexRead,
     tenant: &str,
@@ -133,7 +162,15 @@ pub fn list_groups(
     cursor: &str,
     limit: usize,
 ) -> Result<api::NamePage> {
-    todo!()
+    let prefix = GroupKey::encode_prefix(tenant, namespace, prefix);
+    let Some(row) = get_row::<NamespaceRow>(index, &keys::encode_namespace(&prefix))? else {
+        return Ok(api::NamePage::default());
+    };
+    let cursor = keys::encode_group(Table::Groups, &GroupKey::new(tenant, namespace, cursor));
+    let range = Key::new(Table::Groups).with_bytes(&prefix).into_prefix_range();
+    collect_names(range.starting_after(Some(cursor)).scan(index), limit, |value| {
+        Ok(codec::decode::<GroupRecord>(value)?.created_version >= row.created_version)
+    })
 }
 
 /// Lists the namespaces with a group in this shard that have `prefix` and are above `cursor`.
@@ -144,5 +181,29 @@ pub fn list_namespaces(
     cursor: &str,
     limit: usize,
 ) -> Result<api::NamePage> {
-    todo!()
+    let cursor = keys::encode_namespace(&GroupKey::encode_prefix(tenant, cursor, ""));
+    let range = keys::select_namespaces(tenant, prefix).starting_after(Some(cursor));
+    collect_names(range.scan(index), limit, |_| Ok(true))
+}
+
+/// Builds a page of the names of those `rows` whose value passes `is_live`.
+fn collect_names(
+    rows: Rows<'_>,
+    limit: usize,
+    is_live: impl Fn(&[u8]) -> Result<bool>,
+) -> Result<api::NamePage> {
+    let (mut names, mut last_name, mut skipped_count) = (Vec::new(), String::new(), 0);
+    for row in rows {
+        let (key, value) = row?;
+        if names.len() == limit || skipped_count == MAX_SKIPPED_GROUP_COUNT {
+            return Ok(api::NamePage { names, next_cursor: last_name });
+        }
+        last_name = keys::decode_last_name(&key);
+        if is_live(&value)? {
+            names.push(last_name.clone());
+        } else {
+            skipped_count += 1;
+        }
+    }
+    Ok(api::NamePage { names, next_cursor: String::new() })
 }

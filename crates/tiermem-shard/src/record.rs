@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{AgingTime, BootId, Epoch, KeyRange, Location, NodeId, PayloadId};
+use tiermem_proto::{AgingTime, BootId, Epoch, KeyRange, Kind, Location, NodeId, PayloadId};
 
 /// The position of a payload in the version log of its group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +23,39 @@ pub enum ObjectKind {
     Vector,
     Blob,
     Trace,
+}
+
+impl From<ObjectKind> for Kind {
+    fn from(kind: ObjectKind) -> Self {
+        match kind {
+            ObjectKind::State => Self::State,
+            ObjectKind::Vector => Self::Vector,
+            ObjectKind::Blob => Self::Blob,
+            ObjectKind::Trace => Self::Trace,
+        }
+    }
+}
+
+impl From<Kind> for ObjectKind {
+    fn from(kind: Kind) -> Self {
+        match kind {
+            Kind::State => Self::State,
+            Kind::Vector => Self::Vector,
+            Kind::Blob => Self::Blob,
+            Kind::Trace => Self::Trace,
+        }
+    }
+}
+
+impl std::fmt::Display for ObjectKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::State => "state",
+            Self::Vector => "vector",
+            Self::Blob => "blob",
+            Self::Trace => "trace",
+        })
+    }
 }
 
 /// A live payload.

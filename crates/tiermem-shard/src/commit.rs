@@ -1,0 +1,358 @@
+//! Atomic changes of one group.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, validate_bound};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Location, SegmentId, codec};
+use tiermem_storage::Result;
+
+use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders};
+use crate::keys::{self, Key};
+use crate::request::Execution;
+use crate::rows::{self, ChunkRow, ObjectRow, PayloadRun, TraceId, TraceRow, get_row};
+use crate::writer::Writer;
+use crate::{
+    Commit, Condition, DurableTier, GroupRecord, NewPayload, ObjectKind, Operation, PayloadRecord,
+    Placement, Receipt, Slot, Usage, WriteOutcome,
+};
+
+impl Writer<'_> {
+    pub fn commit(&mut self, commit: Commit) -> Result<WriteOutcome> {
+        if !self.shard.range.contains(commit.group.as_bytes()) {
+            return Ok(WriteOutcome::Refused(Error::not_leader(None)));
+        }
+        self.execute_once(commit.request, |writer| writer.execute_commit(commit))
+    }
+
+    fn execute_commit(&mut self, commit: Commit) -> Result<Execution> {
+        if let Err(error) = validate_commit(&commit) {
+            return Ok(Execution::Malformed(error));
+        }
+        let Commit { group, conditions, operations, time, due_time, .. } = commit;
+        let mut existing = rows::get_group_row(&self.rows, &group)?;
+        if let Some(record) = &existing
+            && self.collector.is_hidden(&self.rows, &group, record.created_version)?
+        {
+            self.discard_group(&group, record)?;
+            existing = None;
+        }
+        for condition in &conditions {
+            if let Some(message) = self.find_conflict(&group, existing.as_ref(), condition)? {
+                return Ok(Execution::Refused(Error::new(ErrorKind::Conflict, message)));
+            }
+        }
+        if let Some(record) =
+            existing.take_if(|_| operations.first() == Some(&Operation::DeleteGroup))
+        {
+            self.delete_group(&group, &record)?;
+        }
+
+        let is_new_group = existing.is_none();
+        let is_write =
+            |operation| matches!(operation, &Operation::Put { .. } | &Operation::Append { .. });
+        if is_new_group && !operations.is_empty() && !operations.iter().any(is_write) {
+            return Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false });
+        }
+        let version = self.advance_counter();
+        if is_new_group {
+            self.register_group(&group, version)?;
+        }
+        let record = GroupRecord { version, ..existing.unwrap_or_else(|| create_group(version)) };
+        let mut editor = GroupEditor {
+            writer: self,
+            group: &group,
+            record,
+            time,
+            next_ordinal: 0,
+            put_count: 0,
+            receipt: Receipt { version, ..Receipt::default() },
+            stale_segments: BTreeSet::new(),
+        };
+        for operation in operations {
+            if let Err(error) = editor.apply_operation(operation)? {
+                return Ok(Execution::Refused(error));
+            }
+        }
+        let GroupEditor { mut record, receipt, stale_segments, .. } = editor;
+        if !stale_segments.is_empty() {
+            return Ok(Execution::StaleLocations(stale_segments.into_iter().collect()));
+        }
+        let indexed_time = record.placement.due_time;
+        let is_archived = record.placement.tier == DurableTier::Archive;
+        record.placement.touch(time, if is_archived { due_time.min(time) } else { due_time });
+        self.put_group(&group, &record, indexed_time);
+        Ok(Execution::Applied { receipt, is_new_group })
+    }
+
+    /// Describes why `condition` does not hold.
+    fn find_conflict(
+        &self,
+        group: &GroupKey,
+        record: Option<&GroupRecord>,
+        condition: &Condition,
+    ) -> Result<Option<String>> {
+        let get_object = |name: &str| match record {
+            Some(record) => {
+                get_row(&self.rows, &keys::encode_object(group, record.created_version, name))
+            }
+            None => Ok(None::<ObjectRow>),
+        };
+        let (expected, actual) = match condition {
+            Condition::GroupVersion(expected) => {
+                (*expected, record.map_or(0, |record| record.version))
+            }
+            Condition::ObjectVersion(name, expected) => {
+                (*expected, get_object(name)?.map_or(0, |object| object.version()))
+            }
+            Condition::TraceLength(name, expected) => match get_object(name)? {
+                None => (*expected, 0),
+                Some(ObjectRow::Trace(trace)) => (*expected, trace.length),
+                Some(ObjectRow::Value { kind, .. }) => {
+                    return Ok(Some(format!(
+                        "expected a trace of length {expected}, but object {name:?} has kind {kind}"
+                    )));
+                }
+            },
+        };
+        if expected == actual {
+            return Ok(None);
+        }
+        let quantity = match condition {
+            Condition::GroupVersion(_) => {
+                format!("version of group {:?}", group.decode_names()[2])
+            }
+            Condition::ObjectVersion(name, _) => format!("version of object {name:?}"),
+            Condition::TraceLength(name, _) => format!("length of trace {name:?}"),
+        };
+        Ok(Some(format!("the {quantity} is {actual}, but the commit expected {expected}")))
+    }
+}
+
+fn create_group(version: u64) -> GroupRecord {
+    GroupRecord {
+        created_version: version,
+        version,
+        object_count: 0,
+        logical_bytes: 0,
+        usage: Usage::default(),
+        placement: Placement { due_time: AgingTime::NEVER, ..Placement::default() },
+    }
+}
+
+/// Applies the operations of one commit. An inner error refuses the commit.
+struct GroupEditor<'w, 'a> {
+    writer: &'w mut Writer<'a>,
+    group: &'w GroupKey,
+    /// Already has the version of the commit.
+    record: GroupRecord,
+    time: AgingTime,
+    next_ordinal: u32,
+    put_count: u32,
+    receipt: Receipt,
+    stale_segments: BTreeSet<SegmentId>,
+}
+
+impl GroupEditor<'_, '_> {
+    fn apply_operation(&mut self, operation: Operation) -> Result<Result<(), Error>> {
+        match operation {
+            Operation::DeleteGroup => {}
+            Operation::DeleteRange { prefix, start, end } => {
+                let bounds = [&*prefix, &start, &end];
+                let range = keys::select_objects(self.group, self.record.created_version, bounds);
+                for (key, value) in self.writer.read_rows(&range, usize::MAX)? {
+                    self.release_object(codec::decode(&value)?)?;
+                    self.writer.delete(&key);
+                }
+            }
+            Operation::Delete { name } => {
+                if let (key, Some(object)) = self.get_object(&name)? {
+                    self.release_object(object)?;
+                    self.writer.delete(&key);
+                }
+            }
+            Operation::Put { name, kind, metadata, if_absent, payloads } => {
+                return self.put_value(&name, kind, metadata, if_absent, payloads);
+            }
+            Operation::Append { name, record_sizes, payloads } => {
+                return self.append_records(&name, record_sizes, payloads);
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn get_object(&self, name: &str) -> Result<(Key, Option<ObjectRow>)> {
+        let key = keys::encode_object(self.group, self.record.created_version, name);
+        let object = get_row(&self.writer.rows, &key)?;
+        Ok((key, object))
+    }
+
+    /// Removes everything of `object` except its own row.
+    fn release_object(&mut self, object: ObjectRow) -> Result<()> {
+        self.record.object_count -= 1;
+        self.record.logical_bytes -= object.size();
+        match object {
+            ObjectRow::Value { payloads, .. } => {
+                for (slot, _) in payloads.iter() {
+                    let payload =
+                        rows::get_referenced_payload(&self.writer.rows, self.group, slot)?;
+                    self.writer
+                        .remove_payload(&keys::encode_payload(self.group, slot), &payload)?;
+                    self.record.usage -= payload.usage();
+                }
+            }
+            ObjectRow::Trace(trace) => {
+                let created_version = self.record.created_version;
+                self.record.usage -=
+                    self.writer.discard_trace(self.group, created_version, trace.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn put_value(
+        &mut self,
+        name: &str,
+        kind: ObjectKind,
+        metadata: BTreeMap<String, String>,
+        if_absent: bool,
+        payloads: Vec<NewPayload>,
+    ) -> Result<Result<(), Error>> {
+        let put_index = self.put_count;
+        self.put_count += 1;
+        let (key, existing) = self.get_object(name)?;
+        match existing {
+            Some(_) if if_absent => {
+                self.receipt.skipped_puts.push(put_index);
+                self.writer.dropped_payloads.extend(payloads.iter().map(|payload| payload.id));
+                return Ok(Ok(()));
+            }
+            Some(ObjectRow::Trace(_)) => {
+                return Ok(Err(Error::invalid_argument(format!(
+                    "cannot put kind {kind} onto object {name:?}, which is a trace; delete it first"
+                ))));
+            }
+            Some(object) => self.release_object(object)?,
+            None => {}
+        }
+        self.record.object_count += 1;
+        let payloads = self.add_payloads(kind, payloads)?;
+        self.writer.put(&key, &ObjectRow::Value { kind, metadata, payloads });
+        Ok(Ok(()))
+    }
+
+    fn append_records(
+        &mut self,
+        name: &str,
+        record_sizes: Vec<u32>,
+        payloads: Vec<NewPayload>,
+    ) -> Result<Result<(), Error>> {
+        let version = self.record.version;
+        let (key, existing) = self.get_object(name)?;
+        let mut trace = match existing {
+            Some(ObjectRow::Trace(trace)) => trace,
+            Some(ObjectRow::Value { kind, .. }) => {
+                return Ok(Err(Error::invalid_argument(format!(
+                    "cannot append to object {name:?}, which has kind {kind} and is not a trace"
+                ))));
+            }
+            None => {
+                self.record.object_count += 1;
+                let append_index = self.receipt.first_offsets.len() as u64;
+                TraceRow { id: TraceId { version, append_index }, version, length: 0, size: 0 }
+            }
+        };
+        self.receipt.first_offsets.push(trace.length);
+        if !record_sizes.is_empty() {
+            let payloads = self.add_payloads(ObjectKind::Trace, payloads)?;
+            trace.version = version;
+            trace.length += record_sizes.len() as u64;
+            trace.size += payloads.size();
+            let chunk_key = keys::encode_trace(self.group, trace.id).with_integer(trace.length);
+            self.writer.put(&chunk_key, &ChunkRow { record_sizes, payloads });
+        }
+        self.writer.put(&key, &ObjectRow::Trace(trace));
+        Ok(Ok(()))
+    }
+
+    fn add_payloads(&mut self, kind: ObjectKind, payloads: Vec<NewPayload>) -> Result<PayloadRun> {
+        let first_slot = Slot { version: self.record.version, ordinal: self.next_ordinal };
+        let sizes = payloads.iter().map(|payload| payload.size).collect();
+        for NewPayload { id, size, checksum, locations } in payloads {
+            let slot = Slot { ordinal: self.next_ordinal, ..first_slot };
+            self.next_ordinal += 1;
+            for location in &locations {
+                if let Some(segment) = location.segment()
+                    && !self.writer.can_reference_segment(segment)?
+                {
+                    self.stale_segments.insert(segment);
+                }
+                self.writer.add_reference(location, slot, size)?;
+            }
+            let payload =
+                PayloadRecord { id, size, checksum, kind, write_time: self.time, locations };
+            self.record.logical_bytes += u64::from(size);
+            self.record.usage += payload.usage();
+            self.writer.shard.usage += payload.usage();
+            self.writer.put(&keys::encode_payload(self.group, slot), &payload);
+        }
+        Ok(PayloadRun { first_slot, sizes })
+    }
+}
+
+/// Checks what the proposer guarantees, so that a defect there cannot damage the rows.
+fn validate_commit(commit: &Commit) -> Result<(), Error> {
+    if !keys::is_well_formed(&commit.group) {
+        let key = commit.group.as_bytes();
+        return Err(Error::internal(format!("the group key {key:?} does not encode three names")));
+    }
+    for condition in &commit.conditions {
+        if let Condition::ObjectVersion(name, _) | Condition::TraceLength(name, _) = condition {
+            validate_bound("object", name)?;
+        }
+    }
+    for (index, operation) in commit.operations.iter().enumerate() {
+        let report = |defect: &str| Err(Error::internal(format!("operation {index} {defect}")));
+        match operation {
+            Operation::DeleteGroup if index == 0 => {}
+            Operation::DeleteGroup => return report("deletes the group, but is not the first"),
+            Operation::DeleteRange { prefix, start, end } => {
+                [prefix, start, end].iter().try_for_each(|name| validate_bound("object", name))?;
+            }
+            Operation::Delete { name } => validate_bound("object", name)?,
+            Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
+            Operation::Put { name, payloads, .. } => {
+                validate_bound("object", name)?;
+                payloads.iter().try_for_each(validate_payload)?;
+            }
+            Operation::Append { name, record_sizes, payloads } => {
+                validate_bound("object", name)?;
+                payloads.iter().try_for_each(validate_payload)?;
+                let record_bytes = rows::sum_sizes(record_sizes);
+                let payload_bytes: u64 =
+                    payloads.iter().map(|payload| u64::from(payload.size)).sum();
+                if record_bytes != payload_bytes {
+                    return report(&format!(
+                        "has {record_bytes} bytes of records, but {payload_bytes} bytes of payloads"
+                    ));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn validate_payload(NewPayload { id, size, locations, .. }: &NewPayload) -> Result<(), Error> {
+    if !(1..=MAX_PAYLOAD_BYTES).contains(&(*size as usize)) {
+        let message = format!("{id:?} has size {size}, outside 1..={MAX_PAYLOAD_BYTES}");
+        return Err(Error::internal(message));
+    }
+    if locations.len() != LOCAL_COPY_COUNT
+        || !locations.iter().map(Location::segment).all(|segment| segment.is_some())
+        || !has_distinct_holders(locations)
+    {
+        return Err(Error::internal(format!(
+            "{id:?} needs {LOCAL_COPY_COUNT} segments on distinct nodes, but has {locations:?}"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,222 @@
+//! File reference counts, and the fences that make a release permanent.
+//!
+//! A fence is stored for each boot of each holder, and only grows. No order of delayed or
+//! duplicated commands and membership changes can therefore reopen a released segment.
+
+use std::collections::btree_map::Entry;
+
+use tiermem_proto::{BootId, FileId, Location, NodeId, PackId, SegmentId};
+use tiermem_storage::{Result, StorageError};
+
+use crate::query::get_fence;
+use crate::rows::get_row;
+use crate::writer::Writer;
+use crate::{FileRecord, Outcome, PayloadRecord, SegmentFence, ShardRecord, Slot, keys};
+
+/// Whether the shard holds no reference to `pack` and will accept none. `file` is the row of
+/// `pack` in the same snapshot as `shard`. Once true, it stays true.
+pub fn is_pack_released(shard: &ShardRecord, pack: PackId, file: Option<&FileRecord>) -> bool {
+    pack.epoch.0 <= shard.counter
+        && !shard.open_attempts.contains(&pack.epoch)
+        && file.is_none_or(|file| file.live_bytes == 0)
+}
+
+impl SegmentFence {
+    /// Whether the segment `sequence` of this boot takes no new reference.
+    pub fn covers(&self, sequence: u64) -> bool {
+        sequence < self.below_sequence && !self.exceptions.contains(&sequence)
+    }
+
+    /// The fence that covers what `self` or `other`, a fence of the same boot, covers.
+    fn merge(&self, other: &Self) -> Self {
+        let below_sequence = self.below_sequence.max(other.below_sequence);
+        let exceptions = self.exceptions.union(&other.exceptions).copied();
+        let exceptions = exceptions
+            .filter(|&sequence| sequence < below_sequence)
+            .filter(|&sequence| !self.covers(sequence) && !other.covers(sequence));
+        Self { boot: self.boot, below_sequence, exceptions: exceptions.collect() }
+    }
+}
+
+/// A file row that the current command has read.
+pub(crate) struct CachedFile {
+    stored: Option<FileRecord>,
+    current: Option<FileRecord>,
+    /// The result of [`Writer::can_reference_segment`].
+    accepts_references: Option<bool>,
+}
+
+impl Writer<'_> {
+    fn load_file(&mut self, file: FileId) -> Result<&mut CachedFile> {
+        Ok(match self.files.entry(file) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let stored = get_row(&self.rows, &keys::encode_file(file))?;
+                entry.insert(CachedFile { stored, current: stored, accepts_references: None })
+            }
+        })
+    }
+
+    pub fn get_file(&mut self, file: FileId) -> Result<Option<FileRecord>> {
+        Ok(self.load_file(file)?.current)
+    }
+
+    pub fn is_damaged(&mut self, file: FileId) -> Result<bool> {
+        Ok(self.get_file(file)?.is_some_and(|record| record.is_damaged))
+    }
+
+    /// Writes the changed file rows, and updates the counters that derive from them.
+    pub fn write_files(&mut self) {
+        let count_damaged = |record: Option<FileRecord>| {
+            u64::from(record.is_some_and(|record| record.is_damaged && record.live_bytes > 0))
+        };
+        let get_length = |record: Option<FileRecord>| record.map_or(0, |record| record.length);
+        for (file, CachedFile { stored, current, .. }) in std::mem::take(&mut self.files) {
+            let is_pack = matches!(file, FileId::Pack(_));
+            let current = current.filter(|record| is_pack || record.live_bytes > 0);
+            if current == stored {
+                continue;
+            }
+            self.shard.damaged_file_count += count_damaged(current);
+            self.shard.damaged_file_count -= count_damaged(stored);
+            if is_pack {
+                // A command may name any size. Wrapping keeps the sum exact once the row is gone.
+                let change = get_length(current).wrapping_sub(get_length(stored));
+                self.shard.pack_bytes = self.shard.pack_bytes.wrapping_add(change);
+            }
+            match current {
+                Some(record) => self.put(&keys::encode_file(file), &record),
+                None => self.delete(&keys::encode_file(file)),
+            }
+        }
+    }
+
+    /// Counts one copy, of `size` bytes, of the payload in `slot`.
+    pub fn add_reference(&mut self, location: &Location, slot: Slot, size: u32) -> Result<()> {
+        let record = self.load_file(location.file)?.current.get_or_insert_default();
+        record.live_bytes += u64::from(size);
+        record.length = record.length.max(location.offset.saturating_add(size.into()));
+        if record.min_version == 0 || slot.version < record.min_version {
+            record.min_version = slot.version;
+        }
+        record.max_version = record.max_version.max(slot.version);
+        Ok(())
+    }
+
+    pub fn remove_reference(&mut self, location: &Location, size: u32) -> Result<()> {
+        let record = self.load_file(location.file)?.current.as_mut();
+        let Some(record) = record.filter(|record| record.live_bytes >= size.into()) else {
+            let message = format!("the row of {location:?} does not count a copy of {size} bytes");
+            return Err(StorageError::Corrupt(message));
+        };
+        record.live_bytes -= u64::from(size);
+        Ok(())
+    }
+
+    /// Removes the payload row `key` with its references.
+    pub fn remove_payload(&mut self, key: &[u8], payload: &PayloadRecord) -> Result<()> {
+        for location in &payload.locations {
+            self.remove_reference(location, payload.size)?;
+        }
+        self.shard.usage -= payload.usage();
+        self.dropped_payloads.push(payload.id);
+        self.delete(key);
+        Ok(())
+    }
+
+    /// Whether a new reference to `segment` is allowed.
+    pub fn can_reference_segment(&mut self, segment: SegmentId) -> Result<bool> {
+        let file = FileId::Segment(segment);
+        if let Some(is_allowed) = self.load_file(file)?.accepts_references {
+            return Ok(is_allowed);
+        }
+        let is_allowed = self.membership.has_rejoined(segment.node, segment.boot)
+            && !self.shard.excluded_holders.contains(&segment.node)
+            && !self.is_damaged(file)?
+            && !get_fence(&self.rows, segment.node, segment.boot)?.covers(segment.sequence);
+        self.load_file(file)?.accepts_references = Some(is_allowed);
+        Ok(is_allowed)
+    }
+
+    /// Adds `fence` to the stored fence of its boot, and returns the result.
+    fn extend_fence(&mut self, node: NodeId, fence: &SegmentFence) -> Result<SegmentFence> {
+        let stored = get_fence(&self.rows, node, fence.boot)?;
+        let merged = stored.merge(fence);
+        if merged != stored {
+            self.put(&keys::encode_fence(node, fence.boot), &merged);
+        }
+        Ok(merged)
+    }
+
+    pub fn release_segments(
+        &mut self,
+        node: NodeId,
+        fence: &SegmentFence,
+        candidates: Vec<SegmentId>,
+    ) -> Result<Outcome> {
+        let mut segments = Vec::new();
+        let is_member = self.membership.members.contains_key(&node);
+        if !is_member || self.membership.has_rejoined(node, fence.boot) {
+            let current_fence = self.extend_fence(node, fence)?;
+            for segment in candidates {
+                if segment.node != node || self.get_file(FileId::Segment(segment))?.is_some() {
+                    continue;
+                }
+                let is_fenced = if segment.boot == fence.boot {
+                    current_fence.covers(segment.sequence)
+                } else {
+                    // The requester found this file on its disk, so the boot has ended. The
+                    // stored fence holds even if a delayed `Rejoin` of that boot is applied.
+                    let (boot, below_sequence) = (segment.boot, u64::MAX);
+                    let fence = SegmentFence { boot, below_sequence, ..SegmentFence::default() };
+                    self.extend_fence(node, &fence)?.covers(segment.sequence)
+                };
+                if is_fenced {
+                    segments.push(segment);
+                }
+            }
+        }
+        Ok(Outcome::Released { range: self.shard.range.clone(), segments })
+    }
+
+    /// Gives `pack` a row unless it has one, so that it is deleted once it is released.
+    pub fn register_pack(&mut self, pack: PackId, length: u64) -> Result<()> {
+        if pack.epoch.0 <= self.shard.counter {
+            let file = self.load_file(FileId::Pack(pack))?;
+            file.current.get_or_insert(FileRecord { length, ..FileRecord::default() });
+        }
+        Ok(())
+    }
+
+    pub fn forget_pack(&mut self, pack: PackId) -> Result<()> {
+        let record = self.get_file(FileId::Pack(pack))?;
+        if is_pack_released(&self.shard, pack, record.as_ref()) {
+            self.load_file(FileId::Pack(pack))?.current = None;
+        }
+        Ok(())
+    }
+
+    pub fn mark_damaged(&mut self, file: FileId) -> Result<()> {
+        if let Some(record) = &mut self.load_file(file)?.current {
+            record.is_damaged = true;
+        }
+        Ok(())
+    }
+
+    pub fn finish_segment_check(
+        &mut self,
+        node: NodeId,
+        boot: BootId,
+        damaged: Vec<SegmentId>,
+    ) -> Result<()> {
+        if !self.membership.has_rejoined(node, boot) {
+            return Ok(());
+        }
+        for segment in damaged.into_iter().filter(|segment| segment.node == node) {
+            self.mark_damaged(FileId::Segment(segment))?;
+        }
+        self.shard.checked_boots.retain(|node, _| self.membership.members.contains_key(node));
+        self.shard.checked_boots.insert(node, boot);
+        Ok(())
+    }
+}

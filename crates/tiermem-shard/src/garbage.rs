@@ -1,0 +1,215 @@
+//! Deletion of traces, groups and namespaces.
+//!
+//! A deletion hides its rows at once, removes a bounded number of them, and queues the remainder
+//! for `CollectGarbage`. A payload counts as a file reference until its row is removed. Budgets
+//! count rows and never tombstones, so all replicas remove the same rows.
+
+use bytes::Bytes;
+use tiermem_proto::{Error, GroupKey, codec, limits};
+use tiermem_storage::index::compute_prefix_end;
+use tiermem_storage::{Result, StorageError};
+
+use crate::keys::{self, Key, KeyReader, RowRange, Table};
+use crate::request::Execution;
+use crate::rows::{ChunkRow, Garbage, GarbageKind, NamespaceRow, TraceId, get_row};
+use crate::writer::Writer;
+use crate::{GroupRecord, PayloadRecord, Receipt, RequestKey, Usage, WriteOutcome};
+
+/// The number of rows of deleted traces, groups and namespaces that a write removes itself.
+pub(crate) const INLINE_ROW_BUDGET: usize = 128;
+/// The number of such rows that one `CollectGarbage` removes: a few milliseconds of apply time.
+const COLLECTION_ROW_BUDGET: usize = 1024;
+/// The number of request results that one `CollectGarbage` removes. They need no further reads.
+const COLLECTION_REQUEST_BUDGET: usize = 4096;
+
+impl Writer<'_> {
+    /// Counts the new group with `created_version` in the shard and in its namespace.
+    pub fn register_group(&mut self, group: &GroupKey, created_version: u64) -> Result<()> {
+        let key = keys::encode_namespace(group.as_bytes());
+        let mut namespace =
+            get_row(&self.rows, &key)?.unwrap_or(NamespaceRow { created_version, group_count: 0 });
+        namespace.group_count += 1;
+        self.shard.group_count += 1;
+        self.put(&key, &namespace);
+        Ok(())
+    }
+
+    /// Deletes a live group.
+    pub fn delete_group(&mut self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
+        let key = keys::encode_namespace(group.as_bytes());
+        let mut namespace: NamespaceRow = get_row(&self.rows, &key)?.ok_or_else(|| {
+            StorageError::Corrupt(format!("group {group:?} has no namespace row"))
+        })?;
+        namespace.group_count -= 1;
+        self.shard.group_count -= 1;
+        match namespace.group_count {
+            0 => self.delete(&key),
+            _ => self.put(&key, &namespace),
+        }
+        self.discard_group(group, record)
+    }
+
+    /// Removes a group that neither the shard nor its namespace counts any more.
+    pub fn discard_group(&mut self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
+        self.delete(&keys::encode_group(Table::Groups, group));
+        self.delete_due_time(group, record.placement.due_time);
+        for (table, kind) in [
+            (Table::Payloads, GarbageKind::GroupPayloads),
+            (Table::Objects, GarbageKind::GroupRows),
+            (Table::Chunks, GarbageKind::GroupRows),
+        ] {
+            let rows = keys::select_versions(table, group, record.created_version, record.version);
+            self.discard(Garbage { kind, rows })?;
+        }
+        Ok(())
+    }
+
+    /// Removes the chunks of a trace, and returns the usage of the payloads removed at once.
+    pub fn discard_trace(
+        &mut self,
+        group: &GroupKey,
+        created_version: u64,
+        trace: TraceId,
+    ) -> Result<Usage> {
+        let kind = GarbageKind::Trace { group: group.clone(), created_version };
+        self.discard(Garbage { kind, rows: keys::encode_trace(group, trace).into_prefix_range() })
+    }
+
+    pub fn delete_namespace(
+        &mut self,
+        request: RequestKey,
+        tenant: &str,
+        namespace: &str,
+    ) -> Result<WriteOutcome> {
+        let validation = limits::validate_bound("tenant", tenant)
+            .and_then(|()| limits::validate_bound("namespace", namespace));
+        if let Err(error) = validation {
+            return Ok(WriteOutcome::Refused(error));
+        }
+        let prefix = GroupKey::encode_prefix(tenant, namespace, "");
+        let range = &self.shard.range;
+        if compute_prefix_end(&prefix) <= range.start
+            || (!range.end.is_empty() && prefix >= range.end)
+        {
+            return Ok(WriteOutcome::Refused(Error::not_leader(None)));
+        }
+        self.execute_once(request, |writer| {
+            let key = keys::encode_namespace(&prefix);
+            if let Some(row) = get_row::<NamespaceRow>(&writer.rows, &key)? {
+                writer.delete(&key);
+                writer.shard.group_count -= row.group_count;
+                writer.collector.deleted_namespace_count += 1;
+                let rows = Key::new(Table::Groups).with_bytes(&prefix).into_prefix_range();
+                writer.discard(Garbage { kind: GarbageKind::Namespace, rows })?;
+            }
+            Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false })
+        })
+    }
+
+    /// Collects `garbage` within the budget and queues the remainder.
+    fn discard(&mut self, mut garbage: Garbage) -> Result<Usage> {
+        let mut freed = Usage::default();
+        if !self.collect_rows(&mut garbage, &mut freed)? {
+            self.put(&keys::encode_garbage(self.collector.queue_tail), &garbage);
+            self.collector.queue_tail += 1;
+        }
+        Ok(freed)
+    }
+
+    /// Removes rows within the budget, and returns whether none is left. `freed` grows by the
+    /// removed payloads of a trace.
+    fn collect_rows(&mut self, garbage: &mut Garbage, freed: &mut Usage) -> Result<bool> {
+        if self.row_budget == 0 {
+            return Ok(false);
+        }
+        // With one row more than the budget, reaching the end of `rows` proves completion.
+        let rows = self.read_rows(&garbage.rows, self.row_budget + 1)?;
+        for (key, value) in rows {
+            if self.row_budget == 0 {
+                garbage.rows.start = Key::from(&key);
+                return Ok(false);
+            }
+            self.row_budget -= 1;
+            match &garbage.kind {
+                GarbageKind::GroupRows => self.delete(&key),
+                GarbageKind::GroupPayloads => self.remove_payload(&key, &codec::decode(&value)?)?,
+                GarbageKind::Trace { group, .. } => {
+                    self.delete(&key);
+                    *freed += self.remove_chunk_payloads(group, &codec::decode(&value)?)?;
+                }
+                GarbageKind::Namespace => {
+                    let group = KeyReader::new(&key).read_group()?;
+                    let record: GroupRecord = codec::decode(&value)?;
+                    if self.collector.is_hidden(&self.rows, &group, record.created_version)? {
+                        self.discard_group(&group, &record)?;
+                    }
+                }
+            }
+        }
+        if garbage.kind == GarbageKind::Namespace {
+            self.collector.deleted_namespace_count -= 1;
+        }
+        Ok(true)
+    }
+
+    fn remove_chunk_payloads(&mut self, group: &GroupKey, chunk: &ChunkRow) -> Result<Usage> {
+        let mut freed = Usage::default();
+        for (slot, _) in chunk.payloads.iter() {
+            let key = keys::encode_payload(group, slot);
+            // A later deletion of the whole group may have removed the payload already.
+            if let Some(payload) = get_row::<PayloadRecord>(&self.rows, &key)? {
+                self.remove_payload(&key, &payload)?;
+                freed += payload.usage();
+            }
+            self.row_budget = self.row_budget.saturating_sub(1);
+        }
+        Ok(freed)
+    }
+
+    pub fn read_rows(&self, range: &RowRange, limit: usize) -> Result<Vec<(Bytes, Bytes)>> {
+        range.scan(&self.rows).take(limit).collect()
+    }
+
+    pub fn collect_garbage(&mut self, request_floor_us: u64) -> Result<()> {
+        self.shard.request_floor_us = self.shard.request_floor_us.max(request_floor_us);
+        self.collect_requests()?;
+        self.row_budget = COLLECTION_ROW_BUDGET;
+        while self.row_budget > 0 && self.collector.queue_head < self.collector.queue_tail {
+            let sequence = self.collector.queue_head;
+            let key = keys::encode_garbage(sequence);
+            let mut garbage: Garbage = get_row(&self.rows, &key)?.ok_or_else(|| {
+                StorageError::Corrupt(format!("the garbage queue has no entry {sequence}"))
+            })?;
+            let mut freed = Usage::default();
+            if self.collect_rows(&mut garbage, &mut freed)? {
+                self.delete(&key);
+                self.collector.queue_head += 1;
+            } else {
+                self.put(&key, &garbage);
+            }
+            self.row_budget = self.row_budget.saturating_sub(1);
+            if let GarbageKind::Trace { group, created_version } = garbage.kind {
+                self.update_group(&group, |record| {
+                    if record.created_version == created_version {
+                        record.usage -= freed;
+                    }
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn collect_requests(&mut self) -> Result<()> {
+        let floor_us = self.shard.request_floor_us;
+        let expired = self.collector.select_expired_requests(floor_us);
+        let rows = self.read_rows(&expired, COLLECTION_REQUEST_BUDGET + 1)?;
+        self.collector.request_cursor_us = match rows.get(COLLECTION_REQUEST_BUDGET) {
+            Some((key, _)) => KeyReader::new(key).read_integer()?,
+            None => floor_us,
+        };
+        for (key, _) in rows.iter().take(COLLECTION_REQUEST_BUDGET) {
+            self.delete(key);
+        }
+        Ok(())
+    }
+}

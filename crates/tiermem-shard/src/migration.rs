@@ -1,0 +1,189 @@
+//! Placement state and changes of locations.
+
+use std::collections::BTreeMap;
+
+use tiermem_proto::{AgingTime, Epoch, FileId, GroupKey, Location};
+use tiermem_storage::Result;
+
+use crate::copies::{LOCAL_COPY_COUNT, is_confirmed, is_reachable, measure_redundancy};
+use crate::writer::Writer;
+use crate::{
+    Cutover, GroupRecord, GroupRelocation, LocationChange, PayloadRecord, Placement, Relocate,
+    RelocateError, Schedule, Slot, keys, query,
+};
+
+impl Placement {
+    /// Applies a touch at `time`. An old `time` only lowers the due time.
+    pub(crate) fn touch(&mut self, time: AgingTime, due_time: AgingTime) {
+        self.last_access_time = self.last_access_time.max(time);
+        self.hold_time.take_if(|hold_time| *hold_time < time);
+        self.due_time = self.due_time.min(due_time);
+    }
+}
+
+impl GroupRecord {
+    /// Stores a decision, unless it was made for a deleted predecessor.
+    pub(crate) fn schedule(&mut self, schedule: &Schedule) {
+        if schedule.observed_version < self.created_version {
+            return;
+        }
+        let is_unchanged = schedule.observed_version == self.version
+            && schedule.observed_access_time == self.placement.last_access_time;
+        self.placement.due_time =
+            if is_unchanged { schedule.due_time } else { schedule.due_time_if_changed };
+        self.placement.history = schedule.history.clone();
+    }
+
+    fn cut_over(&mut self, cutover: &Cutover) {
+        let placement = &mut self.placement;
+        if placement.tier != cutover.tier {
+            placement.tier = cutover.tier;
+            placement.move_count = placement.move_count.saturating_add(1);
+            placement.hold_time = None;
+        }
+        let hold_time = cutover.hold_time.filter(|time| *time >= placement.last_access_time);
+        placement.hold_time = placement.hold_time.max(hold_time);
+        self.schedule(&cutover.schedule);
+    }
+}
+
+/// A payload with the locations that a relocation will give it.
+struct Replacement {
+    payload: PayloadRecord,
+    locations: Vec<Location>,
+}
+
+impl Writer<'_> {
+    pub fn begin_migration(&mut self, groups: &[GroupKey]) -> Result<Epoch> {
+        let epoch = Epoch(self.advance_counter());
+        self.shard.open_attempts.insert(epoch);
+        for group in groups {
+            self.update_group(group, |record| record.placement.epoch = epoch)?;
+        }
+        Ok(epoch)
+    }
+
+    pub fn relocate(&mut self, relocate: &Relocate) -> Result<Vec<Result<(), RelocateError>>> {
+        for (pack, size) in &relocate.pack_sizes {
+            self.register_pack(*pack, *size)?;
+        }
+        let groups = relocate.groups.iter();
+        groups.map(|relocation| self.relocate_group(relocate.epoch, relocation)).collect()
+    }
+
+    /// Checks all changes of a group before it makes the first.
+    fn relocate_group(
+        &mut self,
+        epoch: Epoch,
+        GroupRelocation { group, changes, cutover }: &GroupRelocation,
+    ) -> Result<Result<(), RelocateError>> {
+        let is_open = self.shard.open_attempts.contains(&epoch);
+        let record = self.get_group(group)?;
+        let Some(mut record) = record.filter(|record| is_open && record.placement.epoch == epoch)
+        else {
+            return Ok(Err(RelocateError::Fenced));
+        };
+
+        let mut replacements = BTreeMap::<Slot, Replacement>::new();
+        for change in changes.iter().filter(|change| change.slot.version >= record.created_version)
+        {
+            let payload = query::get_payload(&self.rows, group, change.slot)?;
+            let Some(payload) = payload.filter(|payload| payload.id == change.id) else { continue };
+            let replacement = replacements
+                .entry(change.slot)
+                .or_insert_with(|| Replacement { locations: payload.locations.clone(), payload });
+            change_locations(&mut replacement.locations, change);
+        }
+        for replacement in replacements.values() {
+            if let Err(error) = self.check_replacement(epoch, replacement)? {
+                return Ok(Err(error));
+            }
+        }
+
+        for (slot, Replacement { payload: old, locations }) in replacements {
+            if locations == old.locations {
+                continue;
+            }
+            for location in subtract(&locations, &old.locations) {
+                self.add_reference(location, slot, old.size)?;
+            }
+            for location in subtract(&old.locations, &locations) {
+                self.remove_reference(location, old.size)?;
+            }
+            let old_usage = old.usage();
+            let new = PayloadRecord { locations, ..old };
+            for usage in [&mut record.usage, &mut self.shard.usage] {
+                *usage -= old_usage;
+                *usage += new.usage();
+            }
+            self.put(&keys::encode_payload(group, slot), &new);
+        }
+        let indexed_time = record.placement.due_time;
+        if let Some(cutover) = cutover {
+            record.cut_over(cutover);
+        }
+        self.put_group(group, &record, indexed_time);
+        Ok(Ok(()))
+    }
+
+    fn check_replacement(
+        &mut self,
+        epoch: Epoch,
+        Replacement { payload, locations }: &Replacement,
+    ) -> Result<Result<(), RelocateError>> {
+        // A location that the payload has already is no new reference, so a duplicate succeeds.
+        for location in subtract(locations, &payload.locations) {
+            let is_allowed = match location.file {
+                FileId::Segment(segment) => self.can_reference_segment(segment)?,
+                FileId::Pack(pack) => {
+                    let end = location.offset.checked_add(payload.size.into());
+                    pack.epoch == epoch
+                        && self.get_file(location.file)?.is_some_and(|file| {
+                            !file.is_damaged && end.is_some_and(|end| end <= file.length)
+                        })
+                }
+            };
+            if !is_allowed {
+                return Ok(Err(RelocateError::StaleLocation));
+            }
+        }
+        let (old_sound, old_confirmed) = self.measure_sound_copies(&payload.locations)?;
+        let (new_sound, new_confirmed) = self.measure_sound_copies(locations)?;
+        let is_sufficient = measure_redundancy(locations) == LOCAL_COPY_COUNT
+            && new_sound >= old_sound
+            && new_confirmed >= old_confirmed;
+        Ok(if is_sufficient { Ok(()) } else { Err(RelocateError::InsufficientCopies) })
+    }
+
+    /// Measures the redundancy of the undamaged, reachable copies, and of the confirmed ones among
+    /// them. An unconfirmed copy may be the only one left, or may not exist, so both matter.
+    fn measure_sound_copies(&mut self, locations: &[Location]) -> Result<(usize, usize)> {
+        let mut sound = Vec::with_capacity(locations.len());
+        for location in locations {
+            if is_reachable(location, self.membership) && !self.is_damaged(location.file)? {
+                sound.push(*location);
+            }
+        }
+        let confirmed =
+            sound.iter().filter(|copy| is_confirmed(copy, self.membership, &self.shard));
+        Ok((measure_redundancy(&sound), measure_redundancy(confirmed)))
+    }
+}
+
+fn change_locations(locations: &mut Vec<Location>, change: &LocationChange) {
+    locations.retain(|location| !change.removed.contains(location));
+    for added in &change.added {
+        match locations.iter_mut().find(|location| location.holder() == added.holder()) {
+            Some(location) => *location = *added,
+            None => locations.push(*added),
+        }
+    }
+}
+
+/// The elements of `locations` that are not in `others`.
+fn subtract<'a>(
+    locations: &'a [Location],
+    others: &'a [Location],
+) -> impl Iterator<Item = &'a Location> {
+    locations.iter().filter(|location| !others.contains(location))
+}

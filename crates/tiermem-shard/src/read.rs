@@ -1,0 +1,198 @@
+//! Resolution of a read to byte ranges of payloads.
+
+use std::ops::Range;
+
+use tiermem_proto::api::trace_read::Start;
+use tiermem_proto::{Error, GroupKey, Kind, api, codec, limits};
+use tiermem_storage::{Result, index::IndexRead};
+
+use crate::query::get_group;
+use crate::rows::{self, ChunkRow, ObjectRow, PayloadRun, TraceRow, get_row, sum_sizes};
+use crate::{GroupRecord, PayloadRecord, Slot, keys};
+
+/// A part of a payload that a read returns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Slice {
+    /// Where to look the payload up again if a copy has gone.
+    pub slot: Slot,
+    /// The payload.
+    pub payload: PayloadRecord,
+    /// The returned bytes within the payload; not empty.
+    pub range: Range<u32>,
+}
+
+/// A read without its bytes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ReadPlan {
+    /// The group, if it exists.
+    pub group: Option<GroupRecord>,
+    /// Complete except for `data`, `records`, `streamed` and `tier`.
+    pub response: api::ReadResponse,
+    /// Their concatenation is all data, in the order `objects`, `ranges`, `traces`.
+    pub slices: Vec<Slice>,
+}
+
+/// Resolves a validated read. The inner error refuses a trace read of an object of another kind.
+pub fn plan_read(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    request: &api::ReadRequest,
+) -> Result<Result<ReadPlan, Error>> {
+    let record = get_group(index, group)?;
+    let mut response = api::ReadResponse::default();
+    let Some(GroupRecord { created_version, version, .. }) = record else {
+        response.ranges.resize(request.ranges.len(), api::RangeResult::default());
+        return Ok(Ok(ReadPlan { group: None, response, slices: Vec::new() }));
+    };
+    response.version = version;
+    let mut planner = Planner { index, group, created_version, slices: Vec::new() };
+    for read in &request.objects {
+        if let Some(object) = planner.get_object(&read.name)? {
+            let length = if read.metadata_only { 0 } else { read.length.unwrap_or(u64::MAX) };
+            let bytes = read.offset..read.offset.saturating_add(length);
+            response.objects.push(planner.plan_object(read.name.clone(), object, bytes)?);
+        }
+    }
+    for read in &request.ranges {
+        match limits::resolve_page_length(read.limit) {
+            Ok(limit) => response.ranges.push(planner.plan_range(read, limit)?),
+            Err(error) => return Ok(Err(error)),
+        }
+    }
+    for read in &request.traces {
+        match planner.get_object(&read.name)? {
+            Some(ObjectRow::Trace(trace)) => response.traces.push(planner.plan_trace(read, trace)?),
+            Some(ObjectRow::Value { kind, .. }) => {
+                return Ok(Err(Error::invalid_argument(format!(
+                    "cannot read records of object {:?}, which has kind {kind} and is not a trace",
+                    read.name
+                ))));
+            }
+            None => {}
+        }
+    }
+    Ok(Ok(ReadPlan { group: record, response, slices: planner.slices }))
+}
+
+struct Planner<'a> {
+    index: &'a dyn IndexRead,
+    group: &'a GroupKey,
+    created_version: u64,
+    slices: Vec<Slice>,
+}
+
+impl Planner<'_> {
+    fn get_object(&self, name: &str) -> Result<Option<ObjectRow>> {
+        get_row(self.index, &keys::encode_object(self.group, self.created_version, name))
+    }
+
+    /// Selects `bytes` of the concatenation of `payloads`, and returns how many of them exist.
+    fn add_slices(&mut self, payloads: &PayloadRun, bytes: Range<u64>) -> Result<u64> {
+        let (mut position, mut length) = (0, 0);
+        for (slot, size) in payloads.iter() {
+            let clamp = |offset: u64| offset.saturating_sub(position).min(size.into()) as u32;
+            let range = clamp(bytes.start)..clamp(bytes.end);
+            position += u64::from(size);
+            if !range.is_empty() {
+                length += range.len() as u64;
+                let payload = rows::get_referenced_payload(self.index, self.group, slot)?;
+                self.slices.push(Slice { slot, payload, range });
+            }
+        }
+        Ok(length)
+    }
+
+    fn plan_object(
+        &mut self,
+        name: String,
+        row: ObjectRow,
+        bytes: Range<u64>,
+    ) -> Result<api::Object> {
+        let mut object = api::Object {
+            name,
+            kind: Kind::from(row.kind()).into(),
+            version: row.version(),
+            size: row.size(),
+            ..api::Object::default()
+        };
+        match row {
+            ObjectRow::Value { metadata, payloads, .. } => {
+                object.metadata = metadata;
+                object.data_length = self.add_slices(&payloads, bytes)?;
+            }
+            ObjectRow::Trace(trace) => object.trace_length = trace.length,
+        }
+        Ok(object)
+    }
+
+    fn plan_range(&mut self, read: &api::RangeRead, limit: usize) -> Result<api::RangeResult> {
+        let bounds = read.range.as_ref().map(|range| [&*range.prefix, &range.start, &range.end]);
+        let range =
+            keys::select_objects(self.group, self.created_version, bounds.unwrap_or_default());
+        let cursor = keys::encode_object(self.group, self.created_version, &read.cursor);
+        let prefix_length = cursor.len() - read.cursor.len();
+        let rows = match (read.reverse, read.cursor.is_empty()) {
+            (false, true) => range.scan(self.index),
+            (false, false) => range.starting_after(Some(cursor)).scan(self.index),
+            (true, true) => range.scan_reverse(self.index),
+            (true, false) => range.ending_before(cursor).scan_reverse(self.index),
+        };
+        let bytes = if read.metadata_only { 0..0 } else { 0..u64::MAX };
+        let mut result = api::RangeResult::default();
+        for row in rows {
+            let (key, value) = row?;
+            if result.objects.len() == limit {
+                result.next_cursor = result.objects[limit - 1].name.clone();
+                break;
+            }
+            let name = keys::decode_object_name(&key, prefix_length)?;
+            result.objects.push(self.plan_object(name, codec::decode(&value)?, bytes.clone())?);
+        }
+        Ok(result)
+    }
+
+    fn plan_trace(&mut self, read: &api::TraceRead, trace: TraceRow) -> Result<api::Trace> {
+        let start = match read.start {
+            Some(Start::Last(count)) => trace.length.saturating_sub(count),
+            Some(Start::Offset(offset)) => offset.min(trace.length),
+            None => 0,
+        };
+        let end = start.saturating_add(read.limit.unwrap_or(u64::MAX)).min(trace.length);
+        Ok(api::Trace {
+            name: read.name.clone(),
+            version: trace.version,
+            length: trace.length,
+            first_offset: start,
+            records: Vec::new(),
+            record_sizes: self.plan_records(trace, start..end)?,
+        })
+    }
+
+    /// Selects the records at `offsets`, which exist, and returns their sizes.
+    fn plan_records(&mut self, trace: TraceRow, offsets: Range<u64>) -> Result<Vec<u32>> {
+        let mut record_sizes = Vec::new();
+        if offsets.is_empty() {
+            return Ok(record_sizes);
+        }
+        // Chunks are keyed by their end, so the first key above an offset holds that record.
+        let prefix = keys::encode_trace(self.group, trace.id);
+        let (prefix_length, start) = (prefix.len(), prefix.clone().with_integer(offsets.start + 1));
+        for row in prefix.into_prefix_range().starting_at(start).scan(self.index) {
+            let (key, value) = row?;
+            let chunk: ChunkRow = codec::decode(&value)?;
+            let chunk_end = keys::decode_chunk_end(&key, prefix_length)?;
+            let record_count = chunk.record_sizes.len() as u64;
+            let chunk_start = chunk_end.saturating_sub(record_count);
+            let clamp = |offset: u64| offset.saturating_sub(chunk_start).min(record_count) as usize;
+            let (skipped, selected) =
+                chunk.record_sizes[..clamp(offsets.end)].split_at(clamp(offsets.start));
+            let first_byte = sum_sizes(skipped);
+            self.add_slices(&chunk.payloads, first_byte..first_byte + sum_sizes(selected))?;
+            record_sizes.extend(selected);
+            if chunk_end >= offsets.end {
+                break;
+            }
+        }
+        Ok(record_sizes)
+    }
+}

@@ -1,0 +1,68 @@
+//! Deduplication of writes by request ID.
+//!
+//! A result is removed only below the floor, and the floor never decreases, so an ID is either
+//! new, recorded or refused. No write is applied twice.
+
+use tiermem_proto::{Error, ErrorKind, SegmentId};
+use tiermem_storage::Result;
+
+use crate::writer::Writer;
+use crate::{Receipt, RequestKey, WriteOutcome, keys, query};
+
+/// The first execution of a write. Unless it is applied, its changes are discarded.
+pub(crate) enum Execution {
+    Applied {
+        receipt: Receipt,
+        is_new_group: bool,
+    },
+    /// The state of the shard refuses the write. The error is recorded.
+    Refused(Error),
+    /// The proposer built an invalid command. Another attempt may succeed.
+    Malformed(Error),
+    StaleLocations(Vec<SegmentId>),
+}
+
+impl Writer<'_> {
+    /// Runs `execute` and records its result, unless `request` has a result or has expired.
+    pub fn execute_once(
+        &mut self,
+        request: RequestKey,
+        execute: impl FnOnce(&mut Self) -> Result<Execution>,
+    ) -> Result<WriteOutcome> {
+        if let Some(outcome) = query::get_request_result(&self.rows, request)? {
+            return Ok(outcome);
+        }
+        let floor_us = self.shard.request_floor_us;
+        if request.issue_time_us < floor_us {
+            let message = format!(
+                "the request ID has expired: its issue_time_us {} is below the floor {floor_us}",
+                request.issue_time_us
+            );
+            let mut error = Error::new(ErrorKind::RequestExpired, message);
+            error.detail.cluster_time_us = floor_us;
+            return Ok(WriteOutcome::Refused(error));
+        }
+        let execution = execute(self)?;
+        if !matches!(execution, Execution::Applied { .. }) {
+            self.roll_back()?;
+        }
+        Ok(match execution {
+            Execution::Applied { receipt, is_new_group } => {
+                self.record_result(request, Ok(&receipt));
+                let dropped_payloads = std::mem::take(&mut self.dropped_payloads);
+                WriteOutcome::Applied { receipt, is_new_group, dropped_payloads }
+            }
+            Execution::Refused(mut error) => {
+                error.detail.recorded = true;
+                self.record_result(request, Err(&error));
+                WriteOutcome::Refused(error)
+            }
+            Execution::Malformed(error) => WriteOutcome::Refused(error),
+            Execution::StaleLocations(segments) => WriteOutcome::StaleLocations(segments),
+        })
+    }
+
+    fn record_result(&mut self, request: RequestKey, result: Result<&Receipt, &Error>) {
+        self.put(&keys::encode_request(request), &result);
+    }
+}

@@ -1,0 +1,217 @@
+//! The rows that only this crate reads, and the lookups that commands and queries share.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiermem_proto::{GroupKey, codec};
+use tiermem_storage::{Result, StorageError, index::IndexRead};
+
+use crate::keys::{self, Key, RowRange, Table};
+use crate::{GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot};
+
+/// The version of the layout and encoding of all rows. It is the first byte of the shard row.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// The value of the shard row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardRow {
+    pub format_version: u8,
+    pub record: ShardRecord,
+    pub collector: Collector,
+}
+
+/// The progress of garbage collection. Scans start here, above the tombstones of removed rows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Collector {
+    /// The sequence number of the oldest entry of the garbage queue.
+    pub queue_head: u64,
+    /// The sequence number of the next entry.
+    pub queue_tail: u64,
+    /// The number of queued namespaces. While it is 0, every group row is live.
+    pub deleted_namespace_count: u64,
+    /// No request result has a lower issue time.
+    pub request_cursor_us: u64,
+}
+
+/// A namespace with at least one live group in this shard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NamespaceRow {
+    /// Groups that were created earlier belong to a deleted predecessor.
+    pub created_version: u64,
+    pub group_count: u64,
+}
+
+/// Identifies a trace within its group, also against a deleted trace of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TraceId {
+    /// The version of the commit that created the trace.
+    pub version: u64,
+    /// The index of the creating append within that commit.
+    pub append_index: u64,
+}
+
+/// Payloads in consecutive slots of one commit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PayloadRun {
+    pub first_slot: Slot,
+    /// With the sizes here, a byte range is resolved without reading other payload rows.
+    pub sizes: Vec<u32>,
+}
+
+impl PayloadRun {
+    /// The slot and size of each payload.
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, u32)> + '_ {
+        let Slot { version, ordinal } = self.first_slot;
+        self.sizes
+            .iter()
+            .zip(ordinal..)
+            .map(move |(size, ordinal)| (Slot { version, ordinal }, *size))
+    }
+
+    pub fn size(&self) -> u64 {
+        sum_sizes(&self.sizes)
+    }
+}
+
+pub(crate) fn sum_sizes(sizes: &[u32]) -> u64 {
+    sizes.iter().copied().map(u64::from).sum()
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ObjectRow {
+    /// Its version is that of `payloads.first_slot`, also if the value is empty.
+    Value {
+        kind: ObjectKind,
+        metadata: BTreeMap<String, String>,
+        payloads: PayloadRun,
+    },
+    Trace(TraceRow),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TraceRow {
+    pub id: TraceId,
+    pub version: u64,
+    /// The record count.
+    pub length: u64,
+    /// The total size of the records.
+    pub size: u64,
+}
+
+impl ObjectRow {
+    pub fn kind(&self) -> ObjectKind {
+        match self {
+            Self::Value { kind, .. } => *kind,
+            Self::Trace(_) => ObjectKind::Trace,
+        }
+    }
+
+    pub fn version(&self) -> u64 {
+        match self {
+            Self::Value { payloads, .. } => payloads.first_slot.version,
+            Self::Trace(trace) => trace.version,
+        }
+    }
+
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Value { payloads, .. } => payloads.size(),
+            Self::Trace(trace) => trace.size,
+        }
+    }
+}
+
+/// The records of one append; at least one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ChunkRow {
+    pub record_sizes: Vec<u32>,
+    pub payloads: PayloadRun,
+}
+
+/// Rows that await removal. The start of `rows` advances with each collected row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Garbage {
+    pub kind: GarbageKind,
+    pub rows: RowRange,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum GarbageKind {
+    /// The objects or chunks of a deleted group. Its payloads have their own entry.
+    GroupRows,
+    /// The payloads of a deleted group.
+    GroupPayloads,
+    /// The chunks of a deleted trace, with their payloads.
+    Trace { group: GroupKey, created_version: u64 },
+    /// The group rows of a deleted namespace, mixed with those of its successor.
+    Namespace,
+}
+
+pub(crate) fn get_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &Key) -> Result<Option<T>> {
+    Ok(index.get(key)?.map(|value| codec::decode(&value)).transpose()?)
+}
+
+pub(crate) fn get_shard_row(index: &dyn IndexRead) -> Result<ShardRow> {
+    let value = index.get(&Key::new(Table::Shard))?.unwrap_or_default();
+    match value.first() {
+        Some(&FORMAT_VERSION) => Ok(codec::decode(&value)?),
+        Some(version) => Err(StorageError::Fatal(format!(
+            "the shard has format version {version}, but this build supports {FORMAT_VERSION}"
+        ))),
+        None => Err(StorageError::Corrupt("the keyspace has no shard row".to_owned())),
+    }
+}
+
+/// Reads a payload to which a live object refers.
+pub(crate) fn get_referenced_payload(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    slot: Slot,
+) -> Result<PayloadRecord> {
+    get_row(index, &keys::encode_payload(group, slot))?.ok_or_else(|| {
+        StorageError::Corrupt(format!("group {group:?} refers to the absent payload {slot:?}"))
+    })
+}
+
+impl Collector {
+    /// Whether the stored group with `created_version` belongs to a deleted namespace.
+    pub fn is_hidden(
+        &self,
+        index: &dyn IndexRead,
+        group: &GroupKey,
+        created_version: u64,
+    ) -> Result<bool> {
+        if self.deleted_namespace_count == 0 {
+            return Ok(false);
+        }
+        is_namespace_deleted(index, group, created_version)
+    }
+
+    /// The request results that are stored, but below `floor_us`.
+    pub fn select_expired_requests(&self, floor_us: u64) -> RowRange {
+        let encode = |time_us| Key::new(Table::Requests).with_integer(time_us);
+        RowRange { start: encode(self.request_cursor_us), end: encode(floor_us) }
+    }
+}
+
+/// Whether the namespace of `group` was deleted after the version `created_version`.
+pub(crate) fn is_namespace_deleted(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    created_version: u64,
+) -> Result<bool> {
+    let namespace: Option<NamespaceRow> =
+        get_row(index, &keys::encode_namespace(group.as_bytes()))?;
+    Ok(namespace.is_none_or(|namespace| created_version < namespace.created_version))
+}
+
+/// Reads the row of `group`, even if it belongs to a deleted namespace.
+pub(crate) fn get_group_row(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+) -> Result<Option<GroupRecord>> {
+    if !keys::is_well_formed(group) {
+        return Ok(None);
+    }
+    get_row(index, &keys::encode_group(Table::Groups, group))
+}

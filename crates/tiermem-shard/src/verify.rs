@@ -1,0 +1,269 @@
+//! Checks of a whole shard, for tests and simulations. They read every row.
+
+use std::collections::BTreeMap;
+use std::fmt::{Debug, Display};
+
+use tiermem_proto::{AgingTime, FileId, GroupKey, Membership, codec};
+use tiermem_storage::{Result, StorageError, index::IndexRead};
+
+use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders, is_reachable, measure_redundancy};
+use crate::keys::{self, Key, KeyReader, RowRange, Table};
+use crate::rows::{self, ChunkRow, Garbage, GarbageKind, NamespaceRow, ObjectRow, ShardRow};
+use crate::{FileRecord, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, Usage, query};
+
+/// Counts of the payloads of a consistent shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Audit {
+    /// Payloads of live objects.
+    pub live_payload_count: u64,
+    /// Payloads of deleted objects that await `CollectGarbage`.
+    pub garbage_payload_count: u64,
+    /// Live payloads that break the copy rule without their damaged copies and those on
+    /// non-members. Failures cause this, and repair ends it.
+    pub degraded_payload_count: u64,
+}
+
+/// Lists the payloads that a read can reach, ordered by group.
+pub fn list_live_payloads(index: &dyn IndexRead) -> Result<Vec<(GroupKey, Slot, PayloadRecord)>> {
+    let mut payloads = Vec::new();
+    for (group, record) in query::list_group_records(index, None, usize::MAX)? {
+        let contents = read_contents(index, &group, &record)?.payloads.into_iter();
+        payloads.extend(contents.map(|(slot, payload)| (group.clone(), slot, payload)));
+    }
+    Ok(payloads)
+}
+
+/// Recomputes all counters, indexes and file references from the rows, and checks the copy rule.
+/// A violation is a [`StorageError::Corrupt`] that describes it.
+pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Result<Audit> {
+    let shard_row = rows::get_shard_row(index)?;
+    let shard = &shard_row.record;
+    let has_garbage = verify_collector(index, &shard_row)?;
+    let files = query::list_files(index, None, usize::MAX)?.into_iter().collect();
+    let payload_count = verify_references(index, shard, &files)?;
+    let groups = query::list_group_records(index, None, usize::MAX)?;
+    verify_group_indexes(index, shard, &groups)?;
+
+    let mut audit = Audit::default();
+    let (mut object_count, mut chunk_count) = (0, 0);
+    for (group, record) in &groups {
+        let contents = read_contents(index, group, record)?;
+        verify_group(index, shard, group, record, &contents)?;
+        object_count += contents.object_count;
+        chunk_count += contents.chunk_count;
+        for payload in contents.payloads.values() {
+            let sound = payload.locations.iter().filter(|location| {
+                is_reachable(location, membership) && !files[&location.file].is_damaged
+            });
+            audit.live_payload_count += 1;
+            audit.degraded_payload_count += u64::from(measure_redundancy(sound) < LOCAL_COPY_COUNT);
+        }
+    }
+    audit.garbage_payload_count = payload_count - audit.live_payload_count;
+    if !has_garbage {
+        let due_count =
+            groups.iter().filter(|(_, group)| group.placement.due_time != AgingTime::NEVER);
+        for (table, live_count) in [
+            (Table::Groups, groups.len() as u64),
+            (Table::DueTimes, due_count.count() as u64),
+            (Table::Objects, object_count),
+            (Table::Chunks, chunk_count),
+            (Table::Payloads, audit.live_payload_count),
+        ] {
+            let row_count = RowRange::of_table(table).scan(index).count() as u64;
+            check_equal(format_args!("the row count of {table:?}"), row_count, live_count)?;
+        }
+    }
+    Ok(audit)
+}
+
+fn check(is_valid: bool, violation: impl Display) -> Result<()> {
+    if is_valid { Ok(()) } else { Err(StorageError::Corrupt(violation.to_string())) }
+}
+
+fn check_equal<T: PartialEq + Debug>(quantity: impl Display, stored: T, computed: T) -> Result<()> {
+    check(stored == computed, format_args!("{quantity} is {stored:?}, expected {computed:?}"))
+}
+
+/// What the objects of a group refer to.
+#[derive(Default)]
+struct Contents {
+    object_count: u64,
+    chunk_count: u64,
+    logical_bytes: u64,
+    payloads: BTreeMap<Slot, PayloadRecord>,
+}
+
+fn read_contents(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+) -> Result<Contents> {
+    let mut contents = Contents::default();
+    let mut runs = Vec::new();
+    for row in keys::select_objects(group, record.created_version, [""; 3]).scan(index) {
+        let object: ObjectRow = codec::decode(&row?.1)?;
+        check(
+            (record.created_version..=record.version).contains(&object.version()),
+            format_args!("the version of {object:?} is outside those of {record:?}"),
+        )?;
+        contents.object_count += 1;
+        contents.logical_bytes += object.size();
+        let trace = match object {
+            ObjectRow::Value { kind, payloads, .. } => {
+                runs.push((kind, payloads));
+                continue;
+            }
+            ObjectRow::Trace(trace) => trace,
+        };
+        let prefix = keys::encode_trace(group, trace.id);
+        let (prefix_length, mut length, mut size) = (prefix.len(), 0, 0);
+        for row in prefix.into_prefix_range().scan(index) {
+            let (key, value) = row?;
+            let ChunkRow { record_sizes, payloads } = codec::decode(&value)?;
+            length += record_sizes.len() as u64;
+            size += payloads.size();
+            check_equal(
+                format_args!("the end offset and size of a chunk of {trace:?} in {group:?}"),
+                (keys::decode_chunk_end(&key, prefix_length)?, rows::sum_sizes(&record_sizes)),
+                (length, payloads.size()),
+            )?;
+            contents.chunk_count += 1;
+            runs.push((ObjectKind::Trace, payloads));
+        }
+        let quantity = format_args!("the length and size of {trace:?} in {group:?}");
+        check_equal(quantity, (trace.length, trace.size), (length, size))?;
+    }
+    for (kind, run) in runs {
+        for (slot, size) in run.iter() {
+            let payload = rows::get_referenced_payload(index, group, slot)?;
+            let quantity = format_args!("the kind and size of {slot:?} in {group:?}");
+            check_equal(quantity, (payload.kind, payload.size), (kind, size))?;
+            let is_unique = contents.payloads.insert(slot, payload).is_none();
+            check(is_unique, format_args!("two objects of {group:?} refer to {slot:?}"))?;
+        }
+    }
+    Ok(contents)
+}
+
+fn verify_group(
+    index: &dyn IndexRead,
+    shard: &ShardRecord,
+    group: &GroupKey,
+    record: &GroupRecord,
+    contents: &Contents,
+) -> Result<()> {
+    check(
+        shard.range.contains(group.as_bytes())
+            && record.version.max(record.placement.epoch.0) <= shard.counter,
+        format_args!("{group:?} with {record:?} is outside the range or counter of {shard:?}"),
+    )?;
+    let start = Slot { version: record.created_version, ordinal: 0 };
+    let mut usage = Usage::default();
+    for (_, payload) in query::list_payloads(index, group, start, usize::MAX)? {
+        usage += payload.usage();
+    }
+    check_equal(
+        format_args!("(object_count, logical_bytes, usage) of {group:?}"),
+        (record.object_count, record.logical_bytes, record.usage),
+        (contents.object_count, contents.logical_bytes, usage),
+    )
+}
+
+/// Checks the group count, the namespace table and the due-time index.
+fn verify_group_indexes(
+    index: &dyn IndexRead,
+    shard: &ShardRecord,
+    groups: &[(GroupKey, GroupRecord)],
+) -> Result<()> {
+    check_equal("group_count", shard.group_count, groups.len() as u64)?;
+    let (mut stored_counts, mut group_counts) = (BTreeMap::new(), BTreeMap::new());
+    for row in RowRange::of_table(Table::Namespaces).scan(index) {
+        let (key, value) = row?;
+        stored_counts.insert(Key::from(&key), codec::decode::<NamespaceRow>(&value)?.group_count);
+    }
+    for (group, _) in groups {
+        *group_counts.entry(keys::encode_namespace(group.as_bytes())).or_default() += 1;
+    }
+    check_equal("the namespace table", stored_counts, group_counts)?;
+
+    let mut due_times: Vec<_> = groups
+        .iter()
+        .map(|(group, record)| (record.placement.due_time, group.clone()))
+        .filter(|(due_time, _)| *due_time != AgingTime::NEVER)
+        .collect();
+    due_times.sort();
+    let stored = query::list_due_groups(index, None, AgingTime::NEVER, usize::MAX)?;
+    check_equal("the due-time index", stored, due_times)
+}
+
+/// Checks all payload rows against the file rows, and returns their number.
+fn verify_references(
+    index: &dyn IndexRead,
+    shard: &ShardRecord,
+    files: &BTreeMap<FileId, FileRecord>,
+) -> Result<u64> {
+    let (mut payload_count, mut usage) = (0, Usage::default());
+    let mut live_bytes = BTreeMap::<FileId, u64>::new();
+    for row in RowRange::of_table(Table::Payloads).scan(index) {
+        let (key, value) = row?;
+        let mut reader = KeyReader::new(&key);
+        let (group, slot) = (reader.read_group()?, reader.read_slot()?);
+        let payload: PayloadRecord = codec::decode(&value)?;
+        check(
+            has_distinct_holders(&payload.locations)
+                && measure_redundancy(&payload.locations) == LOCAL_COPY_COUNT,
+            format_args!("{payload:?} of {group:?} breaks the copy rule"),
+        )?;
+        for location in &payload.locations {
+            let file = files.get(&location.file);
+            let is_covered = file.is_some_and(|file| {
+                (file.min_version..=file.max_version).contains(&slot.version)
+                    && location.offset.saturating_add(payload.size.into()) <= file.length
+            });
+            check(is_covered, format_args!("{file:?} does not cover {slot:?} at {location:?}"))?;
+            *live_bytes.entry(location.file).or_default() += u64::from(payload.size);
+        }
+        payload_count += 1;
+        usage += payload.usage();
+    }
+    let (mut pack_bytes, mut damaged_file_count) = (0u64, 0);
+    for (file, record) in files {
+        let expected = live_bytes.get(file).copied().unwrap_or_default();
+        check_equal(format_args!("live_bytes of {file:?}"), record.live_bytes, expected)?;
+        match file {
+            FileId::Pack(_) => pack_bytes = pack_bytes.wrapping_add(record.length),
+            FileId::Segment(_) => check(expected > 0, format_args!("{file:?} has no reference"))?,
+        }
+        damaged_file_count += u64::from(record.is_damaged && expected > 0);
+    }
+    check_equal(
+        "(usage, pack_bytes, damaged_file_count) of the shard",
+        (shard.usage, shard.pack_bytes, shard.damaged_file_count),
+        (usage, pack_bytes, damaged_file_count),
+    )?;
+    Ok(payload_count)
+}
+
+/// Checks the cursors of garbage collection, and returns whether the queue has an entry.
+fn verify_collector(index: &dyn IndexRead, shard_row: &ShardRow) -> Result<bool> {
+    let ShardRow { record, collector, .. } = shard_row;
+    let (mut sequences, mut namespace_count) = (Vec::<u64>::new(), 0);
+    for row in RowRange::of_table(Table::Garbage).scan(index) {
+        let (key, value) = row?;
+        sequences.push(KeyReader::new(&key).read_integer()?);
+        namespace_count +=
+            u64::from(codec::decode::<Garbage>(&value)?.kind == GarbageKind::Namespace);
+    }
+    let expected: Vec<_> = (collector.queue_head..collector.queue_tail).collect();
+    check_equal("the garbage queue", &sequences, &expected)?;
+    check_equal("deleted_namespace_count", collector.deleted_namespace_count, namespace_count)?;
+
+    let cursor = collector.select_expired_requests(record.request_floor_us).start;
+    let mut skipped = RowRange::of_table(Table::Requests).ending_before(cursor).scan(index);
+    check(
+        collector.request_cursor_us <= record.request_floor_us && skipped.next().is_none(),
+        format_args!("the request cursor of {collector:?} is above a result or above the floor"),
+    )?;
+    Ok(!sequences.is_empty())
+}

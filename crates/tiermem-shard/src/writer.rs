@@ -1,0 +1,122 @@
+//! The uncommitted changes of one command.
+//!
+//! They reach the caller's transaction only through [`Writer::finish`], so a refused command leaves
+//! no partial change. The shard row and the file rows are changed in memory and written once.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::Serialize;
+use tiermem_proto::{AgingTime, FileId, GroupKey, Membership, PayloadId, codec};
+use tiermem_storage::Result;
+use tiermem_storage::index::{IndexRead, Transaction, WriteBatch};
+
+use crate::files::CachedFile;
+use crate::keys::{self, Key, Table};
+use crate::rows::{self, Collector, FORMAT_VERSION, ShardRow};
+use crate::{GroupRecord, ShardRecord};
+
+pub(crate) struct Writer<'a> {
+    base: &'a dyn IndexRead,
+    pub rows: Transaction<'a>,
+    pub membership: &'a Membership,
+    pub shard: ShardRecord,
+    pub collector: Collector,
+    pub files: BTreeMap<FileId, CachedFile>,
+    /// The payloads that this command removed or skipped.
+    pub dropped_payloads: Vec<PayloadId>,
+    /// The number of garbage rows that this command may still remove.
+    pub row_budget: usize,
+}
+
+/// Sets `key` to the encoding of `value`.
+pub(crate) fn put_row(transaction: &mut Transaction<'_>, key: &Key, value: &impl Serialize) {
+    // Exact copies, because the index keeps these buffers in memory until its next flush.
+    transaction.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(&codec::encode(value)));
+}
+
+impl<'a> Writer<'a> {
+    pub fn open(base: &'a dyn IndexRead, membership: &'a Membership) -> Result<Self> {
+        let ShardRow { record, collector, .. } = rows::get_shard_row(base)?;
+        Ok(Self {
+            base,
+            rows: Transaction::new(base),
+            membership,
+            shard: record,
+            collector,
+            files: BTreeMap::new(),
+            dropped_payloads: Vec::new(),
+            row_budget: crate::garbage::INLINE_ROW_BUDGET,
+        })
+    }
+
+    /// Discards all changes.
+    pub fn roll_back(&mut self) -> Result<()> {
+        *self = Self::open(self.base, self.membership)?;
+        Ok(())
+    }
+
+    /// Returns all changes.
+    pub fn finish(mut self) -> WriteBatch {
+        self.write_files();
+        let Self { mut rows, shard: record, collector, .. } = self;
+        let row = ShardRow { format_version: FORMAT_VERSION, record, collector };
+        put_row(&mut rows, &Key::new(Table::Shard), &row);
+        rows.into_batch()
+    }
+
+    pub fn put(&mut self, key: &Key, value: &impl Serialize) {
+        put_row(&mut self.rows, key, value);
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.rows.delete(Bytes::copy_from_slice(key));
+    }
+
+    /// Takes the next version or epoch.
+    pub fn advance_counter(&mut self) -> u64 {
+        self.shard.counter += 1;
+        self.shard.counter
+    }
+
+    /// Reads a group, unless it or its namespace was deleted.
+    pub fn get_group(&self, group: &GroupKey) -> Result<Option<GroupRecord>> {
+        let Some(record) = rows::get_group_row(&self.rows, group)? else { return Ok(None) };
+        let is_hidden = self.collector.is_hidden(&self.rows, group, record.created_version)?;
+        Ok((!is_hidden).then_some(record))
+    }
+
+    /// Writes a group, which has the entry `indexed_time` in the due-time index.
+    /// [`AgingTime::NEVER`] has no entry.
+    pub fn put_group(&mut self, group: &GroupKey, record: &GroupRecord, indexed_time: AgingTime) {
+        let due_time = record.placement.due_time;
+        if due_time != indexed_time {
+            self.delete_due_time(group, indexed_time);
+            if due_time != AgingTime::NEVER {
+                self.put(&keys::encode_due_time(due_time, group), &record.created_version);
+            }
+        }
+        self.put(&keys::encode_group(Table::Groups, group), record);
+    }
+
+    pub fn delete_due_time(&mut self, group: &GroupKey, indexed_time: AgingTime) {
+        if indexed_time != AgingTime::NEVER {
+            self.delete(&keys::encode_due_time(indexed_time, group));
+        }
+    }
+
+    /// Changes a live group. An absent one is skipped.
+    pub fn update_group(
+        &mut self,
+        group: &GroupKey,
+        update: impl FnOnce(&mut GroupRecord),
+    ) -> Result<()> {
+        let Some(stored) = self.get_group(group)? else { return Ok(()) };
+        let mut record = stored.clone();
+        update(&mut record);
+        if record != stored {
+            self.put_group(group, &record, stored.placement.due_time);
+        }
+        Ok(())
+    }
+}
