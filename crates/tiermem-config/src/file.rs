@@ -96,3 +96,86 @@ pub(crate) fn serialize_size<S: Serializer>(
         size.serialize(serializer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn empty_text_selects_defaults() {
+        assert_eq!(Config::parse("").unwrap(), Config::default());
+    }
+
+    #[test]
+    fn parse_accepts_common_file_forms() {
+        let cases = [
+            ("plain", "[dram]\ncapacity = \"64 MiB\"\n"),
+            ("byte order mark", "\u{feff}[dram]\ncapacity = \"64 MiB\"\n"),
+            ("CRLF", "[dram]\r\ncapacity = \"64 MiB\" # per node\r\n"),
+            ("dotted key without final newline", "dram.capacity = '64mib'"),
+            ("integer bytes", "[dram]\ncapacity = 67_108_864"),
+        ];
+        for (case_name, text) in cases {
+            let config = Config::parse(text).unwrap();
+            assert_eq!(config.dram.capacity, ByteSize::mib(64), "case: {case_name}");
+        }
+    }
+
+    #[test]
+    fn errors_name_key_and_value() {
+        let cases = [
+            ("[dram]\ncapacty = 1", ["capacty", "line 2"]),
+            ("[disk]", ["disk", "nvme"]),
+            ("[nvme]\ncapacity = \"1,5 GiB\"", ["capacity", "1,5 GiB"]),
+            ("[nvme]\ncapacity = -1", ["capacity", "-1"]),
+            ("[nvme]\ncapacity = 20", ["nvme.capacity", "20 B"]),
+            ("[nvme]\ncapacity = \"99999999 PiB\"", ["nvme.capacity", "at most"]),
+            ("[policy]\nrecall_window = 62", ["recall_window", "62"]),
+            ("[policy]\nrecall_window = \"5000y\"", ["policy.recall_window", "5000years"]),
+            ("[policy]\ntime_scale = nan", ["policy.time_scale", "NaN"]),
+            ("[prices]\nnvme = -0.5", ["prices.nvme", "-0.5"]),
+            ("[archive]\nurl = \"gs://bucket\"", ["archive.url", "gs://bucket"]),
+            ("[archive]\nendpoint = \"host:9000\"", ["archive.endpoint", "host:9000"]),
+            ("[archive.emulator]\nlatency_min = \"1s\"", ["latency_p99 is 200ms", "(1s)"]),
+            ("[archive.emulator]\nbandwidth = 0", ["archive.emulator.bandwidth", "0 B"]),
+        ];
+        for (text, expected_parts) in cases {
+            let message = Config::parse(text).unwrap_err().to_string();
+            for part in expected_parts {
+                assert!(message.contains(part), "{text:?} gave {message:?}, without {part:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn load_names_file_and_encoding() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let utf16: Vec<u8> = "\u{feff}[dram]".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        std::fs::write(&file, utf16).unwrap();
+        let message = Config::load(&file).unwrap_err().to_string();
+        assert!(message.contains("UTF-8"), "{message}");
+        assert!(message.contains(file.path().to_str().unwrap()), "{message}");
+    }
+
+    proptest! {
+        #[test]
+        fn to_toml_round_trips(
+            size in 0..1u64 << 48,
+            factor in prop::sample::select(vec![1, KB, KIB]),
+            nanoseconds: u64,
+            price in 0.0..1e6,
+            url in prop::option::of("s3://[a-z]{3}/[!-~é]{0,8}"),
+        ) {
+            let mut config = Config::default();
+            config.dram.capacity = ByteSize(size * factor);
+            config.policy.recall_window = Duration::from_nanos(nanoseconds);
+            config.prices.nvme = price;
+            config.archive.url = url;
+            prop_assert_eq!(Config::parse(&config.to_toml()).unwrap(), config);
+        }
+    }
+}
