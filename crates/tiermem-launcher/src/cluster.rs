@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use serde_json::json;
+use tiermem_client::api::{ClusterStatus, InitRequest, NodeStatus};
+use tiermem_client::{Client, ClientOptions, ErrorKind};
 use tiermem_config::Config;
-use tiermem_proto::ErrorKind;
-use tiermem_proto::api::{ClusterStatus, NodeStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::command::CommandBuilder;
 use crate::directory::{CONFIG_FILE, Directory, Layout, MANIFEST_FILE, Phase, resolve_path};
 use crate::error::{LaunchError, Result};
-use crate::{ClusterOptions, MIN_NODE_COUNT, NodeOptions, Process, admin, ports};
+use crate::{ClusterOptions, MIN_NODE_COUNT, NodeOptions, Process, ports};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -154,21 +154,23 @@ impl LocalCluster {
         Ok(index)
     }
 
-    /// Returns the status of the cluster from the first running node that answers.
+    /// Creates a client with the default options for all nodes.
+    pub fn create_client(&self) -> Client {
+        create_client(&self.nodes)
+    }
+
+    /// Returns the status of the cluster from a running node.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        let mut result = Err(LaunchError::NotRunning("every node".into()));
-        for node in self.nodes.iter().filter(|node| node.is_running()) {
-            result = admin::get_status(&node.endpoint()).await.map_err(LaunchError::from);
-            if result.is_ok() {
-                break;
-            }
+        let running_nodes: Vec<_> = self.nodes.iter().filter(|node| node.is_running()).collect();
+        if running_nodes.is_empty() {
+            return Err(LaunchError::NotRunning("every node".into()));
         }
-        result
+        Ok(create_client(running_nodes).get_status().await?)
     }
 
     /// Returns the status that the node with `index` reports of itself.
     pub async fn get_node_status(&self, index: usize) -> Result<NodeStatus> {
-        Ok(admin::get_node_status(&self.nodes[index].endpoint()).await?)
+        Ok(create_client([&self.nodes[index]]).get_node_status().await?)
     }
 
     /// Fails, once for each exit, if a process has exited unexpectedly.
@@ -262,7 +264,12 @@ impl LocalCluster {
         loop {
             self.check_alive()?;
             match self.try_initialize().await {
-                Err(error) if error.kind() == ErrorKind::Unavailable => {
+                Err(LaunchError::Admin(error))
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::Unavailable | ErrorKind::OutcomeUnknown
+                    ) =>
+                {
                     if Instant::now() >= deadline {
                         let condition = "the creation of the cluster".into();
                         let detail = error.message;
@@ -270,17 +277,17 @@ impl LocalCluster {
                     }
                     sleep(POLL_INTERVAL).await;
                 }
-                result => return Ok(result?),
+                result => return result,
             }
         }
     }
 
     /// If an interrupted `Init` has reached some nodes, the others join them through their seeds.
-    async fn try_initialize(&self) -> tiermem_proto::Result<()> {
-        let endpoints = self.endpoints();
-        let requests = endpoints.iter().map(|endpoint| admin::get_node_status(endpoint));
+    async fn try_initialize(&self) -> Result<()> {
+        let requests = (0..self.nodes.len()).map(|index| self.get_node_status(index));
         if try_join_all(requests).await?.iter().all(|status| status.cluster_id.is_empty()) {
-            admin::initialize_cluster(&endpoints, self.options.shard_count).await?;
+            let (endpoints, shard_count) = (self.endpoints(), self.options.shard_count);
+            self.create_client().init(InitRequest { endpoints, shard_count }).await?;
         }
         Ok(())
     }
@@ -295,6 +302,11 @@ impl LocalCluster {
             !status.nodes.iter().any(|node| node.name == process.name() && has_rejoined(node))
         })
     }
+}
+
+fn create_client<'a>(nodes: impl IntoIterator<Item = &'a Process>) -> Client {
+    let endpoints: Vec<_> = nodes.into_iter().map(Process::endpoint).collect();
+    Client::new(&endpoints.join(","), ClientOptions::default()).expect("the endpoints are valid")
 }
 
 /// Rejects the options that would cut a reopened cluster off from its data.

@@ -32,7 +32,7 @@ pub enum LaunchError {
     NotRunning(String),
     /// An operator call failed.
     #[error(transparent)]
-    Admin(#[from] tiermem_proto::Error),
+    Admin(#[from] tiermem_client::Error),
     /// The processes still run, and the caller may wait again.
     #[error("timeout after {timeout:?} while waiting for {condition}: {detail}")]
     Timeout { condition: String, timeout: Duration, detail: String },

@@ -17,7 +17,6 @@
 //!   new cluster.
 //! - No child outlives the launcher's process: each exits when its standard input closes.
 
-mod admin;
 mod cluster;
 mod command;
 mod directory;
@@ -26,7 +25,6 @@ mod options;
 mod ports;
 mod process;
 
-pub use admin::initialize_cluster;
 pub use cluster::LocalCluster;
 pub use error::LaunchError;
 pub use options::{ClusterOptions, NodeOptions};
