@@ -1,9 +1,17 @@
 //! Request IDs and their text form.
 
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+
 use crate::{Error, RequestId, Result};
 
+/// The nonce comes from the operating system, because forked processes would share the state of a
+/// thread-local generator.
 pub(crate) fn generate_request_id(issue_time_us: u64) -> RequestId {
-    RequestId { issue_time_us, nonce_high: rand::random(), nonce_low: rand::random() }
+    let mut nonce = [0; 16];
+    OsRng.try_fill_bytes(&mut nonce).expect("the operating system provides random bytes");
+    let nonce = u128::from_le_bytes(nonce);
+    RequestId { issue_time_us, nonce_high: (nonce >> 64) as u64, nonce_low: nonce as u64 }
 }
 
 /// Formats `request_id` as 48 hexadecimal digits.

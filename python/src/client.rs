@@ -1,0 +1,257 @@
+//! One method for each call of the Rust client. Each returns a [`Call`] that has not started.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use tiermem_client::api::trace_read::Start;
+use tiermem_client::api::{
+    ListGroupsRequest, ListNamespacesRequest, MoveRequest, ObjectRead, ReadRequest, StatRequest,
+    TraceRead,
+};
+use tiermem_client::{
+    ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, format_request_id,
+    parse_request_id,
+};
+
+use crate::call::Call;
+use crate::convert::{convert_error, export_object, export_snapshot, import_bytes};
+use crate::process::ProcessLocal;
+use crate::transfer::{Download, Upload};
+
+type Address = (String, String);
+type NameRangeTuple = (String, String, String);
+type PutTuple<'py> = (String, Bound<'py, PyAny>, i32, BTreeMap<String, String>, bool);
+type ObjectReadTuple = (String, u64, Option<u64>, bool);
+type RangeReadTuple = (NameRangeTuple, bool, u32, String, bool);
+type TraceReadTuple = (String, Option<u64>, u64, Option<u64>);
+
+/// `CommitArguments` of `_native.pyi`.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct CommitArguments<'py> {
+    puts: Vec<PutTuple<'py>>,
+    appends: Vec<(String, Vec<PyBackedBytes>)>,
+    deletes: Vec<String>,
+    delete_ranges: Vec<NameRangeTuple>,
+    delete_group: bool,
+    if_version: Option<u64>,
+    if_object_versions: Vec<(String, u64)>,
+    if_trace_lengths: Vec<(String, u64)>,
+    last_access_time_us: Option<u64>,
+    idle_time_us: Option<u64>,
+    request_id: Option<String>,
+}
+
+impl CommitArguments<'_> {
+    fn fill_builder(self, py: Python<'_>, mut commit: CommitBuilder) -> PyResult<CommitBuilder> {
+        for put in self.puts {
+            let (name, put) = import_put(put)?;
+            commit = commit.put_with(name, put);
+        }
+        for (name, records) in self.appends {
+            commit = commit.append(name, records.into_iter().map(import_bytes));
+        }
+        commit = self.deletes.into_iter().fold(commit, CommitBuilder::delete);
+        for range in self.delete_ranges {
+            commit = commit.delete_range(import_range(range));
+        }
+        if self.delete_group {
+            commit = commit.delete_group();
+        }
+        if let Some(version) = self.if_version {
+            commit = commit.if_version(version);
+        }
+        for (name, version) in self.if_object_versions {
+            commit = commit.if_object_version(name, version);
+        }
+        for (name, length) in self.if_trace_lengths {
+            commit = commit.if_trace_length(name, length);
+        }
+        if let Some(time_us) = self.last_access_time_us {
+            commit =
+                commit.last_access_time(SystemTime::UNIX_EPOCH + Duration::from_micros(time_us));
+        }
+        if let Some(time_us) = self.idle_time_us {
+            commit = commit.idle_time(Duration::from_micros(time_us));
+        }
+        if let Some(text) = self.request_id {
+            commit = commit.request_id(parse_request_id(&text).map_err(|e| convert_error(py, e))?);
+        }
+        Ok(commit)
+    }
+}
+
+fn import_put((name, value, kind, metadata, if_absent): PutTuple<'_>) -> PyResult<(String, Put)> {
+    let kind = Kind::try_from(kind).map_err(|error| PyValueError::new_err(error.to_string()))?;
+    let put = match value.cast::<Upload>() {
+        Ok(upload) => upload.get().create_put()?,
+        Err(_) => Put::new(import_bytes(value.extract()?)),
+    };
+    let put = metadata.into_iter().fold(put.kind(kind), |put, (key, text)| put.metadata(key, text));
+    Ok((name, if if_absent { put.if_absent() } else { put }))
+}
+
+fn import_range((prefix, start, end): NameRangeTuple) -> NameRange {
+    NameRange { prefix, start, end }
+}
+
+fn import_object_read((name, offset, length, metadata_only): ObjectReadTuple) -> ObjectRead {
+    ObjectRead { name, offset, length, metadata_only }
+}
+
+fn import_range_read((range, reverse, limit, cursor, metadata_only): RangeReadTuple) -> RangeRead {
+    RangeRead { range: Some(import_range(range)), reverse, limit, cursor, metadata_only }
+}
+
+fn import_trace_read((name, last, offset, limit): TraceReadTuple) -> TraceRead {
+    TraceRead { name, start: Some(last.map_or(Start::Offset(offset), Start::Last)), limit }
+}
+
+/// A Rust client that is created again after `close` or a fork.
+#[pyclass(frozen, module = "tiermem._native")]
+pub struct Client {
+    endpoints: String,
+    timeout: Duration,
+    shared: Arc<Mutex<Option<ProcessLocal<tiermem_client::Client>>>>,
+}
+
+impl Client {
+    fn get_client(&self, py: Python<'_>) -> PyResult<tiermem_client::Client> {
+        let mut shared = self.shared.lock();
+        if let Some(client) = shared.as_ref().and_then(ProcessLocal::get) {
+            return Ok(client.with_timeout(self.timeout));
+        }
+        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
+        let result = tiermem_client::Client::new(&self.endpoints, options);
+        *shared = result.clone().ok().map(ProcessLocal::new);
+        drop(shared);
+        result.map_err(|error| convert_error(py, error))
+    }
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(py: Python<'_>, endpoints: String, timeout: Duration) -> PyResult<Self> {
+        let client = Self { endpoints, timeout, shared: Arc::default() };
+        client.get_client(py)?;
+        Ok(client)
+    }
+
+    fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { endpoints: self.endpoints.clone(), timeout, shared: self.shared.clone() }
+    }
+
+    fn close(&self) {
+        self.shared.lock().take();
+    }
+
+    fn create_request_id(&self, py: Python<'_>) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        Ok(Call::new(async move { client.create_request_id().await.map(format_request_id) }))
+    }
+
+    fn commit(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        arguments: CommitArguments<'_>,
+    ) -> PyResult<Call> {
+        let commit = self.get_client(py)?.group(address.0, address.1).commit();
+        let commit = arguments.fill_builder(py, commit)?;
+        Ok(Call::new(async move {
+            let result = commit.await?;
+            Ok((result.version, result.first_offsets, result.skipped))
+        }))
+    }
+
+    fn read(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        objects: Vec<ObjectReadTuple>,
+        ranges: Vec<RangeReadTuple>,
+        traces: Vec<TraceReadTuple>,
+        touch: bool,
+    ) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        let request = ReadRequest {
+            namespace: address.0,
+            group: address.1,
+            objects: objects.into_iter().map(import_object_read).collect(),
+            ranges: ranges.into_iter().map(import_range_read).collect(),
+            traces: traces.into_iter().map(import_trace_read).collect(),
+            no_touch: !touch,
+        };
+        Ok(Call::new(async move { client.read(request).await.map(export_snapshot) }))
+    }
+
+    fn open_download(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        selection: ObjectReadTuple,
+        touch: bool,
+    ) -> PyResult<Call> {
+        let group = self.get_client(py)?.group(address.0, address.1);
+        Ok(Call::new(async move {
+            let download = group.download_with(import_object_read(selection), touch).await?;
+            Ok(download.map(|data| (export_object(data.object.clone()), Download::new(data))))
+        }))
+    }
+
+    fn stat(&self, py: Python<'_>, address: Address) -> PyResult<Call> {
+        let (client, (namespace, group)) = (self.get_client(py)?, address);
+        Ok(Call::new(async move {
+            let stat = client.stat(StatRequest { namespace, group }).await?;
+            let counts = (
+                stat.object_count,
+                stat.logical_bytes,
+                stat.fresh_bytes,
+                stat.warm_bytes,
+                stat.cold_bytes,
+                stat.archive_move_count,
+                stat.dram_move_count,
+            );
+            Ok((stat.version, stat.tier, stat.idle_time_us, counts))
+        }))
+    }
+
+    fn move_group(&self, py: Python<'_>, address: Address, tier: i32) -> PyResult<Call> {
+        let (client, (namespace, group)) = (self.get_client(py)?, address);
+        let request = MoveRequest { namespace, group, tier };
+        Ok(Call::new(async move { client.move_group(request).await.map(drop) }))
+    }
+
+    fn list_groups(
+        &self,
+        py: Python<'_>,
+        namespace: String,
+        prefix: String,
+        cursor: String,
+    ) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        let request = ListGroupsRequest { namespace, prefix, cursor, limit: 0 };
+        Ok(Call::new(async move {
+            client.list_groups_page(request).await.map(|page| (page.names, page.next_cursor))
+        }))
+    }
+
+    fn list_namespaces(&self, py: Python<'_>, prefix: String, cursor: String) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        let request = ListNamespacesRequest { prefix, cursor, limit: 0, shard_id: None };
+        Ok(Call::new(async move {
+            client.list_namespaces_page(request).await.map(|page| (page.names, page.next_cursor))
+        }))
+    }
+
+    fn delete_namespace(&self, py: Python<'_>, namespace: String) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        Ok(Call::new(async move { client.delete_namespace(namespace.as_str()).await.map(drop) }))
+    }
+}

@@ -1,0 +1,67 @@
+//! Conversions between Python values and the types of the Rust client.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyBytes;
+use tiermem_client::api::ReadResponse;
+use tiermem_client::{Bytes, Error, Object, format_request_id};
+
+/// Smaller values are copied, which is cheaper than releasing a reference from another thread.
+const MIN_SHARED_BYTES: usize = 16 << 10;
+
+/// Creates the exception that `tiermem._errors` defines for `error`.
+pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {
+    let request_id = error.detail.request_id.map(format_request_id);
+    let arguments = (error.kind().as_str_name(), error.message, request_id);
+    let module = py.import("tiermem._errors");
+    match module.and_then(|module| module.call_method1("create_error", arguments)) {
+        Ok(exception) => PyErr::from_value(exception),
+        Err(error) => error,
+    }
+}
+
+/// Shares the memory of a large `bytes` object.
+pub fn import_bytes(data: PyBackedBytes) -> Bytes {
+    if data.len() < MIN_SHARED_BYTES {
+        Bytes::copy_from_slice(&data)
+    } else {
+        Bytes::from_owner(data)
+    }
+}
+
+/// Becomes a `bytes` object.
+pub struct Data(pub Bytes);
+
+impl<'py> IntoPyObject<'py> for Data {
+    type Target = PyBytes;
+    type Output = Bound<'py, PyBytes>;
+    type Error = Infallible;
+
+    fn into_pyobject(self, py: Python<'py>) -> Result<Self::Output, Infallible> {
+        Ok(PyBytes::new(py, &self.0))
+    }
+}
+
+pub type ObjectTuple = (String, i32, u64, u64, BTreeMap<String, String>, Data, u64);
+type RangeTuple = (Vec<ObjectTuple>, String);
+type TraceTuple = (String, u64, u64, u64, Vec<Data>);
+type SnapshotTuple = (u64, i32, Vec<ObjectTuple>, Vec<RangeTuple>, Vec<TraceTuple>);
+
+pub fn export_object(object: Object) -> ObjectTuple {
+    let Object { name, kind, version, size, metadata, data, trace_length, .. } = object;
+    (name, kind, version, size, metadata, Data(data), trace_length)
+}
+
+pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {
+    let export_objects = |objects: Vec<Object>| objects.into_iter().map(export_object).collect();
+    let ranges = response.ranges.into_iter().map(|r| (export_objects(r.objects), r.next_cursor));
+    let traces = response.traces.into_iter().map(|trace| {
+        let records = trace.records.into_iter().map(Data).collect();
+        (trace.name, trace.version, trace.length, trace.first_offset, records)
+    });
+    let objects = export_objects(response.objects);
+    (response.version, response.tier, objects, ranges.collect(), traces.collect())
+}

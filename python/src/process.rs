@@ -1,0 +1,56 @@
+//! State that does not survive `fork`: a child has the memory of the runtime but not its threads.
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+/// The threads only move bytes, and each further thread adds wake-ups to small calls.
+const WORKER_THREAD_COUNT: usize = 2;
+
+/// A value that only the process that created it may use. A forked child leaks it, because its
+/// destructor could wait for a lock that a thread of the parent held.
+pub struct ProcessLocal<T> {
+    process_id: u32,
+    value: Option<T>,
+}
+
+impl<T> ProcessLocal<T> {
+    pub fn new(value: T) -> Self {
+        Self { process_id: std::process::id(), value: Some(value) }
+    }
+
+    /// Returns `None` in a forked child.
+    pub fn get(&self) -> Option<&T> {
+        self.value.as_ref().filter(|_| self.process_id == std::process::id())
+    }
+
+    /// Returns `None` in a forked child.
+    pub fn into_inner(mut self) -> Option<T> {
+        self.value.take_if(|_| self.process_id == std::process::id())
+    }
+}
+
+impl<T> Drop for ProcessLocal<T> {
+    fn drop(&mut self) {
+        if self.value.is_some() && self.process_id != std::process::id() {
+            std::mem::forget(self.value.take());
+        }
+    }
+}
+
+/// Returns the runtime of this process. Holding the GIL excludes a concurrent `os.fork`.
+pub fn get_runtime(_: Python<'_>) -> PyResult<&'static Runtime> {
+    static RUNTIME: Mutex<Option<ProcessLocal<&'static Runtime>>> = Mutex::new(None);
+    let mut slot = RUNTIME.lock();
+    if let Some(runtime) = slot.as_ref().and_then(ProcessLocal::get) {
+        return Ok(runtime);
+    }
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(WORKER_THREAD_COUNT)
+        .thread_name("tiermem")
+        .enable_all()
+        .build()?;
+    let runtime = Box::leak(Box::new(runtime));
+    *slot = Some(ProcessLocal::new(runtime));
+    Ok(runtime)
+}

@@ -1,0 +1,60 @@
+"""Starts and stops a local cluster with `tiermem up`."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PORT_COUNT = 24
+START_TIMEOUT_SECONDS = 120
+
+
+@dataclass
+class Cluster:
+    endpoints: str
+    node_pids: list[int]
+
+
+def find_base_port() -> int:
+    """Find `PORT_COUNT` consecutive free ports below the ephemeral range."""
+    while True:
+        base_port = random.SystemRandom().randrange(10_000, 30_000 - PORT_COUNT)
+        with suppress(OSError), ExitStack() as sockets:
+            for port in range(base_port, base_port + PORT_COUNT):
+                sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return base_port
+
+
+@contextmanager
+def run_cluster(configuration: str = "") -> Iterator[Cluster]:
+    binary = os.environ.get("TIERMEM_BINARY")
+    assert binary, "set TIERMEM_BINARY to the path of the tiermem binary, or run `cargo xtask test`"
+    with tempfile.TemporaryDirectory(prefix="tiermem-") as directory:
+        data_directory, log_path = Path(directory, "data"), Path(directory, "up.log")
+        configuration_path = Path(directory, "tiermem.toml")
+        configuration_path.write_text(configuration)
+        command = [binary, "up", "--data-dir", str(data_directory)]
+        command += ["--base-port", str(find_base_port()), "--config", str(configuration_path)]
+        with log_path.open("wb") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log)
+        try:
+            manifest_path = data_directory / "cluster.json"
+            deadline = time.monotonic() + START_TIMEOUT_SECONDS
+            while not manifest_path.exists():
+                is_starting = process.poll() is None and time.monotonic() < deadline
+                assert is_starting, f"the cluster did not start:\n{log_path.read_text()}"
+                time.sleep(0.05)
+            manifest = json.loads(manifest_path.read_text())
+            yield Cluster(",".join(manifest["endpoints"]), [n["pid"] for n in manifest["nodes"]])
+        finally:
+            process.send_signal(signal.SIGTERM)
+            process.wait(timeout=60)

@@ -1,0 +1,32 @@
+"""Fixtures that run a real cluster from the binary that `TIERMEM_BINARY` names."""
+
+import uuid
+from collections.abc import Iterator
+
+import pytest
+from cluster import Cluster, run_cluster
+
+import tiermem
+
+
+@pytest.fixture(scope="session")
+def cluster() -> Iterator[Cluster]:
+    """The cluster of all tests that inject no fault."""
+    with run_cluster() as running:
+        yield running
+
+
+@pytest.fixture
+def client(cluster: Cluster) -> Iterator[tiermem.Client]:
+    with tiermem.Client(cluster.endpoints, timeout=60) as client:
+        yield client
+
+
+@pytest.fixture
+def namespace() -> str:
+    return f"test-{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def group(client: tiermem.Client, namespace: str) -> tiermem.Group:
+    return client.group(namespace, "group")

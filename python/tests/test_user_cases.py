@@ -1,0 +1,147 @@
+"""Inputs that have broken other stores of agent memory."""
+
+import multiprocessing
+import os
+import random
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+from cluster import run_cluster
+
+import tiermem
+from tiermem import Client, Group
+
+TIERS: list[tiermem.Tier] = ["dram", "nvme", "archive"]
+
+
+@pytest.mark.parametrize("tier", TIERS)
+def test_unusual_names_and_values(client: Client, namespace: str, tier: tiermem.Tier) -> None:
+    names = ["a/b", "%2F", "a:b", "..", " ", "🧠", "\0", "x" * 1024]
+    values = [b"", b"\0", bytes(range(256)), b"a\0b"]
+    puts = {name: values[index % len(values)] for index, name in enumerate(names)}
+    group = client.group(f"{namespace}/../🧠 %", "../:\0")
+    group.commit(puts, {"trace": values})
+    group.move(tier)
+    assert group.stat().tier == tier
+    snapshot = group.read(names, {"trace": None})
+    assert {name: item.data for name, item in snapshot.objects.items()} == puts
+    assert snapshot.traces["trace"].records == values
+    assert list(client.list_groups(group.namespace)) == [group.name]
+
+
+@pytest.mark.parametrize("size", [401_000, 17_000_000, 80_000_000])
+def test_large_checkpoint_round_trips(group: Group, size: int) -> None:
+    data = random.Random(size).randbytes(size)
+    group.commit({"checkpoint": data})
+    is_equal = group.get("checkpoint") == data
+    assert is_equal
+    group.delete()
+
+
+def test_large_records_round_trip(group: Group) -> None:
+    records = [b"first", random.Random(1).randbytes(16 << 20), b"", b"last"]
+    group.commit({"a": b"1"}, {"t": records})
+    is_equal = group.read(["a"], {"t": None}).traces["t"].records == records
+    assert is_equal
+
+
+def test_exceeded_limit_leaves_earlier_data(group: Group) -> None:
+    group.commit({"a": b"old"})
+    with pytest.raises(tiermem.LimitExceededError, match=r"16777217.*16777216"):
+        group.commit({"a": b"new"}, {"t": [bytes((16 << 20) + 1)]})
+    assert group.get("a") == b"old"
+
+
+def test_appends_keep_their_order(group: Group) -> None:
+    records = [str(index).encode() for index in range(1000)]
+    for record in records:
+        group.commit(appends={"t": [record]})
+    assert group.read(traces={"t": None}).traces["t"].records == records
+
+
+def test_one_of_two_conditional_writers_wins(group: Group) -> None:
+    def try_commit(version: int) -> bool:
+        with suppress(tiermem.ConflictError):
+            group.commit({"a": b"x"}, if_version=version)
+            return True
+        return False
+
+    with ThreadPoolExecutor(2) as executor:
+        for _ in range(20):
+            assert sorted(executor.map(try_commit, [group.stat().version] * 2)) == [False, True]
+
+
+def test_lone_writer_never_conflicts_during_migrations(group: Group) -> None:
+    version = group.commit({"a": b"0"}).version
+    with ThreadPoolExecutor(1) as executor:
+        moves = [executor.submit(group.move, tier) for tier in TIERS * 2]
+        while not moves[-1].done():
+            version = group.commit({"a": b"1"}, if_version=version).version
+        for move in moves:
+            move.result()
+    assert group.stat().version == version
+
+
+def add_items(client: Client, namespace: str, writer: str) -> None:
+    for index in range(100):
+        client.group(namespace, "group").commit({f"{writer}/{index}": b"item"})
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.parametrize("context_type", ["fork", "spawn"])
+def test_two_processes_add_items(client: Client, group: Group, context_type: str) -> None:
+    assert group.stat().version == 0  # The parent is connected before the fork.
+    is_fork = context_type == "fork"
+    context = (
+        multiprocessing.get_context("fork") if is_fork else multiprocessing.get_context("spawn")
+    )
+    processes = [context.Process(target=add_items, args=(client, group.namespace, w)) for w in "ab"]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+        assert process.exitcode == 0
+    assert group.stat().object_count == 200
+
+
+def test_appends_apply_once_while_each_node_is_paused_and_two_are_killed() -> None:
+    with run_cluster() as cluster:
+        group = Client(cluster.endpoints, timeout=60).group("namespace", "group")
+        records: list[bytes] = []
+
+        def append_records() -> None:
+            for _ in range(20):
+                records.append(str(len(records)).encode())
+                group.commit(appends={"t": records[-1:]})
+
+        append_records()
+        for pid in cluster.node_pids:
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                append_records()
+            finally:
+                os.kill(pid, signal.SIGCONT)
+        for pid in cluster.node_pids[-2:]:
+            os.kill(pid, signal.SIGKILL)
+            append_records()
+        assert group.read(traces={"t": None}).traces["t"].records == records
+
+
+def test_full_tier_refuses_commits_explicitly() -> None:
+    configuration = '[nvme]\ncapacity = "64 MiB"\n[archive.emulator]\ncapacity = "1 MiB"\n'
+    with run_cluster(configuration) as cluster:
+        group = Client(cluster.endpoints, timeout=60).group("namespace", "group")
+        data = random.Random(1).randbytes(1 << 20)
+        stored_names = []
+
+        def fill_tier() -> None:
+            for index in range(400):
+                group.commit({str(index): data})
+                stored_names.append(str(index))
+
+        with pytest.raises(tiermem.TierFullError, match=r"(?i)nvme"):
+            fill_tier()
+        assert group.stat().object_count == len(stored_names) > 0
+        assert all(group.get(name) == data for name in stored_names)

@@ -1,0 +1,72 @@
+"""Client of tiermem, a tiered store for the long-term memory of AI agents.
+
+>>> client = tiermem.Client("127.0.0.1:7400")
+>>> group = client.group("bela", "trip-planning")
+>>> result = group.commit(puts={"state": b"Lisbon"}, appends={"tool-calls": [b"search"]})
+>>> group.read(["state"], traces={"tool-calls": 10}).objects["state"].data
+b'Lisbon'
+"""
+
+from . import _native
+from ._client import AsyncClient, Client
+from ._errors import (
+    ConflictError,
+    InvalidArgumentError,
+    LimitExceededError,
+    NotFoundError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    TierFullError,
+    TiermemError,
+    UnavailableError,
+)
+from ._group import AsyncGroup, Group
+from ._reader import AsyncObjectReader, ObjectReader
+from ._types import (
+    CommitResult,
+    GroupStat,
+    Kind,
+    NameRange,
+    Object,
+    ObjectRead,
+    Put,
+    RangePage,
+    RangeRead,
+    Snapshot,
+    Tier,
+    Trace,
+    TraceRead,
+)
+
+__version__ = _native.VERSION
+
+__all__ = [
+    "AsyncClient",
+    "AsyncGroup",
+    "AsyncObjectReader",
+    "Client",
+    "CommitResult",
+    "ConflictError",
+    "Group",
+    "GroupStat",
+    "InvalidArgumentError",
+    "Kind",
+    "LimitExceededError",
+    "NameRange",
+    "NotFoundError",
+    "Object",
+    "ObjectRead",
+    "ObjectReader",
+    "OutcomeUnknownError",
+    "PermissionDeniedError",
+    "Put",
+    "RangePage",
+    "RangeRead",
+    "Snapshot",
+    "Tier",
+    "TierFullError",
+    "TiermemError",
+    "Trace",
+    "TraceRead",
+    "UnavailableError",
+]

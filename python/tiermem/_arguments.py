@@ -1,0 +1,198 @@
+"""Checks arguments and converts them for the native module.
+
+A wrong type raises `TypeError` and a wrong value `InvalidArgumentError`. Both name the parameter.
+"""
+
+from __future__ import annotations
+
+import io
+import math
+import operator
+from collections.abc import Iterable, Mapping
+from datetime import datetime, timedelta
+from typing import Any, TypeVar
+
+from . import _native
+from ._errors import InvalidArgumentError, LimitExceededError
+from ._types import KINDS, TIERS, NameRange, ObjectRead, Put, RangeRead, Readable, TraceRead
+
+_Item = TypeVar("_Item")
+
+_MAX_INTEGER = 2**64 - 1
+_MAX_PAGE_LENGTH = 10_000
+_MAX_TIMEOUT = timedelta(days=365)
+
+
+def create_type_error(parameter: str, expected: str, value: object) -> TypeError:
+    return TypeError(f"{parameter} must be {expected}, not {type(value).__name__}")
+
+
+def check_string(parameter: str, value: object) -> str:
+    if not isinstance(value, str):
+        raise create_type_error(parameter, "str", value)
+    if not value.isascii():
+        try:
+            value.encode()
+        except UnicodeEncodeError:
+            raise InvalidArgumentError(f"{parameter} is {value!r}, which is not UTF-8") from None
+    return value
+
+
+def check_integer(parameter: str, value: Any) -> int:
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise create_type_error(parameter, "int", value)
+    if not 0 <= value <= _MAX_INTEGER:
+        raise InvalidArgumentError(f"{parameter} is {value}, but must be from 0 to {_MAX_INTEGER}")
+    return operator.index(value)
+
+
+def check_optional_integer(parameter: str, value: object) -> int | None:
+    return None if value is None else check_integer(parameter, value)
+
+
+def check_list(parameter: str, value: Iterable[_Item] | None) -> Iterable[_Item]:
+    """Reject strings and bytes, which are iterable but stand for one item."""
+    if value is None:
+        return ()
+    if isinstance(value, (str, bytes, bytearray, memoryview)) or not isinstance(value, Iterable):
+        raise create_type_error(parameter, "a list", value)
+    return value
+
+
+def check_mapping(parameter: str, value: Mapping[str, _Item] | None) -> list[tuple[str, _Item]]:
+    if value is None:
+        return []
+    if not isinstance(value, (dict, Mapping)):
+        raise create_type_error(parameter, "a dict", value)
+    return [(check_string(f"a key of {parameter}", key), item) for key, item in value.items()]
+
+
+def convert_bytes(parameter: str, value: Any) -> bytes:
+    """Copy a mutable buffer, because a retry must send the same bytes."""
+    if isinstance(value, bytes):
+        return value
+    try:
+        return memoryview(value).tobytes()
+    except TypeError:
+        raise create_type_error(parameter, "bytes", value) from None
+
+
+def convert_put(
+    name: str, value: object, uploads: list[tuple[_native.Upload, Readable]]
+) -> _native.Put:
+    """Convert one entry of `puts`. A file is added to `uploads`."""
+    if isinstance(value, bytes):
+        return (name, value, 0, {}, False)
+    parameter = f"puts[{name!r}]"
+    data: Any = value.data if isinstance(value, Put) else value
+    options = value if isinstance(value, Put) else Put(b"")
+    if isinstance(data, io.TextIOBase):
+        raise create_type_error(parameter, "bytes or a file opened in binary mode", data)
+    is_file = hasattr(data, "read")
+    kind = options.kind if options.kind is not None else "blob" if is_file else "state"
+    if kind not in KINDS[:3]:
+        raise InvalidArgumentError(
+            f"the kind of {parameter} is {kind!r}, but must be 'state', 'vector' or 'blob'"
+        )
+    metadata = {
+        key: check_string(f"metadata[{key!r}] of {parameter}", text)
+        for key, text in check_mapping(f"the metadata of {parameter}", options.metadata)
+    }
+    source = _native.Upload() if is_file else convert_bytes(parameter, data)
+    if isinstance(source, _native.Upload):
+        uploads.append((source, data))
+    return (name, source, KINDS.index(kind), metadata, bool(options.if_absent))
+
+
+def convert_records(name: str, records: Iterable[object]) -> list[bytes]:
+    parameter = f"appends[{name!r}]"
+    if records is None:
+        raise create_type_error(parameter, "a list", records)
+    record_parameter = f"a record of {parameter}"
+    return [convert_bytes(record_parameter, record) for record in check_list(parameter, records)]
+
+
+def convert_conditions(parameter: str, value: Mapping[str, int] | None) -> list[tuple[str, int]]:
+    return [
+        (name, check_integer(f"{parameter}[{name!r}]", expected))
+        for name, expected in check_mapping(parameter, value)
+    ]
+
+
+def convert_name_range(parameter: str, value: object) -> _native.NameRange:
+    if not isinstance(value, NameRange):
+        raise create_type_error(parameter, "tiermem.NameRange", value)
+    return (
+        check_string("prefix", value.prefix),
+        check_string("start", value.start),
+        check_string("end", value.end),
+    )
+
+
+def convert_delete_range(value: object) -> _native.NameRange:
+    # Ignoring the limit or cursor of a `RangeRead` would delete more than it selects.
+    if isinstance(value, RangeRead):
+        raise create_type_error("an item of delete_ranges", "tiermem.NameRange", value)
+    return convert_name_range("an item of delete_ranges", value)
+
+
+def convert_object_read(value: object) -> _native.ObjectRead:
+    if not isinstance(value, ObjectRead):
+        return (check_string("an object name", value), 0, None, False)
+    return (
+        check_string("an object name", value.name),
+        check_integer("offset", value.offset),
+        check_optional_integer("length", value.length),
+        bool(value.metadata_only),
+    )
+
+
+def convert_range_read(value: object) -> _native.RangeRead:
+    if not isinstance(value, RangeRead):
+        raise create_type_error("an item of ranges", "tiermem.RangeRead", value)
+    limit = check_integer("limit", value.limit)
+    if limit == 0:
+        raise InvalidArgumentError("limit is 0, but must be positive")
+    if limit > _MAX_PAGE_LENGTH:
+        raise LimitExceededError(f"limit is {limit}, which exceeds the limit of {_MAX_PAGE_LENGTH}")
+    cursor = "" if value.cursor is None else check_string("cursor", value.cursor)
+    name_range = convert_name_range("an item of ranges", value)
+    return (name_range, bool(value.reverse), limit, cursor, bool(value.metadata_only))
+
+
+def convert_trace_read(name: str, value: object) -> _native.TraceRead:
+    if isinstance(value, TraceRead):
+        limit = check_optional_integer("limit", value.limit)
+        return (name, None, check_integer("offset", value.offset), limit)
+    return (name, check_optional_integer(f"traces[{name!r}]", value), 0, None)
+
+
+def convert_tier(tier: object) -> int:
+    if check_string("tier", tier) not in TIERS:
+        raise InvalidArgumentError(f"tier is {tier!r}, but must be 'dram', 'nvme' or 'archive'")
+    return TIERS.index(tier)
+
+
+def convert_microseconds(parameter: str, value: object, time_type: type) -> int | None:
+    """Convert seconds, or an instance of `time_type`, which is `datetime` or `timedelta`."""
+    if value is None:
+        return None
+    if isinstance(value, bool) or not isinstance(value, (int, float, time_type)):
+        raise create_type_error(parameter, f"seconds or a {time_type.__name__}", value)
+    seconds: Any = value
+    if isinstance(value, datetime):
+        seconds = value.timestamp()
+    elif isinstance(value, timedelta):
+        seconds = value.total_seconds()
+    if not 0 <= seconds < _MAX_INTEGER // 10**6:
+        raise InvalidArgumentError(f"{parameter} is {value!r}, which is negative or too large")
+    return int(seconds * 10**6 + 0.5)
+
+
+def convert_timeout(timeout: object) -> timedelta:
+    if timeout == math.inf:
+        return _MAX_TIMEOUT
+    microseconds = convert_microseconds("timeout", timeout, timedelta)
+    if not microseconds:
+        raise InvalidArgumentError(f"timeout is {timeout!r}, but must be positive")
+    return min(timedelta(microseconds=microseconds), _MAX_TIMEOUT)

@@ -1,0 +1,152 @@
+"""The blocking client and the asyncio client."""
+
+from __future__ import annotations
+
+import functools
+import os
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from datetime import timedelta
+from typing import TypeAlias, TypeVar
+
+from . import _native
+from ._arguments import check_list, check_string, convert_timeout
+from ._group import AsyncGroup, Group
+from ._operation import Operation, make_async, make_blocking, run_async, run_call
+
+_Client = TypeVar("_Client", bound="ClientBase")
+_Listing: TypeAlias = Callable[[str], "_native.Call[_native.NamePage]"]
+"""Fetches the page after a cursor."""
+
+_DEFAULT_ENDPOINTS = "127.0.0.1:7400"
+
+
+class ClientBase:
+    """The connection state of `Client` and `AsyncClient`."""
+
+    def __init__(
+        self, endpoints: str | Iterable[str] | None = None, timeout: float | timedelta = 10.0
+    ) -> None:
+        """Create a client. It connects at the first call.
+
+        Args:
+            endpoints: `HOST:PORT` of any nodes, as a list or separated by commas. The default is
+                `TIERMEM_ENDPOINTS`, or else "127.0.0.1:7400".
+            timeout: The limit for one call in seconds, retries included. For a large value it is
+                the limit for a period without progress.
+        """
+        if endpoints is None:
+            endpoints = os.environ.get("TIERMEM_ENDPOINTS") or _DEFAULT_ENDPOINTS
+        items = [endpoints] if isinstance(endpoints, str) else check_list("endpoints", endpoints)
+        self._endpoints = ",".join(check_string("an endpoint", item) for item in items)
+        self._timeout = convert_timeout(timeout)
+        self._native = _native.Client(self._endpoints, self._timeout)
+
+    def with_timeout(self: _Client, timeout: float | timedelta) -> _Client:
+        """Return a client with the same connections and another timeout."""
+        client = object.__new__(type(self))
+        client.__dict__.update(self.__dict__)
+        client._timeout = convert_timeout(timeout)
+        client._native = self._native.with_timeout(client._timeout)
+        return client
+
+    def __repr__(self) -> str:
+        return (
+            f"{type(self).__name__}({self._endpoints!r}, timeout={self._timeout.total_seconds()})"
+        )
+
+    def __reduce__(self) -> tuple[type[ClientBase], tuple[str, timedelta]]:
+        return type(self), (self._endpoints, self._timeout)
+
+    def _select_groups(self, namespace: str, prefix: str) -> _Listing:
+        namespace, prefix = check_string("namespace", namespace), check_string("prefix", prefix)
+        return functools.partial(self._native.list_groups, namespace, prefix)
+
+    def _select_namespaces(self, prefix: str) -> _Listing:
+        return functools.partial(self._native.list_namespaces, check_string("prefix", prefix))
+
+
+def delete_namespace(self: ClientBase, namespace: str) -> Operation[None]:
+    """Delete all groups of `namespace`. An absent namespace is not an error."""
+    yield self._native.delete_namespace(check_string("namespace", namespace))
+
+
+def create_request_id(self: ClientBase) -> Operation[str]:
+    """Issue a request ID in advance, so that a commit can be retried after the caller crashes."""
+    return run_call(self._native.create_request_id())
+
+
+def _iterate_names(listing: _Listing) -> Iterator[str]:
+    cursor = ""
+    while True:
+        names, cursor = listing(cursor).wait()
+        yield from names
+        if not cursor:
+            return
+
+
+async def _iterate_names_async(listing: _Listing) -> AsyncIterator[str]:
+    cursor = ""
+    while True:
+        names, cursor = await run_async(run_call(listing(cursor)))
+        for name in names:
+            yield name
+        if not cursor:
+            return
+
+
+class Client(ClientBase):
+    """A blocking client. Threads can share it, and a forked child reconnects by itself."""
+
+    delete_namespace = make_blocking(delete_namespace)
+    create_request_id = make_blocking(create_request_id)
+
+    def group(self, namespace: str, name: str) -> Group:
+        """Return a handle to a sibling group, which need not exist."""
+        return Group(self._native, namespace, name)
+
+    def list_groups(self, namespace: str, prefix: str = "") -> Iterator[str]:
+        """Iterate in order over the names of the groups that start with `prefix`."""
+        return _iterate_names(self._select_groups(namespace, prefix))
+
+    def list_namespaces(self, prefix: str = "") -> Iterator[str]:
+        """Iterate in order over the namespaces that start with `prefix`."""
+        return _iterate_names(self._select_namespaces(prefix))
+
+    def close(self) -> None:
+        """Release the connections once running calls end. A later call reconnects."""
+        self._native.close()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+class AsyncClient(ClientBase):
+    """`Client` for asyncio. It is not bound to one event loop."""
+
+    delete_namespace = make_async(delete_namespace)
+    create_request_id = make_async(create_request_id)
+
+    def group(self, namespace: str, name: str) -> AsyncGroup:
+        """Return a handle to a sibling group, which need not exist."""
+        return AsyncGroup(self._native, namespace, name)
+
+    def list_groups(self, namespace: str, prefix: str = "") -> AsyncIterator[str]:
+        """Iterate in order over the names of the groups that start with `prefix`."""
+        return _iterate_names_async(self._select_groups(namespace, prefix))
+
+    def list_namespaces(self, prefix: str = "") -> AsyncIterator[str]:
+        """Iterate in order over the namespaces that start with `prefix`."""
+        return _iterate_names_async(self._select_namespaces(prefix))
+
+    async def close(self) -> None:
+        """Release the connections once running calls end. A later call reconnects."""
+        self._native.close()
+
+    async def __aenter__(self) -> AsyncClient:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()

@@ -1,0 +1,300 @@
+"""The operations on one sibling group, defined once for `Group` and `AsyncGroup`."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping
+from datetime import datetime, timedelta
+
+from . import _arguments as arguments
+from . import _native
+from ._errors import NotFoundError
+from ._operation import (
+    FileCall,
+    Operation,
+    make_async,
+    make_blocking,
+    run_async,
+    run_blocking,
+    run_call,
+)
+from ._reader import AsyncObjectReader, ChunkBuffer, ObjectReader
+from ._types import (
+    KINDS,
+    TIERS,
+    BytesLike,
+    CommitResult,
+    GroupStat,
+    NameRange,
+    Object,
+    ObjectRead,
+    Put,
+    RangePage,
+    RangeRead,
+    Readable,
+    Snapshot,
+    Tier,
+    Trace,
+    TraceRead,
+    Writable,
+)
+
+_UPLOAD_CHUNK_BYTES = 1 << 20
+
+
+class GroupBase:
+    """A handle to a sibling group, which need not exist."""
+
+    def __init__(self, client: _native.Client, namespace: str, name: str) -> None:
+        self._client = client
+        self._address = (
+            arguments.check_string("namespace", namespace),
+            arguments.check_string("name", name),
+        )
+
+    @property
+    def namespace(self) -> str:
+        """The namespace of the group."""
+        return self._address[0]
+
+    @property
+    def name(self) -> str:
+        """The name of the group."""
+        return self._address[1]
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.namespace!r}, {self.name!r})"
+
+
+def commit(
+    self: GroupBase,
+    puts: Mapping[str, BytesLike | Readable | Put] | None = None,
+    appends: Mapping[str, Iterable[BytesLike]] | None = None,
+    deletes: Iterable[str] | None = None,
+    *,
+    if_version: int | None = None,
+    if_object_versions: Mapping[str, int] | None = None,
+    if_trace_lengths: Mapping[str, int] | None = None,
+    delete_ranges: Iterable[NameRange] | None = None,
+    delete_group: bool = False,
+    last_access_time: datetime | float | None = None,
+    idle_time: timedelta | float | None = None,
+    request_id: str | None = None,
+) -> Operation[CommitResult]:
+    """Apply all operations atomically. Conditions come first, then deletes, puts and appends.
+
+    Args:
+        puts: Values by object name. A binary file is streamed in bounded memory.
+        appends: Records by trace name.
+        deletes: The names of objects and traces to delete.
+        if_version: The expected group version; 0 requires that the group is absent.
+        if_object_versions: The expected `Object.version` by name; 0 requires absence.
+        if_trace_lengths: The expected record count by trace name.
+        delete_ranges: Name ranges to delete.
+        delete_group: Delete the group first. Puts and appends create it again.
+        last_access_time: Import the data with this last-access time (a number is Unix time).
+        idle_time: Import the data with this time since its last access (a number is seconds).
+        request_id: Retry the commit that raised an `OutcomeUnknownError` with this ID.
+
+    Raises:
+        ConflictError: A condition failed.
+        OutcomeUnknownError: The commit may have been applied.
+    """
+    if last_access_time is not None and idle_time is not None:
+        raise TypeError("last_access_time and idle_time exclude each other")
+    if not isinstance(delete_group, bool):
+        raise arguments.create_type_error("delete_group", "bool", delete_group)
+    uploads: list[tuple[_native.Upload, Readable]] = []
+    request: _native.CommitArguments = {
+        "puts": [
+            arguments.convert_put(name, value, uploads)
+            for name, value in arguments.check_mapping("puts", puts)
+        ],
+        "appends": [
+            (name, arguments.convert_records(name, records))
+            for name, records in arguments.check_mapping("appends", appends)
+        ],
+        "deletes": [
+            arguments.check_string("an item of deletes", name)
+            for name in arguments.check_list("deletes", deletes)
+        ],
+        "delete_ranges": [
+            arguments.convert_delete_range(name_range)
+            for name_range in arguments.check_list("delete_ranges", delete_ranges)
+        ],
+        "delete_group": delete_group,
+        "if_version": arguments.check_optional_integer("if_version", if_version),
+        "if_object_versions": arguments.convert_conditions(
+            "if_object_versions", if_object_versions
+        ),
+        "if_trace_lengths": arguments.convert_conditions("if_trace_lengths", if_trace_lengths),
+        "last_access_time_us": arguments.convert_microseconds(
+            "last_access_time", last_access_time, datetime
+        ),
+        "idle_time_us": arguments.convert_microseconds("idle_time", idle_time, timedelta),
+        "request_id": None
+        if request_id is None
+        else arguments.check_string("request_id", request_id),
+    }
+    call = self._client.commit(self._address, request)
+    try:
+        if uploads:
+            call.start()
+            yield from _feed_uploads(uploads)
+        return CommitResult(*(yield from run_call(call)))
+    finally:
+        call.cancel()
+
+
+def _feed_uploads(uploads: list[tuple[_native.Upload, Readable]]) -> Operation[None]:
+    """Copy the files into a running commit, until they or the commit end."""
+    for upload, file in uploads:
+        while True:
+            result = yield FileCall(file.read, _UPLOAD_CHUNK_BYTES)
+            chunk = arguments.convert_bytes("the result of read() of a put", result)
+            if not (yield from run_call(upload.send_chunk(chunk))):
+                return
+            if not chunk:
+                break
+
+
+def read(
+    self: GroupBase,
+    objects: Iterable[str | ObjectRead] | None = None,
+    traces: Mapping[str, int | TraceRead | None] | None = None,
+    *,
+    ranges: Iterable[RangeRead] | None = None,
+    touch: bool = True,
+) -> Operation[Snapshot]:
+    """Read the selected parts of one version of the group.
+
+    Args:
+        objects: Object names, or `ObjectRead` for a byte range or only the description.
+        traces: By trace name, the count of newest records, `None` for all, or a `TraceRead`.
+        ranges: Name ranges, each of which returns one page.
+        touch: If false, the idle time and the placement of the group stay unchanged.
+    """
+    call = self._client.read(
+        self._address,
+        [arguments.convert_object_read(item) for item in arguments.check_list("objects", objects)],
+        [arguments.convert_range_read(item) for item in arguments.check_list("ranges", ranges)],
+        [arguments.convert_trace_read(*item) for item in arguments.check_mapping("traces", traces)],
+        bool(touch),
+    )
+    version, tier, found_objects, pages, found_traces = yield from run_call(call)
+    return Snapshot(
+        version,
+        TIERS[tier],
+        {fields[0]: _create_object(fields) for fields in found_objects},
+        [RangePage(list(map(_create_object, page)), cursor or None) for page, cursor in pages],
+        {fields[0]: Trace(*fields) for fields in found_traces},
+    )
+
+
+def _create_object(fields: _native.Object) -> Object:
+    name, kind, version, size, metadata, data, trace_length = fields
+    return Object(name, KINDS[kind], version, size, metadata, data, trace_length)
+
+
+def get(self: GroupBase, name: str, *, touch: bool = True) -> Operation[bytes | None]:
+    """Return the value of one object, or `None` if it is absent."""
+    snapshot = yield from read(self, [arguments.check_string("name", name)], touch=touch)
+    return snapshot.objects[name].data if snapshot.objects else None
+
+
+def _open_download(
+    group: GroupBase, selection: ObjectRead, touch: bool
+) -> Operation[tuple[Object, ChunkBuffer]]:
+    converted = arguments.convert_object_read(selection)
+    result = yield from run_call(
+        group._client.open_download(group._address, converted, bool(touch))
+    )
+    if result is None:
+        raise NotFoundError(f"object {selection.name!r} does not exist in {group!r}")
+    return _create_object(result[0]), ChunkBuffer(result[1])
+
+
+def download(
+    self: GroupBase,
+    name: str,
+    file: Writable,
+    *,
+    offset: int = 0,
+    length: int | None = None,
+    touch: bool = True,
+) -> Operation[Object]:
+    """Write an object, or a byte range of it, to a binary file, and return its description.
+
+    Raises:
+        NotFoundError: The object does not exist.
+    """
+    if not hasattr(file, "write"):
+        raise arguments.create_type_error("file", "a file opened in binary mode", file)
+    description, chunks = yield from _open_download(self, ObjectRead(name, offset, length), touch)
+    try:
+        while chunk := (yield from chunks.read_chunk(-1)):
+            # An unbuffered file may accept only a part of the chunk.
+            while chunk:
+                written = yield FileCall(file.write, chunk)
+                chunk = chunk[written:] if type(written) is int else b""
+    finally:
+        chunks.close()
+    return description
+
+
+def stat(self: GroupBase) -> Operation[GroupStat]:
+    """Describe the group. This is not a touch."""
+    version, tier, idle_time_us, counts = yield from run_call(self._client.stat(self._address))
+    return GroupStat(version, TIERS[tier], timedelta(microseconds=idle_time_us), *counts)
+
+
+def move(self: GroupBase, tier: Tier) -> Operation[None]:
+    """Migrate the group and return after the cutover. The placement holds until the next touch.
+
+    Raises:
+        NotFoundError: The group does not exist.
+        TierFullError: `tier` has no space.
+    """
+    yield self._client.move_group(self._address, arguments.convert_tier(tier))
+
+
+def delete(self: GroupBase) -> Operation[None]:
+    """Delete the group. An absent group is not an error."""
+    yield from commit(self, delete_group=True)
+
+
+class Group(GroupBase):
+    """A sibling group: the unit of atomicity and of migration. See `Client.group`."""
+
+    commit = make_blocking(commit)
+    read = make_blocking(read)
+    get = make_blocking(get)
+    download = make_blocking(download)
+    stat = make_blocking(stat)
+    move = make_blocking(move)
+    delete = make_blocking(delete)
+
+    def open(
+        self, name: str, *, offset: int = 0, length: int | None = None, touch: bool = True
+    ) -> ObjectReader:
+        """Open an object, or a byte range of it, as a binary file. Raises `NotFoundError`."""
+        operation = _open_download(self, ObjectRead(name, offset, length), touch)
+        return ObjectReader(*run_blocking(operation))
+
+
+class AsyncGroup(GroupBase):
+    """`Group` for asyncio. A commit whose task is cancelled may still be applied."""
+
+    commit = make_async(commit)
+    read = make_async(read)
+    get = make_async(get)
+    download = make_async(download)
+    stat = make_async(stat)
+    move = make_async(move)
+    delete = make_async(delete)
+
+    async def open(
+        self, name: str, *, offset: int = 0, length: int | None = None, touch: bool = True
+    ) -> AsyncObjectReader:
+        """Open an object, or a byte range of it, for streaming. Raises `NotFoundError`."""
+        operation = _open_download(self, ObjectRead(name, offset, length), touch)
+        return AsyncObjectReader(*await run_async(operation))

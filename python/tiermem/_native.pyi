@@ -1,0 +1,96 @@
+"""The Rust client. Kinds and tiers are the numbers of the gRPC enums."""
+
+from datetime import timedelta
+from typing import Generic, TypeAlias, TypedDict, TypeVar, final
+
+_Result = TypeVar("_Result", covariant=True)
+
+VERSION: str
+
+Address: TypeAlias = tuple[str, str]
+"""namespace, group"""
+NameRange: TypeAlias = tuple[str, str, str]
+"""prefix, start, end"""
+Put: TypeAlias = tuple[str, bytes | Upload, int, dict[str, str], bool]
+"""name, value, kind, metadata, if_absent"""
+ObjectRead: TypeAlias = tuple[str, int, int | None, bool]
+"""name, offset, length, metadata_only"""
+RangeRead: TypeAlias = tuple[NameRange, bool, int, str, bool]
+"""range, reverse, limit, cursor, metadata_only"""
+TraceRead: TypeAlias = tuple[str, int | None, int, int | None]
+"""name, last, offset, limit"""
+Object: TypeAlias = tuple[str, int, int, int, dict[str, str], bytes, int]
+"""name, kind, version, size, metadata, data, trace_length"""
+Trace: TypeAlias = tuple[str, int, int, int, list[bytes]]
+"""name, version, length, first_offset, records"""
+Snapshot: TypeAlias = tuple[int, int, list[Object], list[tuple[list[Object], str]], list[Trace]]
+"""version, tier, objects, ranges (objects, next_cursor), traces"""
+Stat: TypeAlias = tuple[int, int, int, tuple[int, int, int, int, int, int, int]]
+"""version, tier, idle_time_us, the remaining fields of `GroupStat`"""
+NamePage: TypeAlias = tuple[list[str], str]
+"""names, next_cursor"""
+
+class CommitArguments(TypedDict):
+    puts: list[Put]
+    appends: list[tuple[str, list[bytes]]]
+    deletes: list[str]
+    delete_ranges: list[NameRange]
+    delete_group: bool
+    if_version: int | None
+    if_object_versions: list[tuple[str, int]]
+    if_trace_lengths: list[tuple[str, int]]
+    last_access_time_us: int | None
+    idle_time_us: int | None
+    request_id: str | None
+
+@final
+class CompletionQueue:
+    def fileno(self) -> int:
+        """Return a descriptor that is readable while tokens are queued."""
+    def take_tokens(self) -> list[int]: ...
+
+@final
+class Call(Generic[_Result]):
+    def wait(self) -> _Result:
+        """Block without the GIL. An exception from a signal handler cancels the call."""
+    def start(self, queue: CompletionQueue | None = None, token: int = 0) -> None:
+        """Run the call in the background, and add `token` to `queue` when it ends."""
+    def take_result(self) -> _Result:
+        """Return the result of a call whose token has been queued."""
+    def cancel(self) -> None: ...
+
+@final
+class Upload:
+    def send_chunk(self, chunk: bytes) -> Call[bool]:
+        """An empty chunk ends the value. The result is false if the commit has ended."""
+
+@final
+class Download:
+    def read_chunk(self) -> Call[bytes | None]:
+        """The result is `None` at the end."""
+
+@final
+class Client:
+    def __new__(cls, endpoints: str, timeout: timedelta) -> Client: ...
+    def with_timeout(self, timeout: timedelta) -> Client: ...
+    def close(self) -> None: ...
+    def create_request_id(self) -> Call[str]: ...
+    def commit(
+        self, address: Address, arguments: CommitArguments
+    ) -> Call[tuple[int, dict[str, int], list[str]]]: ...
+    def read(
+        self,
+        address: Address,
+        objects: list[ObjectRead],
+        ranges: list[RangeRead],
+        traces: list[TraceRead],
+        touch: bool,
+    ) -> Call[Snapshot]: ...
+    def open_download(
+        self, address: Address, selection: ObjectRead, touch: bool
+    ) -> Call[tuple[Object, Download] | None]: ...
+    def stat(self, address: Address) -> Call[Stat]: ...
+    def move_group(self, address: Address, tier: int) -> Call[object]: ...
+    def list_groups(self, namespace: str, prefix: str, cursor: str) -> Call[NamePage]: ...
+    def list_namespaces(self, prefix: str, cursor: str) -> Call[NamePage]: ...
+    def delete_namespace(self, namespace: str) -> Call[object]: ...

@@ -1,0 +1,136 @@
+"""Runs one definition of an operation either blocking or on an event loop.
+
+An operation is a generator. It yields native calls and file calls, is resumed with their results,
+and returns the result of the operation. If a step fails, the generator is closed.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import inspect
+import itertools
+import weakref
+from collections.abc import Callable, Coroutine, Generator
+from typing import Any, NamedTuple, ParamSpec, TypeAlias, TypeVar
+
+from . import _native
+
+_Result = TypeVar("_Result")
+_Parameters = ParamSpec("_Parameters")
+
+
+class FileCall(NamedTuple):
+    """A call of the `read` or `write` method of a file of the user."""
+
+    method: Callable[[Any], Any]
+    argument: object
+
+
+Operation: TypeAlias = Generator["_native.Call[Any] | FileCall", Any, _Result]
+
+
+def run_call(call: _native.Call[_Result]) -> Operation[_Result]:
+    """Yield `call`, keeping the type of its result."""
+    result: _Result = yield call
+    return result
+
+
+def run_blocking(operation: Operation[_Result]) -> _Result:
+    result: Any = None
+    try:
+        while True:
+            try:
+                step = operation.send(result)
+            except StopIteration as stop:
+                value: _Result = stop.value
+                return value
+            if not isinstance(step, FileCall):
+                result = step.wait()
+            elif inspect.iscoroutinefunction(step.method):
+                raise TypeError(f"{step.method!r} is a coroutine function; use AsyncClient")
+            else:
+                result = step.method(step.argument)
+    finally:
+        operation.close()
+
+
+async def run_async(operation: Operation[_Result]) -> _Result:
+    result: Any = None
+    try:
+        while True:
+            try:
+                step = operation.send(result)
+            except StopIteration as stop:
+                value: _Result = stop.value
+                return value
+            if not isinstance(step, FileCall):
+                result = await _await_call(step)
+            elif inspect.iscoroutinefunction(step.method):
+                result = await step.method(step.argument)
+            else:
+                result = await asyncio.to_thread(step.method, step.argument)
+                if inspect.isawaitable(result):
+                    result = await result
+    finally:
+        operation.close()
+
+
+def make_blocking(
+    function: Callable[_Parameters, Operation[_Result]],
+) -> Callable[_Parameters, _Result]:
+    """Turn the definition of an operation into a blocking method."""
+
+    @functools.wraps(function)
+    def method(*args: _Parameters.args, **kwargs: _Parameters.kwargs) -> _Result:
+        return run_blocking(function(*args, **kwargs))
+
+    return method
+
+
+def make_async(
+    function: Callable[_Parameters, Operation[_Result]],
+) -> Callable[_Parameters, Coroutine[Any, Any, _Result]]:
+    """Turn the definition of an operation into a coroutine method."""
+
+    @functools.wraps(function)
+    async def method(*args: _Parameters.args, **kwargs: _Parameters.kwargs) -> _Result:
+        return await run_async(function(*args, **kwargs))
+
+    return method
+
+
+class _Dispatcher:
+    """Wakes the coroutines of one event loop whose native calls have ended."""
+
+    def __init__(self) -> None:
+        self.queue = _native.CompletionQueue()
+        self.waiters: dict[int, asyncio.Future[None]] = {}
+        self.tokens = itertools.count()
+
+    def wake_waiters(self) -> None:
+        for token in self.queue.take_tokens():
+            waiter = self.waiters.get(token)
+            if waiter is not None and not waiter.done():
+                waiter.set_result(None)
+
+
+_dispatchers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher]
+_dispatchers = weakref.WeakKeyDictionary()
+
+
+async def _await_call(call: _native.Call[_Result]) -> _Result:
+    loop = asyncio.get_running_loop()
+    dispatcher = _dispatchers.get(loop)
+    if dispatcher is None:
+        dispatcher = _dispatchers[loop] = _Dispatcher()
+        loop.add_reader(dispatcher.queue.fileno(), dispatcher.wake_waiters)
+    token = next(dispatcher.tokens)
+    waiter = dispatcher.waiters[token] = loop.create_future()
+    try:
+        call.start(dispatcher.queue, token)
+        await waiter
+        return call.take_result()
+    finally:
+        del dispatcher.waiters[token]
+        call.cancel()

@@ -1,0 +1,187 @@
+"""The arguments and results of calls."""
+
+from collections.abc import Awaitable, Mapping
+from dataclasses import KW_ONLY, dataclass, field
+from datetime import timedelta
+from typing import Literal, Protocol, TypeAlias
+
+Kind: TypeAlias = Literal["state", "vector", "blob", "trace"]
+Tier: TypeAlias = Literal["dram", "nvme", "archive"]
+BytesLike: TypeAlias = bytes | bytearray | memoryview
+
+# Indexed by the numbers of the gRPC enums.
+KINDS: tuple[Kind, ...] = ("state", "vector", "blob", "trace")
+TIERS: tuple[Tier | None, ...] = (None, "dram", "nvme", "archive")
+
+
+class Readable(Protocol):
+    """A binary file. With `AsyncClient`, `read` may be a coroutine function."""
+
+    def read(self, size: int, /) -> bytes | Awaitable[bytes]: ...
+
+
+class Writable(Protocol):
+    """A binary file. With `AsyncClient`, `write` may be a coroutine function."""
+
+    def write(self, data: bytes, /) -> object: ...
+
+
+@dataclass(frozen=True, slots=True)
+class Put:
+    """A value to store, with its options.
+
+    Attributes:
+        data: The value, or a binary file that is streamed from its current position.
+        kind: By default "state" for bytes and "blob" for a file.
+        metadata: At most 4 KiB of keys and values.
+        if_absent: Skip this put, without a conflict, if the object exists.
+    """
+
+    data: BytesLike | Readable = field(repr=False)
+    kind: Literal["state", "vector", "blob"] | None = None
+    _: KW_ONLY
+    metadata: Mapping[str, str] | None = None
+    if_absent: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class NameRange:
+    """The names that have `prefix` and lie in [`start`, `end`). An empty field is no bound."""
+
+    prefix: str = ""
+    start: str = ""
+    end: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class ObjectRead:
+    """Selects `length` bytes of an object from `offset`, clamped to its size, or no data."""
+
+    name: str
+    offset: int = 0
+    length: int | None = None
+    metadata_only: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class RangeRead(NameRange):
+    """Selects one page of the objects in a name range, ordered by the UTF-8 bytes of their names.
+
+    Attributes:
+        limit: The page length, from 1 to 10,000.
+        cursor: `RangePage.next_cursor` of the previous page.
+    """
+
+    _: KW_ONLY
+    reverse: bool = False
+    limit: int = 1000
+    cursor: str | None = None
+    metadata_only: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class TraceRead:
+    """Selects at most `limit` records of a trace from `offset`."""
+
+    offset: int = 0
+    limit: int | None = None
+
+
+@dataclass(slots=True)
+class CommitResult:
+    """The result of an applied commit.
+
+    Attributes:
+        version: The new group version; 0 if the group is absent.
+        first_offsets: For each trace of the commit, the offset of its first appended record.
+        skipped: The names of the `if_absent` puts that were skipped.
+    """
+
+    version: int
+    first_offsets: dict[str, int]
+    skipped: list[str]
+
+
+@dataclass(slots=True)
+class Object:
+    """One object of a snapshot. A trace is described without its records.
+
+    Attributes:
+        version: The group version that last changed the object.
+        size: The size of the whole value, or of all records, in bytes.
+        data: The selected bytes.
+        trace_length: The record count of a trace.
+    """
+
+    name: str
+    kind: Kind
+    version: int
+    size: int
+    metadata: dict[str, str]
+    data: bytes
+    trace_length: int
+
+
+@dataclass(slots=True)
+class RangePage:
+    """One page of a name range. `next_cursor` is `None` at the end of the range."""
+
+    objects: list[Object]
+    next_cursor: str | None
+
+
+@dataclass(slots=True)
+class Trace:
+    """The selected records of a trace, oldest first.
+
+    Attributes:
+        length: The record count of the whole trace.
+        first_offset: The offset of `records[0]`.
+    """
+
+    name: str
+    version: int
+    length: int
+    first_offset: int
+    records: list[bytes]
+
+
+@dataclass(slots=True)
+class Snapshot:
+    """The selected parts of one version of a group. Absent objects and traces are left out.
+
+    Attributes:
+        version: 0 if the group is absent.
+        tier: The serving tier when the read began; `None` if the group is absent.
+        ranges: One page for each requested range, in order.
+    """
+
+    version: int
+    tier: Tier | None
+    objects: dict[str, Object]
+    ranges: list[RangePage]
+    traces: dict[str, Trace]
+
+
+@dataclass(slots=True)
+class GroupStat:
+    """The description of a group. For an absent group, `version` is 0 and `tier` is `None`.
+
+    Attributes:
+        fresh_bytes: Bytes with only NVMe copies.
+        warm_bytes: Bytes with NVMe and archive copies.
+        cold_bytes: Bytes that are only in the archive.
+        archive_move_count: Changes of the serving tier between NVMe and the archive.
+        dram_move_count: Entries into and exits from DRAM that the current leader has seen.
+    """
+
+    version: int
+    tier: Tier | None
+    idle_time: timedelta
+    object_count: int
+    logical_bytes: int
+    fresh_bytes: int
+    warm_bytes: int
+    cold_bytes: int
+    archive_move_count: int
+    dram_move_count: int
