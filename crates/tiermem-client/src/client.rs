@@ -94,7 +94,7 @@ impl Client {
         let state = RetryState::new(Semantics::Read, None);
         self.call_unary(Target::AnyNode, state, |attempt| async move {
             let response = attempt.create_memory_stub().get_routing(GetRoutingRequest {}).await?;
-            self.router.merge_routing(attempt.route.connection.peer.index, response.get_ref());
+            self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
             Ok(response)
         })
         .await

@@ -115,3 +115,30 @@ where
     });
     pages.try_flatten().boxed()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each character of `names` is one name.
+    fn create_page((names, next_cursor): (&str, &str)) -> NamePage {
+        NamePage {
+            names: names.chars().map(String::from).collect(),
+            next_cursor: next_cursor.into(),
+        }
+    }
+
+    #[test]
+    fn merged_page_skips_no_name() {
+        let cases = [
+            ("complete pages", [("ac", ""), ("bc", "")], ("abc", "")),
+            ("incomplete page", [("ab", "b"), ("z", "")], ("ab", "b")),
+            ("empty incomplete page", [("", "c"), ("ad", "d")], ("a", "c")),
+            ("too many names", [("ace", "e"), ("bdf", "")], ("abc", "c")),
+        ];
+        for (case_name, pages, expected) in cases {
+            let merged = merge_pages(pages.map(create_page).into(), 3);
+            assert_eq!(merged, create_page(expected), "case: {case_name}");
+        }
+    }
+}

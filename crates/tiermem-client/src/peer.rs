@@ -54,9 +54,7 @@ struct PeerState {
 }
 
 pub(crate) struct Peer {
-    /// Unique within a client.
-    pub index: usize,
-    pub address: String,
+    pub address: Arc<str>,
     endpoint: Endpoint,
     state: Mutex<PeerState>,
 }
@@ -65,7 +63,7 @@ pub(crate) struct Peer {
 pub(crate) struct Probe(pub Arc<Peer>);
 
 impl Peer {
-    pub fn new(index: usize, address: &str) -> Result<Self> {
+    pub fn new(address: &str) -> Result<Self> {
         let authority = address.strip_prefix("http://").unwrap_or(address);
         let endpoint = Endpoint::from_shared(format!("http://{authority}"))
             .ok()
@@ -81,7 +79,7 @@ impl Peer {
             .max_frame_size(FRAME_BYTES)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        Ok(Self { index, address: address.to_owned(), endpoint, state: Mutex::default() })
+        Ok(Self { address: address.into(), endpoint, state: Mutex::default() })
     }
 
     /// The connection, if the peer is reachable.

@@ -126,3 +126,81 @@ impl RetryState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::Semantics::*;
+    use super::*;
+    use crate::ErrorKind::*;
+
+    const REQUEST_ID: RequestId = RequestId { issue_time_us: 1, nonce_high: 2, nonce_low: 3 };
+
+    #[derive(Debug, PartialEq)]
+    enum Expected {
+        Fails(ErrorKind),
+        /// The call retries, and has this error if the timeout expires now.
+        Retries(ErrorKind),
+        Reissues,
+    }
+    use Expected::*;
+
+    #[test]
+    fn failures_lead_to_expected_outcome() {
+        let not_sent = || Failure::NotSent("connection refused".into());
+        let no_reply = || Failure::NoReply("connection reset".into());
+        let reject = |kind| Failure::Rejected(Error::new(kind, "rejected"));
+        let abort = || Failure::Aborted(Error::invalid_argument("the source failed"));
+        let record = |kind| {
+            let mut error = Error::new(kind, "recorded");
+            error.detail.recorded = true;
+            Failure::Rejected(error)
+        };
+        let cases = [
+            (Write, vec![not_sent(), reject(NotLeader), reject(Unavailable)], Retries(Unavailable)),
+            (Write, vec![not_sent(), reject(TierFull)], Fails(TierFull)),
+            (Write, vec![reject(Conflict)], Fails(Conflict)),
+            (Write, vec![no_reply()], Retries(OutcomeUnknown)),
+            (Write, vec![no_reply(), not_sent()], Retries(OutcomeUnknown)),
+            (Write, vec![no_reply(), reject(TierFull)], Retries(OutcomeUnknown)),
+            (Write, vec![no_reply(), reject(Conflict)], Retries(OutcomeUnknown)),
+            (Write, vec![no_reply(), record(Conflict)], Fails(Conflict)),
+            (Write, vec![reject(Internal), reject(Unavailable)], Retries(OutcomeUnknown)),
+            (Write, vec![reject(OutcomeUnknown), reject(NotLeader)], Retries(OutcomeUnknown)),
+            (Write, vec![not_sent(), reject(RequestExpired)], Reissues),
+            (Write, vec![no_reply(), reject(RequestExpired)], Fails(OutcomeUnknown)),
+            (Write, vec![not_sent(), abort()], Fails(InvalidArgument)),
+            (Write, vec![no_reply(), abort()], Fails(OutcomeUnknown)),
+            (RetriedWrite, vec![not_sent()], Retries(OutcomeUnknown)),
+            (RetriedWrite, vec![reject(TierFull)], Retries(OutcomeUnknown)),
+            (RetriedWrite, vec![reject(RequestExpired)], Fails(OutcomeUnknown)),
+            (RetriedWrite, vec![record(InvalidArgument)], Fails(InvalidArgument)),
+            (ForwardedWrite, vec![reject(TierFull)], Fails(TierFull)),
+            (ForwardedWrite, vec![reject(RequestExpired)], Fails(RequestExpired)),
+            (ForwardedWrite, vec![no_reply(), reject(TierFull)], Retries(OutcomeUnknown)),
+            (Idempotent, vec![no_reply()], Retries(OutcomeUnknown)),
+            (Idempotent, vec![no_reply(), reject(NotFound)], Fails(NotFound)),
+            (Read, vec![no_reply()], Retries(Unavailable)),
+            (Read, vec![reject(Internal)], Retries(Internal)),
+            (Read, vec![no_reply(), reject(InvalidArgument)], Fails(InvalidArgument)),
+        ];
+        for (semantics, mut failures, expected) in cases {
+            let case_name = format!("{semantics:?} after {failures:?}");
+            let mut state = RetryState::new(semantics, Some(REQUEST_ID));
+            let last_failure = failures.pop().unwrap();
+            for failure in failures {
+                assert_eq!(state.handle_failure(failure), Decision::Retry, "case: {case_name}");
+            }
+            let extract_kind = |error: Error| {
+                let expected_id = (error.kind() == OutcomeUnknown).then_some(REQUEST_ID);
+                assert_eq!(error.detail.request_id, expected_id, "case: {case_name}");
+                error.kind()
+            };
+            let actual = match state.handle_failure(last_failure) {
+                Decision::Retry => Retries(extract_kind(state.describe_timeout("timeout"))),
+                Decision::Reissue { .. } => Reissues,
+                Decision::Fail(error) => Fails(extract_kind(error)),
+            };
+            assert_eq!(actual, expected, "case: {case_name}");
+        }
+    }
+}

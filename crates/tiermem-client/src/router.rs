@@ -46,10 +46,10 @@ struct RouterState {
 
 impl RouterState {
     fn intern_peer(&mut self, address: &str) -> Result<Arc<Peer>> {
-        if let Some(peer) = self.peers.iter().find(|peer| peer.address == address) {
+        if let Some(peer) = self.peers.iter().find(|peer| *peer.address == *address) {
             return Ok(peer.clone());
         }
-        let peer = Arc::new(Peer::new(self.peers.len(), address)?);
+        let peer = Arc::new(Peer::new(address)?);
         self.peers.push(peer.clone());
         Ok(peer)
     }
@@ -89,7 +89,7 @@ impl Router {
     /// The endpoints that the user named, separated by commas.
     pub fn format_seeds(&self) -> String {
         let state = self.state.read();
-        let seeds = state.peers[..self.seed_count].iter().map(|peer| peer.address.as_str());
+        let seeds = state.peers[..self.seed_count].iter().map(|peer| &*peer.address);
         seeds.collect::<Vec<_>>().join(",")
     }
 
@@ -213,24 +213,24 @@ impl Router {
         let router = self.clone();
         tokio::spawn(async move {
             if let Some(routing) = probe.fetch_routing().await {
-                router.merge_routing(probe.0.index, &routing);
+                router.merge_routing(&probe.0, &routing);
             }
             drop(probe);
             router.probe_finished.notify_waiters();
         });
     }
 
-    pub fn merge_routing(&self, reporter: usize, routing: &Routing) {
+    pub fn merge_routing(&self, reporter: &Peer, routing: &Routing) {
         let now = Instant::now();
         let mut state = self.state.write();
-        if !state.map.merge_routing(reporter, routing, now) {
+        if !state.map.merge_routing(&reporter.address, routing, now) {
             return;
         }
         state.clock = Some((routing.cluster_time_us, now));
         for node in &routing.nodes {
             let known = state.peers_by_node.get(&node.node_id);
             // A node with a malformed endpoint is left out, so its calls are forwarded.
-            if known.is_none_or(|peer| peer.address != node.endpoint)
+            if known.is_none_or(|peer| *peer.address != node.endpoint)
                 && let Ok(peer) = state.intern_peer(&node.endpoint)
             {
                 state.peers_by_node.insert(node.node_id, peer);

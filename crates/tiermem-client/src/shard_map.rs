@@ -2,8 +2,8 @@
 //!
 //! A wrong leader costs time but never correctness, because nodes check their own leadership.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::api::{Routing, routing};
@@ -30,7 +30,7 @@ pub(crate) enum Target<'a> {
 
 #[derive(Clone)]
 struct LeaderReport {
-    reporter: usize,
+    reporter: Arc<str>,
     leader_id: u32,
     time: Instant,
 }
@@ -47,16 +47,14 @@ impl Shard {
         self.reports.retain(|earlier| {
             earlier.reporter != report.reporter && report.time - earlier.time < REPORT_LIFETIME
         });
-        if report.leader_id != 0 {
-            self.reports.push(report);
-        }
+        self.reports.push(report);
         let count_reports = |id| self.reports.iter().filter(|r| r.leader_id == id).count();
         let current = self.route.leader_id;
         let required_count = if current == 0 { 1 } else { 2.max(count_reports(current) + 1) };
         let candidates = self.reports.iter().map(|report| report.leader_id);
-        let best = candidates.min_by_key(|id| Reverse(count_reports(*id)));
+        let candidates = candidates.filter(|id| count_reports(*id) >= required_count);
         self.route.leader_id =
-            best.filter(|id| count_reports(*id) >= required_count).unwrap_or(current);
+            candidates.max_by_key(|id| (*id != 0, count_reports(*id))).unwrap_or(current);
     }
 }
 
@@ -69,13 +67,14 @@ pub(crate) struct ShardMap {
 }
 
 impl ShardMap {
-    /// Merges the reply of the peer `reporter`. Returns false if the reply is outdated.
-    pub fn merge_routing(&mut self, reporter: usize, routing: &Routing, now: Instant) -> bool {
+    /// Merges the reply of the peer at `address`. Returns false if the reply is outdated.
+    pub fn merge_routing(&mut self, address: &Arc<str>, routing: &Routing, now: Instant) -> bool {
         let is_confirmed = self.confirmation_time.is_some_and(|time| now - time < MAP_LIFETIME);
         if routing.shards.is_empty() || (routing.map_version < self.version && is_confirmed) {
             return false;
         }
         (self.version, self.confirmation_time) = (routing.map_version, Some(now));
+        let node_id = routing.nodes.iter().find(|n| n.endpoint == **address).map(|n| n.node_id);
         let mut previous: BTreeMap<u32, Shard> =
             self.shards.drain(..).map(|shard| (shard.route.shard_id, shard)).collect();
         for route in &routing.shards {
@@ -85,7 +84,11 @@ impl ShardMap {
                 .map(|shard| (shard.route.leader_id, shard.reports))
                 .unwrap_or_default();
             let mut shard = Shard { route: routing::Shard { leader_id, ..route.clone() }, reports };
-            shard.record_report(LeaderReport { reporter, leader_id: route.leader_id, time: now });
+            // "No leader" is news only from a replica of the shard.
+            if route.leader_id != 0 || node_id.is_some_and(|id| route.replica_ids.contains(&id)) {
+                let (reporter, leader_id) = (address.clone(), route.leader_id);
+                shard.record_report(LeaderReport { reporter, leader_id, time: now });
+            }
             self.shards.push(shard);
         }
         true
@@ -111,5 +114,60 @@ impl ShardMap {
             Target::Shard(id) => self.shards.iter().position(|shard| shard.route.shard_id == id),
             Target::AnyNode | Target::Seed => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_routing(map_version: u64, leader_id: u32) -> Routing {
+        let replica_ids = vec![1, 2, 3, 4, 5];
+        let shards =
+            vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
+        let nodes = (1..=7).map(|node_id| routing::Node {
+            node_id,
+            endpoint: node_id.to_string(),
+            name: String::new(),
+        });
+        Routing { map_version, shards, nodes: nodes.collect(), ..Routing::default() }
+    }
+
+    #[test]
+    fn reports_select_expected_leader() {
+        // Each report is (time in ms, reporter, leader).
+        let cases = [
+            ("first report", vec![(0, 1, 1)], 1),
+            ("no leader known", vec![(0, 1, 0)], 0),
+            ("one lagging node", vec![(0, 1, 1), (900, 2, 3), (950, 2, 3)], 1),
+            ("election in progress", vec![(0, 1, 1), (900, 2, 0), (900, 3, 0)], 0),
+            ("nodes without a replica", vec![(0, 1, 1), (900, 6, 0), (900, 7, 0)], 1),
+            ("election result", vec![(0, 2, 0), (0, 3, 0), (9, 4, 4)], 4),
+            ("two reports", vec![(0, 1, 1), (900, 2, 3), (900, 3, 3)], 3),
+            ("isolated former leader", vec![(0, 1, 1), (0, 2, 3), (0, 3, 3), (9, 1, 1)], 3),
+            ("tie", vec![(0, 1, 1), (0, 2, 1), (0, 3, 3), (0, 4, 3)], 1),
+        ];
+        let start = Instant::now();
+        for (case_name, reports, expected) in cases {
+            let mut map = ShardMap::default();
+            for (time_ms, reporter, leader_id) in reports {
+                let time = start + Duration::from_millis(time_ms);
+                assert!(map.merge_routing(
+                    &reporter.to_string().into(),
+                    &create_routing(1, leader_id),
+                    time
+                ));
+            }
+            let leader_id = map.find_shard(Target::Key(b"key")).unwrap().leader_id;
+            assert_eq!(leader_id, expected, "case: {case_name}");
+        }
+    }
+
+    #[test]
+    fn lower_version_replaces_only_an_unconfirmed_map() {
+        let (mut map, start) = (ShardMap::default(), Instant::now());
+        assert!(map.merge_routing(&"1".into(), &create_routing(9, 1), start));
+        assert!(!map.merge_routing(&"1".into(), &create_routing(1, 1), start));
+        assert!(map.merge_routing(&"1".into(), &create_routing(1, 1), start + MAP_LIFETIME));
     }
 }

@@ -1,0 +1,263 @@
+//! Three gRPC servers that share one shard, which stores one value, and follow scripted faults.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use tiermem_client::api::memory_server::{Memory, MemoryServer};
+use tiermem_client::api::*;
+use tiermem_client::{Bytes, Client, ClientOptions, Error};
+use tiermem_proto::{DIRECT_METADATA_KEY, NodeId};
+use tonic::transport::Server;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::proxy::Proxy;
+
+pub const CLUSTER_TIME_US: u64 = 1_000_000_000_000;
+const READ_PART_BYTES: usize = 100_000;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+/// What the leader does with the next call.
+pub enum Fault {
+    Reject(Error),
+    Delay(Duration),
+    /// Applies a commit, or sends the first data part of a read, then runs the function and hangs.
+    Hang(fn(&MockCluster)),
+    /// Runs the function after this many bytes of a streamed commit, and hangs.
+    InterruptUpload(usize, fn(&MockCluster)),
+    /// Delays each data part of a read.
+    Throttle(Duration),
+}
+
+#[derive(Default)]
+pub struct State {
+    pub leader_id: u32,
+    pub faults: VecDeque<Fault>,
+    /// For each call that reached the leader, whether it was direct.
+    pub calls: Vec<bool>,
+    /// The IDs of all commit attempts that reached the leader.
+    pub attempted_ids: Vec<RequestId>,
+    /// The index plus one is the version.
+    pub applied_ids: Vec<RequestId>,
+    pub value: Bytes,
+    pub records: Vec<Bytes>,
+}
+
+#[derive(Clone)]
+pub struct MockCluster {
+    pub state: Arc<Mutex<State>>,
+    /// The advertised endpoints of nodes 1, 2 and 3.
+    pub proxies: Vec<Proxy>,
+    /// The endpoints behind the proxies.
+    pub private_endpoints: Vec<String>,
+}
+
+impl MockCluster {
+    /// Starts a cluster that node 1 leads.
+    pub async fn start(faults: impl IntoIterator<Item = Fault>) -> Self {
+        let state =
+            State { leader_id: 1, faults: faults.into_iter().collect(), ..State::default() };
+        let mut cluster =
+            Self { state: Arc::new(state.into()), proxies: vec![], private_endpoints: vec![] };
+        let listeners = [(); 3].map(|()| TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        for listener in &listeners {
+            let address = listener.local_addr().unwrap();
+            cluster.proxies.push(Proxy::start(address).await);
+            cluster.private_endpoints.push(address.to_string());
+        }
+        for (node_id, listener) in (1..).zip(listeners) {
+            let service = MemoryServer::new(MockNode { node_id, cluster: cluster.clone() });
+            let listener = listener.with_nodelay(Some(true));
+            tokio::spawn(Server::builder().serve_with_incoming(service, listener));
+        }
+        cluster
+    }
+
+    /// Creates a client that knows only node 1.
+    pub fn connect(&self) -> Client {
+        let options = ClientOptions { timeout: Duration::from_secs(60), forwarding: false };
+        Client::new(&self.proxies[0].endpoint, options).unwrap()
+    }
+
+    pub fn elect(&self, leader_id: u32) {
+        self.state.lock().leader_id = leader_id;
+    }
+}
+
+struct MockNode {
+    node_id: u32,
+    cluster: MockCluster,
+}
+
+impl MockNode {
+    /// A request that is not direct is served as if it had been forwarded.
+    fn admit<T>(&self, request: &Request<T>) -> Result<Option<Fault>, Status> {
+        let is_direct = request.metadata().contains_key(DIRECT_METADATA_KEY);
+        let mut state = self.cluster.state.lock();
+        if is_direct && state.leader_id != self.node_id {
+            return Err(Error::not_leader(Some(NodeId(state.leader_id))).into());
+        }
+        state.calls.push(is_direct);
+        Ok(state.faults.pop_front())
+    }
+
+    async fn apply(&self, request: CommitRequest, fault: Option<Fault>) -> Reply<CommitResponse> {
+        let request_id = request.request_id.unwrap();
+        let version = {
+            let mut state = self.cluster.state.lock();
+            state.attempted_ids.push(request_id);
+            if let Some(Fault::Reject(error)) = fault {
+                return Err(error.into());
+            }
+            if !state.applied_ids.contains(&request_id) {
+                state.applied_ids.push(request_id);
+                state.value = request.puts.first().map(|put| put.data.clone()).unwrap_or_default();
+                state.records.extend(request.appends.into_iter().flat_map(|a| a.records));
+            }
+            state.applied_ids.iter().position(|id| *id == request_id).unwrap() as u64 + 1
+        };
+        match fault {
+            Some(Fault::Delay(duration)) => tokio::time::sleep(duration).await,
+            Some(Fault::Hang(action)) => hang(&self.cluster, action).await,
+            _ => {}
+        }
+        Ok(Response::new(CommitResponse { version, ..CommitResponse::default() }))
+    }
+}
+
+async fn hang(cluster: &MockCluster, action: fn(&MockCluster)) {
+    action(cluster);
+    std::future::pending().await
+}
+
+#[tonic::async_trait]
+impl Memory for MockNode {
+    async fn get_routing(&self, _: Request<GetRoutingRequest>) -> Reply<Routing> {
+        let nodes = (1..).zip(&self.cluster.proxies).map(|(node_id, proxy)| routing::Node {
+            node_id,
+            name: format!("node-{node_id}"),
+            endpoint: proxy.endpoint.clone(),
+        });
+        let (replica_ids, leader_id) = (vec![1, 2, 3], self.cluster.state.lock().leader_id);
+        let shards =
+            vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
+        let nodes = nodes.collect();
+        Ok(Response::new(Routing {
+            map_version: 1,
+            cluster_time_us: CLUSTER_TIME_US,
+            nodes,
+            shards,
+        }))
+    }
+
+    async fn commit(&self, request: Request<CommitRequest>) -> Reply<CommitResponse> {
+        let fault = self.admit(&request)?;
+        self.apply(request.into_inner(), fault).await
+    }
+
+    async fn commit_stream(
+        &self,
+        request: Request<Streaming<CommitPart>>,
+    ) -> Reply<CommitResponse> {
+        let fault = self.admit(&request)?;
+        let mut parts = request.into_inner();
+        let (mut commit, mut value) = (CommitRequest::default(), Vec::new());
+        while let Some(message) = parts.message().await? {
+            match message.part.unwrap() {
+                commit_part::Part::Header(header) => {
+                    value.extend(&header.puts[0].data);
+                    commit = header;
+                }
+                commit_part::Part::PutData(part) => value.extend_from_slice(&part.data),
+                commit_part::Part::AppendRecords(part) => {
+                    commit.appends[part.append_index as usize].records.extend(part.records);
+                }
+                commit_part::Part::End(_) => {
+                    commit.puts[0].data = value.into();
+                    return self.apply(commit, fault).await;
+                }
+            }
+            if let Some(Fault::InterruptUpload(size, action)) = fault
+                && value.len() >= size
+            {
+                hang(&self.cluster, action).await;
+            }
+        }
+        Err(Error::invalid_argument("no end part").into())
+    }
+
+    type ReadStreamStream = BoxStream<'static, Result<ReadPart, Status>>;
+
+    async fn read_stream(&self, request: Request<ReadRequest>) -> Reply<Self::ReadStreamStream> {
+        let fault = self.admit(&request)?;
+        let state = self.cluster.state.lock();
+        let ObjectRead { name, offset, .. } = request.into_inner().objects.remove(0);
+        let (version, value) = (state.applied_ids.len() as u64, &state.value[offset as usize..]);
+        let object = Object { name, version, data_length: value.len() as u64, ..Object::default() };
+        let record_sizes = state.records.iter().map(|record| record.len() as u32).collect();
+        let traces = vec![Trace { name: "t".into(), record_sizes, ..Trace::default() }];
+        let header = ReadResponse {
+            version,
+            objects: vec![object],
+            traces,
+            streamed: true,
+            ..Default::default()
+        };
+        let data = [value, &state.records.concat()].concat();
+        let data_parts =
+            data.chunks(READ_PART_BYTES).map(|c| read_part::Part::Data(c.to_vec().into()));
+        let parts: Vec<_> =
+            [read_part::Part::Header(header)].into_iter().chain(data_parts).collect();
+        let context = Arc::new((self.cluster.clone(), fault));
+        let parts = stream::iter(parts).enumerate().then(move |(index, part)| {
+            let context = context.clone();
+            async move {
+                match context.1 {
+                    Some(Fault::Hang(action)) if index == 2 => hang(&context.0, action).await,
+                    Some(Fault::Throttle(duration)) => tokio::time::sleep(duration).await,
+                    _ => {}
+                }
+                Ok(ReadPart { part: Some(part) })
+            }
+        });
+        Ok(Response::new(parts.boxed()))
+    }
+
+    async fn list_groups(&self, request: Request<ListGroupsRequest>) -> Reply<NamePage> {
+        self.admit(&request)?;
+        let (names, next_cursor) = match request.get_ref().cursor.as_str() {
+            "" => (vec!["a".into(), "b".into()], "b"),
+            "b" => (vec![], "c"),
+            _ => (vec!["d".into()], ""),
+        };
+        Ok(Response::new(NamePage { names, next_cursor: next_cursor.into() }))
+    }
+
+    async fn read(&self, _: Request<ReadRequest>) -> Reply<ReadResponse> {
+        Err(Status::unimplemented("Read"))
+    }
+
+    async fn stat(&self, _: Request<StatRequest>) -> Reply<StatResponse> {
+        Err(Status::unimplemented("Stat"))
+    }
+
+    async fn r#move(&self, _: Request<MoveRequest>) -> Reply<MoveResponse> {
+        Err(Status::unimplemented("Move"))
+    }
+
+    async fn list_namespaces(&self, _: Request<ListNamespacesRequest>) -> Reply<NamePage> {
+        Err(Status::unimplemented("ListNamespaces"))
+    }
+
+    async fn delete_namespace(
+        &self,
+        _: Request<DeleteNamespaceRequest>,
+    ) -> Reply<DeleteNamespaceResponse> {
+        Err(Status::unimplemented("DeleteNamespace"))
+    }
+}
