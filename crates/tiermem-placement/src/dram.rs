@@ -1,4 +1,6 @@
-//! The payloads that follow a group into DRAM.
+//! The payloads that follow a group into DRAM, and the damping of its entries and exits.
+
+use std::time::Duration;
 
 use tiermem_shard::{ObjectKind, PayloadRecord, Slot};
 
@@ -35,4 +37,14 @@ pub fn select_payloads(
         is_selected
     });
     newest_first
+}
+
+/// The entries and exits that a group may have in one day, an exit after the last entry included.
+const DAILY_MOVE_BUDGET: u32 = 24;
+
+/// The time for which a group with `move_count` entries and exits in the last day stays in DRAM
+/// even if it is idle. It doubles with each return. `None` if the budget allows no further entry,
+/// which happens only if the capacity keeps evicting the group.
+pub fn compute_residency(move_count: u32, hot_window: Duration) -> Option<Duration> {
+    (move_count + 2 <= DAILY_MOVE_BUDGET).then(|| hot_window.saturating_mul(1 << (move_count / 2)))
 }

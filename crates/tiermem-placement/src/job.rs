@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tiermem_proto::{AgingTime, FileId, GroupKey};
-use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Slot, query};
+use tiermem_shard::{DurableTier, FileRecord, GroupRecord, PayloadRecord, Slot, query};
 use tiermem_storage::{Result, index::IndexRead};
 
 use crate::planner::{Goal, Topology};
@@ -40,9 +40,37 @@ impl Purpose {
         self < other && self <= Self::Promotion
     }
 
+    /// Whether it rebuilds missing local copies from the archive.
+    pub(crate) fn restores(self) -> bool {
+        matches!(self, Self::Move | Self::Promotion)
+    }
+
     /// Whether it changes only the payloads with a copy in certain files.
     pub fn is_maintenance(self) -> bool {
         matches!(self, Self::Repair | Self::SegmentCompaction | Self::PackCompaction)
+    }
+}
+
+/// The payloads that a repair or a compaction concerns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Scope {
+    /// The files to evacuate. A repair takes them from the [`Topology`] instead.
+    pub files: BTreeSet<FileId>,
+    /// The bounds of the versions of their payloads.
+    pub versions: RangeInclusive<u64>,
+}
+
+impl Scope {
+    /// The scope of one file.
+    pub fn new(file: FileId, record: &FileRecord) -> Self {
+        Self { files: [file].into(), versions: record.min_version..=record.max_version }
+    }
+
+    /// Adds the files and versions of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        self.files.extend(&other.files);
+        let start = *self.versions.start().min(other.versions.start());
+        self.versions = start..=*self.versions.end().max(other.versions.end());
     }
 }
 
@@ -145,15 +173,14 @@ impl Job {
         Ok(Self { hold_time: Some(request_time), ..job })
     }
 
-    /// Moves the copies of a group out of `evacuated`, and out of the files that need repair.
-    /// `versions` bounds the payloads in those files. `None` if the group has no such copy.
+    /// Moves the copies of a group out of the files of a scope or, for a repair, out of the files
+    /// that need repair. `None` if the group has no such copy.
     pub fn plan_maintenance(
         index: &dyn IndexRead,
         group: &GroupKey,
         record: &GroupRecord,
         purpose: Purpose,
-        evacuated: BTreeSet<FileId>,
-        versions: RangeInclusive<u64>,
+        Scope { files: evacuated, versions }: Scope,
         topology: &Topology,
     ) -> Result<Option<Self>> {
         let versions = record.created_version.max(*versions.start())..=*versions.end();
@@ -184,7 +211,7 @@ impl Job {
             tier,
             upload_until: self.upload_until,
             repack: self.repack_above.is_some_and(|version| slot.version > version),
-            restore: matches!(self.purpose, Purpose::Move | Purpose::Promotion),
+            restore: self.purpose.restores(),
             evacuated: &self.evacuated,
         }
     }

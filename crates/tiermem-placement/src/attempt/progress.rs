@@ -241,6 +241,9 @@ impl Progress {
         self.copies.clear();
         let sets_schedule = !self.job.purpose.is_maintenance() && !self.has_failed_copy;
         let cutover = if needs_evaluation || (sets_schedule && (is_last || !self.is_cut_over)) {
+            let restores = self.job.purpose.restores();
+            needs_evaluation |=
+                tier == DurableTier::Nvme && record.usage.cold_bytes > 0 && !restores;
             let is_settled = sets_schedule && is_last && !needs_evaluation;
             Some(self.build_cutover(record, scan.end_version, is_settled, context)?)
         } else {

@@ -1,0 +1,173 @@
+//! Tables for the decisions about single payloads.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tiermem_placement::dram::{compute_residency, select_payloads};
+use tiermem_placement::planner::{Goal, Topology, merge_locations, plan_additions, plan_removals};
+use tiermem_proto::{
+    AgingTime, BootId, Epoch, FileId, GroupKey, Location, NodeId, PackId, PayloadId, SegmentId,
+    ShardId,
+};
+use tiermem_shard::{DurableTier, ObjectKind, PayloadRecord, Slot};
+
+/// The holder number that stands for the archive.
+const PACK: u32 = 0;
+const BOOT: BootId = BootId([1; 16]);
+
+fn build_location(holder: u32, sequence: u32) -> Location {
+    let file = match holder {
+        PACK => FileId::Pack(PackId {
+            shard: ShardId(1),
+            epoch: Epoch(1),
+            boot: BOOT,
+            ordinal: sequence,
+        }),
+        _ => FileId::Segment(SegmentId {
+            node: NodeId(holder),
+            boot: BOOT,
+            sequence: sequence.into(),
+        }),
+    };
+    Location { file, offset: 0 }
+}
+
+fn build_payload(kind: ObjectKind, size: u32, holders: &[u32]) -> PayloadRecord {
+    PayloadRecord {
+        id: PayloadId { boot: BOOT, sequence: 1 },
+        size,
+        checksum: 0,
+        kind,
+        write_time: AgingTime(100),
+        locations: holders.iter().map(|holder| build_location(*holder, 0)).collect(),
+    }
+}
+
+fn build_topology(nodes: &[u32]) -> Topology {
+    let nodes: BTreeSet<_> = nodes.iter().copied().map(NodeId).collect();
+    Topology { eligible: nodes.clone(), retained: nodes, ..Topology::default() }
+}
+
+/// Makes the planned changes. Returns the holders of the old and of the new copies that remain.
+fn apply_plan(group: &str, holders: &[u32], goal: &Goal<'_>, topology: &Topology) -> [Vec<u32>; 2] {
+    let group = GroupKey::new("tenant", "namespace", group);
+    let mut payload = build_payload(ObjectKind::State, 100, holders);
+    let additions = plan_additions(&group, &payload, goal, topology);
+    let targets =
+        additions.holders.iter().map(|node| node.0).chain(additions.upload.then_some(PACK));
+    let added: Vec<_> = targets.map(|holder| build_location(holder, 1)).collect();
+    merge_locations(&mut payload.locations, &added);
+    let removed = plan_removals(&group, &payload, goal, topology);
+    payload.locations.retain(|copy| !removed.contains(copy));
+    [false, true].map(|is_added| {
+        let copies = payload.locations.iter().filter(|copy| added.contains(copy) == is_added);
+        let holders: BTreeSet<_> = copies.map(|copy| copy.holder().unwrap_or_default().0).collect();
+        holders.into_iter().collect()
+    })
+}
+
+#[test]
+fn planner_reaches_expected_copies() {
+    let no_files = BTreeSet::new();
+    let keep = Goal {
+        tier: DurableTier::Nvme,
+        upload_until: None,
+        repack: false,
+        restore: false,
+        evacuated: &no_files,
+    };
+    let upload = Goal { upload_until: Some(AgingTime(100)), ..keep };
+    let too_young = Goal { upload_until: Some(AgingTime(99)), ..keep };
+    let cold = Goal { tier: DurableTier::Archive, ..upload };
+    let cold_without_archive = Goal { upload_until: None, ..cold };
+    let (repack, restore) = (Goal { repack: true, ..cold }, Goal { restore: true, ..keep });
+    let (segment, pack) =
+        ([build_location(2, 0).file].into(), [build_location(PACK, 0).file].into());
+    let compact_segment = Goal { evacuated: &segment, ..keep };
+    let compact_pack = Goal { evacuated: &pack, ..keep };
+
+    let all = build_topology(&[1, 2, 3, 4, 5]);
+    let (two_lost, three_lost) = (build_topology(&[2, 3, 4]), build_topology(&[2, 3]));
+    let draining = Topology { draining: [NodeId(1)].into(), ..build_topology(&[4]) };
+    let restarting = Topology { eligible: [NodeId(3)].into(), ..all.clone() };
+    let mostly_full = Topology { full: [1, 2, 4, 5].map(NodeId).into(), ..all.clone() };
+    let damaged_segment = Topology { damaged: segment.clone(), ..build_topology(&[1, 2, 3]) };
+    let damaged_pack = Topology { damaged: pack.clone(), ..two_lost.clone() };
+
+    let fresh: &[u32] = &[1, 2, 3];
+    let cases: [(_, &[u32], _, _, [&[u32]; 2]); 19] = [
+        ("converged", fresh, keep, &all, [fresh, &[]]),
+        ("too young to upload", fresh, too_young, &all, [fresh, &[]]),
+        ("warm copy avoids restarting nodes", fresh, upload, &restarting, [&[3], &[PACK]]),
+        ("warm copy avoids full nodes", fresh, upload, &mostly_full, [&[3], &[PACK]]),
+        ("fresh to cold", fresh, cold, &all, [&[], &[PACK]]),
+        ("warm to cold only drops", &[2, PACK], cold, &all, [&[PACK], &[]]),
+        ("no upload, no drop", fresh, cold_without_archive, &all, [fresh, &[]]),
+        ("repack", &[2, PACK], repack, &all, [&[], &[PACK]]),
+        ("promotion keeps the pack", &[PACK], restore, &mostly_full, [&[PACK], &[3]]),
+        ("restarting node keeps its copy", fresh, keep, &restarting, [fresh, &[]]),
+        ("lost node", fresh, keep, &two_lost, [&[2, 3], &[4]]),
+        ("lost node without replacement", fresh, keep, &three_lost, [fresh, &[]]),
+        ("repair does not read the archive", &[1, PACK], keep, &two_lost, [&[PACK], &[]]),
+        ("drain copies a warm payload", &[1, PACK], keep, &draining, [&[PACK], &[4]]),
+        ("damaged segment", fresh, keep, &damaged_segment, [&[1, 3], &[2]]),
+        ("damaged pack", &[2, PACK], keep, &damaged_pack, [&[2], &[3, 4]]),
+        (
+            "damaged pack allows no drop",
+            &[2, 3, 4, PACK],
+            cold_without_archive,
+            &damaged_pack,
+            [&[2, 3, 4], &[]],
+        ),
+        (
+            "segment compaction stays on the node",
+            fresh,
+            compact_segment,
+            &mostly_full,
+            [&[1, 3], &[2]],
+        ),
+        ("pack compaction", &[2, PACK], compact_pack, &all, [&[2], &[PACK]]),
+    ];
+    for (case_name, holders, goal, topology, expected) in cases {
+        assert_eq!(apply_plan("group", holders, &goal, topology), expected, "case: {case_name}");
+    }
+
+    let mut copy_counts = [0; 5];
+    for index in 0..5000 {
+        let holders = [0, 1, 2].map(|offset| (index + offset) % 5 + 1);
+        let [kept, _] = apply_plan(&index.to_string(), &holders, &upload, &all);
+        copy_counts[kept[0] as usize - 1] += 1;
+    }
+    assert!(copy_counts.iter().all(|count| (900..1100).contains(count)), "{copy_counts:?}");
+}
+
+#[test]
+fn dram_selection_omits_large_blobs_and_old_records() {
+    let newest_first = [
+        (ObjectKind::Blob, 128 << 10, false),
+        (ObjectKind::Trace, 10 << 10, true),
+        (ObjectKind::State, 8 << 10, true),
+        (ObjectKind::Trace, 10 << 10, true),
+        (ObjectKind::Trace, 100, false),
+        (ObjectKind::State, 1 << 20, false),
+        (ObjectKind::Blob, 1 << 10, true),
+    ];
+    let rows = newest_first.iter().zip(0..).map(|((kind, size, _), ordinal)| {
+        (Slot { version: 1, ordinal }, build_payload(*kind, *size, &[PACK]))
+    });
+    let selected = select_payloads(rows.collect(), 16 << 20);
+    for ((kind, size, expected), ordinal) in newest_first.into_iter().zip(0..) {
+        let is_selected = selected.iter().any(|(slot, _)| slot.ordinal == ordinal);
+        assert_eq!(is_selected, expected, "kind={kind:?}, size={size}");
+    }
+}
+
+#[test]
+fn dram_residency_doubles_until_budget_is_spent() {
+    let minute = Duration::from_secs(60);
+    let cases =
+        [(0, Some(1)), (2, Some(2)), (4, Some(4)), (22, Some(2048)), (23, None), (500, None)];
+    for (move_count, expected) in cases {
+        assert_eq!(compute_residency(move_count, minute), expected.map(|count| minute * count));
+    }
+}

@@ -1,0 +1,259 @@
+//! The placement loop and migration attempts against the real shard state machine.
+
+mod shard;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shard::TestShard;
+use tiermem_config::Config;
+use tiermem_placement::space::{Pressure, plan_relief};
+use tiermem_placement::{Action, Job, JobOutcome, Purpose, Scope};
+use tiermem_proto::{GroupKey, NodeId};
+use tiermem_shard::{Command, DurableTier, RelocateError, query};
+use tiermem_storage::index::Index;
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(3600);
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn build_group(name: &str) -> GroupKey {
+    GroupKey::new("tenant", "namespace", name)
+}
+
+/// A shard with one group of `object_count` objects of 1,000 bytes.
+fn build_shard(object_count: usize) -> (TestShard, GroupKey) {
+    let (mut shard, group) = (TestShard::new(&Config::default()), build_group("group"));
+    shard.put_objects(&group, object_count, 1000);
+    (shard, group)
+}
+
+/// The tier, and the fresh, warm and cold bytes.
+fn get_state(shard: &TestShard, group: &GroupKey) -> (DurableTier, [u64; 3]) {
+    let record = shard.get_group(group);
+    let usage = record.usage;
+    (record.placement.tier, [usage.fresh_bytes, usage.warm_bytes, usage.cold_bytes])
+}
+
+fn plan_move(shard: &TestShard, group: &GroupKey, tier: DurableTier) -> Vec<Job> {
+    let (snapshot, record) = (shard.index.snapshot(), shard.get_group(group));
+    vec![Job::plan_move(&*snapshot, group, &record, tier, shard.now).unwrap()]
+}
+
+fn relieve_space(shard: &mut TestShard, utilization: f64) {
+    shard.pressure = Pressure::classify(utilization);
+    let snapshot = shard.index.snapshot();
+    let groups = query::list_group_records(&*snapshot, None, 1000).unwrap();
+    let jobs = plan_relief(&*snapshot, groups, utilization, true, &shard.get_context()).unwrap();
+    shard.run_attempt(jobs, |_, _| true);
+}
+
+#[test]
+fn group_ages_through_states_and_returns_on_touch() {
+    let (mut shard, group) = build_shard(2);
+    let steps = [
+        (5 * HOUR, DurableTier::Nvme, [2000, 0, 0]),
+        (HOUR, DurableTier::Nvme, [0, 2000, 0]),
+        (61 * DAY, DurableTier::Nvme, [0, 2000, 0]),
+        (DAY, DurableTier::Archive, [0, 0, 2000]),
+    ];
+    for (duration, tier, usage) in steps {
+        shard.advance_time(duration);
+        assert_eq!(get_state(&shard, &group), (tier, usage), "after a further {duration:?}");
+    }
+    shard.touch_group(&group);
+    shard.advance_time(SECOND);
+    assert_eq!(get_state(&shard, &group), (DurableTier::Nvme, [0, 2000, 0]));
+    shard.advance_time(63 * DAY);
+    assert_eq!(get_state(&shard, &group), (DurableTier::Archive, [0, 0, 2000]));
+    assert_eq!(shard.uploaded_bytes, 2000);
+}
+
+#[test]
+fn busy_group_uploads_old_payloads_and_is_repacked_once() {
+    let (mut shard, group) = build_shard(1);
+    for _ in 1..200 {
+        shard.advance_time(10 * MINUTE);
+        shard.put_objects(&group, 1, 1000);
+        assert!(shard.get_group(&group).usage.fresh_bytes <= 37_000);
+    }
+    assert!(shard.get_group(&group).usage.fresh_bytes >= 31_000);
+    for _ in 0..3 {
+        shard.advance_time(DAY);
+        shard.advance_time(62 * DAY);
+        let payloads = shard.list_payloads(&group);
+        let files: BTreeSet<_> =
+            payloads.iter().flat_map(|p| &p.locations).map(|c| c.file).collect();
+        assert_eq!((files.len(), shard.uploaded_bytes), (1, 400_000));
+        shard.touch_group(&group);
+    }
+}
+
+#[test]
+fn move_finishes_under_continuous_writer() {
+    for object_count in [3, 3000] {
+        let (mut shard, group) = build_shard(object_count);
+        let (jobs, mut step_count) = (plan_move(&shard, &group, DurableTier::Archive), 0);
+        let outcomes = shard.run_attempt(jobs, |shard, action| {
+            step_count += 1;
+            if *action != Action::Finish {
+                shard.now = shard.now + SECOND;
+                shard.put_objects(&group, 2, 1000);
+            }
+            step_count < 20
+        });
+        assert_eq!(outcomes, [JobOutcome::Completed]);
+        let (tier, [_, warm_bytes, cold_bytes]) = get_state(&shard, &group);
+        assert_eq!((tier, warm_bytes), (DurableTier::Archive, 0));
+        assert_eq!(cold_bytes, (object_count as u64 + 4) * 1000, "two catch-up rounds");
+        shard.advance_time(SECOND);
+        assert_eq!(get_state(&shard, &group).0, DurableTier::Nvme, "the writes are touches");
+    }
+}
+
+#[test]
+fn move_holds_until_next_touch_even_if_clock_is_stopped() {
+    let (mut shard, group) = build_shard(1);
+    for _ in 0..2 {
+        shard.run_attempt(plan_move(&shard, &group, DurableTier::Archive), |_, _| true);
+        shard.advance_time(Duration::ZERO);
+        assert_eq!(get_state(&shard, &group), (DurableTier::Archive, [0, 0, 1000]));
+        shard.touch_group(&group);
+        shard.advance_time(Duration::ZERO);
+        assert_eq!(get_state(&shard, &group), (DurableTier::Nvme, [0, 1000, 0]));
+    }
+    shard.run_attempt(plan_move(&shard, &group, DurableTier::Nvme), |_, _| true);
+    shard.advance_time(100 * DAY);
+    assert_eq!(get_state(&shard, &group).0, DurableTier::Nvme);
+    shard.touch_group(&group);
+    shard.advance_time(63 * DAY);
+    assert_eq!(get_state(&shard, &group).0, DurableTier::Archive);
+}
+
+#[test]
+fn large_group_converges_after_abandonment_at_every_step() {
+    for (idle_time, expected) in [
+        (DAY, (DurableTier::Nvme, [0, 2_500_000, 0])),
+        (63 * DAY, (DurableTier::Archive, [0, 0, 2_500_000])),
+    ] {
+        for abandoned_step in 0..9 {
+            let (mut shard, group) = build_shard(2500);
+            shard.now = shard.now + idle_time;
+            let (jobs, mut steps, mut is_cut_over) = (shard.evaluate_due_groups(), 0.., false);
+            shard.run_attempt(jobs, |_, action| {
+                if let Action::Relocate(entry) = action {
+                    let relocation = &entry.groups[0];
+                    is_cut_over |= relocation.cutover.is_some();
+                    assert!(relocation.changes.len() <= 1024);
+                    assert!(is_cut_over || relocation.changes.iter().all(|c| c.removed.is_empty()));
+                }
+                steps.next() != Some(abandoned_step)
+            });
+            shard.advance_time(SECOND);
+            assert_eq!(get_state(&shard, &group), expected, "abandoned_step={abandoned_step}");
+            assert!(shard.list_payloads(&group).iter().all(|payload| payload.locations.len() <= 2));
+        }
+    }
+}
+
+#[test]
+fn demotion_keeps_local_copy_after_touch_failure_or_fence() {
+    type Interference = fn(&mut TestShard, &GroupKey);
+    let begin: Interference =
+        |s, g| drop(s.apply_command(Command::BeginMigration(vec![g.clone()])));
+    let cases: [(_, Interference, _, _); 3] = [
+        ("touch", TestShard::touch_group, JobOutcome::Completed, [0, 1000, 0]),
+        ("upload fails", |s, _| s.is_archive_down = true, JobOutcome::Incomplete, [1000, 0, 0]),
+        ("later attempt", begin, JobOutcome::Abandoned(RelocateError::Fenced), [1000, 0, 0]),
+    ];
+    for (case_name, interfere, expected_outcome, expected_usage) in cases {
+        let (mut shard, group) = build_shard(1);
+        shard.now = shard.now + 63 * DAY;
+        let jobs = shard.evaluate_due_groups();
+        let outcomes = shard.run_attempt(jobs, |shard, action| {
+            if matches!(action, Action::Copy(_)) {
+                interfere(shard, &group);
+            }
+            true
+        });
+        assert_eq!(outcomes, [expected_outcome], "case: {case_name}");
+        assert_eq!(
+            get_state(&shard, &group),
+            (DurableTier::Nvme, expected_usage),
+            "case: {case_name}"
+        );
+    }
+}
+
+#[test]
+fn repair_replaces_lost_copies_and_loop_restores_warm_copy() {
+    let (mut shard, group) = build_shard(1);
+    shard.advance_time(DAY);
+    let lost: NodeId =
+        shard.list_payloads(&group)[0].locations.iter().find_map(|c| c.holder()).unwrap();
+    shard.put_objects(&group, 2, 1000);
+    shard.topology.eligible.remove(&lost);
+    shard.topology.retained.remove(&lost);
+    let plan_repair = |shard: &TestShard| {
+        let (snapshot, record) = (shard.index.snapshot(), shard.get_group(&group));
+        let scope = Scope { files: BTreeSet::new(), versions: 0..=u64::MAX };
+        Job::plan_maintenance(&*snapshot, &group, &record, Purpose::Repair, scope, &shard.topology)
+    };
+    let jobs = vec![plan_repair(&shard).unwrap().unwrap()];
+    assert_eq!(shard.run_attempt(jobs, |_, _| true), [JobOutcome::Completed]);
+    assert_eq!(get_state(&shard, &group).1, [2000, 0, 1000]);
+    assert_eq!(plan_repair(&shard), Ok(None));
+    shard.advance_time(SECOND);
+    assert_eq!(get_state(&shard, &group).1, [2000, 1000, 0]);
+}
+
+#[test]
+fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
+    let mut shard = TestShard::new(&Config::default());
+    let groups: Vec<_> = (0..10).map(|index| build_group(&(9 - index).to_string())).collect();
+    for group in &groups {
+        shard.put_objects(group, 1, 1000);
+        shard.advance_time(MINUTE);
+    }
+    let list_states =
+        |shard: &TestShard| groups.iter().map(|g| get_state(shard, g).1).collect::<Vec<_>>();
+    relieve_space(&mut shard, 0.85);
+    assert_eq!(list_states(&shard), [&[[0, 1000, 0]; 3][..], &[[1000, 0, 0]; 7]].concat());
+    shard.advance_time(DAY);
+    relieve_space(&mut shard, 0.85);
+    shard.pressure = Pressure::Moderate;
+    shard.advance_time(5 * DAY);
+    assert_eq!(list_states(&shard), [&[[0, 0, 1000]; 2][..], &[[0, 1000, 0]; 8]].concat());
+    shard.touch_group(&groups[0]);
+    shard.advance_time(SECOND);
+    assert_eq!(list_states(&shard)[..2], [[0, 1000, 0], [0, 0, 1000]]);
+    shard.pressure = Pressure::Low;
+    shard.advance_time(2 * HOUR);
+    assert_eq!(list_states(&shard), [[0, 1000, 0]; 10]);
+}
+
+#[test]
+fn periodic_group_crosses_at_most_twice_a_day() {
+    let mut config = Config::default();
+    config.policy.recall_window = 5 * MINUTE;
+    for (period_minutes, has_pressure) in [(6, false), (6, true), (90, false), (1500, false)] {
+        let (mut shard, group) = (TestShard::new(&config), build_group("group"));
+        shard.put_objects(&group, 1, 1000);
+        let mut move_counts = Vec::new();
+        for minute in 1..=5 * 1440 {
+            if minute % period_minutes == 0 {
+                shard.touch_group(&group);
+            }
+            shard.advance_time(MINUTE);
+            if has_pressure {
+                relieve_space(&mut shard, 0.9);
+            }
+            move_counts.push(shard.get_group(&group).placement.move_count);
+        }
+        let max_daily_moves = move_counts.windows(1440).map(|day| day[1439] - day[0]).max();
+        assert_eq!(max_daily_moves.map(|count| count <= 2), Some(true), "period={period_minutes}");
+        assert!(move_counts[move_counts.len() - 1] >= 4, "period={period_minutes}");
+        assert_eq!(shard.uploaded_bytes, 1000);
+    }
+}
