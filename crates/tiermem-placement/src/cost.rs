@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use tiermem_config::Prices;
+use tiermem_shard::LOCAL_COPY_COUNT;
 
 use crate::PACK_BYTES;
 
-/// The number of local copies of a payload without an archive copy.
-pub const FRESH_COPY_COUNT: usize = 3;
 /// The months over which the cost of a move is spread.
 pub(crate) const HORIZON_MONTHS: f64 = 12.0;
 
@@ -64,7 +63,7 @@ pub fn estimate_latency(state: State, inputs: &Inputs) -> Duration {
 pub fn estimate_monthly_cost(state: State, prices: &Prices, inputs: &Inputs) -> f64 {
     let bytes = inputs.size_bytes as f64;
     let gigabytes = bytes / 1e9;
-    let fresh = gigabytes * prices.nvme * FRESH_COPY_COUNT as f64;
+    let fresh = gigabytes * prices.nvme * LOCAL_COPY_COUNT as f64;
     let upload = bytes / PACK_BYTES as f64 * prices.archive_put / 1e6;
     let archive = gigabytes * prices.archive + upload / HORIZON_MONTHS;
     let warm = gigabytes * prices.nvme + archive;

@@ -30,13 +30,24 @@ pub fn select_payloads(
                 trace_bytes - size < TRACE_TAIL_BYTES
             }
         };
-        let is_selected = is_needed && size <= remaining_bytes;
-        if is_selected {
-            remaining_bytes -= size;
-        }
-        is_selected
+        is_needed && take_bytes(&mut remaining_bytes, size)
     });
     newest_first
+}
+
+/// Selects all of the `newest_first` rows of a group that fit into a fifth of `capacity_bytes`,
+/// for an explicit move.
+pub fn select_all_payloads(
+    mut newest_first: Vec<(Slot, PayloadRecord)>,
+    capacity_bytes: u64,
+) -> Vec<(Slot, PayloadRecord)> {
+    let mut remaining_bytes = capacity_bytes / 5;
+    newest_first.retain(|(_, payload)| take_bytes(&mut remaining_bytes, payload.size.into()));
+    newest_first
+}
+
+fn take_bytes(remaining_bytes: &mut u64, size: u64) -> bool {
+    remaining_bytes.checked_sub(size).map(|rest| *remaining_bytes = rest).is_some()
 }
 
 /// The entries and exits that a group may have in one day, an exit after the last entry included.

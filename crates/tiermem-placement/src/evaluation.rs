@@ -64,7 +64,7 @@ impl Unsettled {
 
     fn get_upload_time(&self, policy: &Policy) -> AgingTime {
         let due = self.oldest_write_time.zip(policy.get_upload_delay());
-        due.map_or(AgingTime::NEVER, |(write_time, delay)| write_time + delay)
+        due.map_or(AgingTime::NEVER, |(time, delay)| policy.align_upload_time(time + delay))
     }
 }
 

@@ -12,6 +12,8 @@ use crate::{History, PACK_BYTES};
 
 /// The rows that a decision reads. If they are inconclusive, the attempt reads the rest.
 pub(crate) const SAMPLE_ROW_COUNT: usize = 512;
+/// The groups of one attempt.
+const BATCH_GROUP_COUNT: usize = 512;
 /// The rows from which the scatter of a group is judged.
 const SCATTER_ROW_COUNT: usize = 4096;
 
@@ -196,6 +198,12 @@ impl Job {
         Ok((job.estimated_bytes > 0 || rows.len() == SAMPLE_ROW_COUNT).then_some(job))
     }
 
+    /// Whether the job is expected to write to the archive.
+    pub fn needs_upload(&self) -> bool {
+        let may_upload = self.upload_until.is_some() || self.purpose == Purpose::PackCompaction;
+        may_upload && self.estimated_bytes > 0
+    }
+
     /// Whether the job may change the locations of `payload`.
     pub(crate) fn covers(&self, payload: &PayloadRecord, topology: &Topology) -> bool {
         let is_affected = |file| match self.purpose {
@@ -215,6 +223,25 @@ impl Job {
             evacuated: &self.evacuated,
         }
     }
+}
+
+/// Splits `jobs`, in order, into the batches of attempts. A batch copies at most one pack of bytes
+/// unless it has a single job, so a group that fits into a pack is never split.
+pub fn split_into_batches(jobs: Vec<Job>) -> Vec<Vec<Job>> {
+    let (mut batches, mut batch_bytes) = (Vec::<Vec<Job>>::new(), 0);
+    for job in jobs {
+        batch_bytes += job.estimated_bytes;
+        match batches.last_mut() {
+            Some(batch) if batch_bytes <= PACK_BYTES && batch.len() < BATCH_GROUP_COUNT => {
+                batch.push(job);
+            }
+            _ => {
+                batch_bytes = job.estimated_bytes;
+                batches.push(vec![job]);
+            }
+        }
+    }
+    batches
 }
 
 /// Whether the payloads above `repacked_version` would be in more than twice as many packs as

@@ -25,5 +25,5 @@ pub mod space;
 pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};
 pub use evaluation::{Context, Decision, evaluate_group, plan_touch};
 pub use history::{DemotionCause, History};
-pub use job::{Job, Purpose, Scope};
+pub use job::{Job, Purpose, Scope, split_into_batches};
 pub use policy::{ArchiveLatencyFilter, Policy};

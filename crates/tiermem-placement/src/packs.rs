@@ -1,23 +1,14 @@
-//! The life cycle of packs: when one may be deleted, and when rewriting it pays.
+//! When rewriting sparse packs pays.
 
 use tiermem_config::Prices;
-use tiermem_proto::PackId;
-use tiermem_shard::{FileRecord, ShardRecord};
+use tiermem_shard::ShardRecord;
 
 use crate::PACK_BYTES;
-use crate::cost::{FRESH_COPY_COUNT, HORIZON_MONTHS};
+use crate::cost::HORIZON_MONTHS;
+use crate::space::count_local_bytes;
 
 /// The rent for garbage in packs may be this share of the rent for the live payloads of a shard.
 const GARBAGE_COST_SHARE: f64 = 0.08;
-
-/// The deletion rule. `shard` and `record` come from one snapshot, which may be arbitrarily old:
-/// only an open attempt adds references to a pack, and a closed attempt never opens again. An
-/// epoch above the counter belongs to an attempt that began after the snapshot.
-pub fn is_released(pack: PackId, record: Option<&FileRecord>, shard: &ShardRecord) -> bool {
-    pack.epoch.0 <= shard.counter
-        && !shard.open_attempts.contains(&pack.epoch)
-        && record.is_none_or(|record| record.live_bytes == 0)
-}
 
 /// The bytes in the packs of `shard` that are not live payloads.
 pub fn count_garbage_bytes(shard: &ShardRecord) -> u64 {
@@ -27,7 +18,7 @@ pub fn count_garbage_bytes(shard: &ShardRecord) -> u64 {
 /// The garbage that compaction should remove from the packs of `shard`.
 pub fn count_excess_bytes(shard: &ShardRecord, prices: &Prices) -> u64 {
     let usage = shard.usage;
-    let local_bytes = usage.fresh_bytes * FRESH_COPY_COUNT as u64 + usage.warm_bytes;
+    let local_bytes = count_local_bytes(usage);
     let rent = local_bytes as f64 * prices.nvme
         + (usage.warm_bytes + usage.cold_bytes) as f64 * prices.archive;
     count_garbage_bytes(shard).saturating_sub((rent * GARBAGE_COST_SHARE / prices.archive) as u64)
@@ -45,35 +36,9 @@ pub fn does_compaction_pay(live_bytes: u64, payload_bytes: u64, prices: &Prices)
 
 #[cfg(test)]
 mod tests {
-    use tiermem_proto::{BootId, Epoch, ShardId};
     use tiermem_shard::Usage;
 
     use super::*;
-
-    #[test]
-    fn only_unreferenced_pack_of_closed_attempt_is_released() {
-        let shard =
-            ShardRecord { counter: 9, open_attempts: [Epoch(7)].into(), ..ShardRecord::default() };
-        let cases = [
-            ("orphan of a closed attempt", 5, None, true),
-            ("all payloads deleted", 5, Some(0), true),
-            ("referenced", 5, Some(1), false),
-            ("uploaded and not yet referenced", 7, None, false),
-            ("open attempt may add references", 7, Some(0), false),
-            ("attempt is later than the snapshot", 10, None, false),
-        ];
-        for (case_name, epoch, live_bytes, expected) in cases {
-            let pack = PackId {
-                shard: ShardId(1),
-                epoch: Epoch(epoch),
-                boot: BootId([1; 16]),
-                ordinal: 0,
-            };
-            let record =
-                live_bytes.map(|live_bytes| FileRecord { live_bytes, ..Default::default() });
-            assert_eq!(is_released(pack, record.as_ref(), &shard), expected, "case: {case_name}");
-        }
-    }
 
     #[test]
     fn compaction_needs_excess_garbage_and_saving() {

@@ -7,10 +7,8 @@
 use std::collections::BTreeSet;
 
 use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId};
-use tiermem_shard::{DurableTier, PayloadRecord};
+use tiermem_shard::{DurableTier, LOCAL_COPY_COUNT, PayloadRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::cost::FRESH_COPY_COUNT;
 
 /// The holders and files of a shard, as its leader sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -59,7 +57,7 @@ pub struct Goal<'a> {
 impl Goal<'_> {
     fn count_required_copies(&self, is_backed: bool) -> usize {
         match (is_backed, self.tier) {
-            (false, _) => FRESH_COPY_COUNT,
+            (false, _) => LOCAL_COPY_COUNT,
             (true, DurableTier::Nvme) => 1,
             (true, DurableTier::Archive) => 0,
         }
@@ -171,7 +169,7 @@ pub fn plan_removals(
     let required_count = goal.count_required_copies(is_backed);
     let kept_count = if is_backed { required_count.min(readable_count) } else { required_count };
     let mut removed: Vec<Location> = copies.iter().skip(kept_count).map(|copy| copy.2).collect();
-    if !is_backed && readable_count >= FRESH_COPY_COUNT {
+    if !is_backed && readable_count >= LOCAL_COPY_COUNT {
         removed.extend(payload.locations.iter().filter(|copy| copy.pack().is_some()));
     }
     removed

@@ -66,7 +66,14 @@ impl Policy {
 
     /// The due time that a commit at `write_time` carries: no migration is needed before it.
     pub fn compute_due_time_after_write(&self, write_time: AgingTime) -> AgingTime {
-        write_time + self.get_write_delay()
+        self.align_upload_time(write_time + self.get_write_delay())
+    }
+
+    /// Rounds `time` down to a 64th of the write delay. Many groups then become due together, and
+    /// share a pack.
+    pub(crate) fn align_upload_time(&self, time: AgingTime) -> AgingTime {
+        let step_us = (self.get_write_delay() / 64).as_micros().max(1) as u64;
+        AgingTime(time.0 - time.0 % step_us)
     }
 
     /// The shortest time from a write to a migration of its payloads.

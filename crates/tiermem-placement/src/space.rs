@@ -4,10 +4,9 @@
 //! below 50%, so the space rule and the age rule do not undo each other.
 
 use tiermem_proto::{AgingTime, GroupKey};
-use tiermem_shard::{DurableTier, GroupRecord, Usage};
+use tiermem_shard::{DurableTier, GroupRecord, LOCAL_COPY_COUNT, Usage};
 use tiermem_storage::{Result, index::IndexRead};
 
-use crate::cost::FRESH_COPY_COUNT;
 use crate::{Context, History, Job, Purpose};
 
 const TARGET_UTILIZATION: f64 = 0.7;
@@ -42,13 +41,13 @@ impl Pressure {
 /// it is higher, because a commit needs three.
 pub fn combine_utilizations(mut utilizations: Vec<f64>) -> f64 {
     utilizations.sort_by(f64::total_cmp);
-    let third = utilizations.iter().take(FRESH_COPY_COUNT).next_back();
+    let third = utilizations.iter().take(LOCAL_COPY_COUNT).next_back();
     let mean = utilizations.iter().sum::<f64>() / utilizations.len().max(1) as f64;
     mean.max(third.copied().unwrap_or(0.0))
 }
 
-fn count_local_bytes(usage: Usage) -> u64 {
-    usage.fresh_bytes * FRESH_COPY_COUNT as u64 + usage.warm_bytes
+pub(crate) fn count_local_bytes(usage: Usage) -> u64 {
+    usage.fresh_bytes * LOCAL_COPY_COUNT as u64 + usage.warm_bytes
 }
 
 /// Plans jobs that free the share of the local copies of `groups` by which `utilization` exceeds
@@ -70,7 +69,7 @@ pub fn plan_relief(
     for ((group, record), job) in groups.iter().zip(&mut jobs) {
         let fresh_bytes = record.usage.fresh_bytes;
         if can_upload && excess_bytes > 0 && fresh_bytes > 0 {
-            excess_bytes = excess_bytes.saturating_sub(fresh_bytes * (FRESH_COPY_COUNT as u64 - 1));
+            excess_bytes = excess_bytes.saturating_sub(fresh_bytes * (LOCAL_COPY_COUNT as u64 - 1));
             *job = Some(Job::upload(group, record, Purpose::SpaceRelief, context.now)?);
         }
     }

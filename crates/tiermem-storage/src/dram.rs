@@ -56,6 +56,8 @@ struct Group {
     charged_bytes: u64,
     payload_bytes: u64,
     is_resident: bool,
+    /// `evict_idle` treats the group as used until this time.
+    retention_time: AgingTime,
 }
 
 impl DramTier {
@@ -132,6 +134,14 @@ impl DramTier {
         drop(state);
     }
 
+    /// Makes [`Self::evict_idle`] treat `group` as used until `time`. It does not protect the group
+    /// from eviction for capacity.
+    pub fn retain_until(&self, group: &GroupKey, time: AgingTime) {
+        if let Some(entry) = self.state.lock().groups.get_mut(group) {
+            entry.retention_time = time;
+        }
+    }
+
     /// Whether DRAM is the serving tier of `group`.
     pub fn is_resident(&self, group: &GroupKey) -> bool {
         self.state.lock().is_resident(group)
@@ -163,9 +173,18 @@ impl DramTier {
     pub fn evict_idle(&self, cutoff: AgingTime) {
         // The lock is released after each group, so that a large eviction does not stall reads.
         loop {
-            let evicted = self.state.lock().evict_oldest_group(|last_use| last_use < cutoff);
-            if evicted.is_none() {
+            let mut state = self.state.lock();
+            let oldest = state.eviction_order.first_key_value();
+            let Some((_, key)) = oldest.filter(|((last_use, _), _)| *last_use < cutoff) else {
                 return;
+            };
+            let (key, retention_time) = (key.clone(), state.groups[key].retention_time);
+            if retention_time >= cutoff {
+                let time = retention_time.min(state.latest_time).max(cutoff);
+                state.touch_group(&key, time);
+            } else {
+                let _evicted = state.evict_group(&key);
+                drop(state);
             }
         }
     }
@@ -213,6 +232,7 @@ impl State {
                 charged_bytes: compute_group_charge(key),
                 payload_bytes: 0,
                 is_resident: false,
+                retention_time: AgingTime::default(),
             };
             let stored_key = copy_key(key);
             self.eviction_order.insert(group.recency, stored_key.clone());
@@ -227,14 +247,13 @@ impl State {
             evicted.extend(self.evict_group(key));
         }
         while self.used_bytes + self.history.used_bytes > self.capacity_bytes {
-            evicted.push(self.evict_oldest_group(|_| true).expect("the history fits the capacity"));
+            evicted.push(self.evict_oldest_group().expect("the history fits the capacity"));
         }
         evicted
     }
 
-    fn evict_oldest_group(&mut self, is_due: impl Fn(AgingTime) -> bool) -> Option<Group> {
-        let ((last_use, _), key) = self.eviction_order.first_key_value()?;
-        let key = is_due(*last_use).then(|| key.clone())?;
+    fn evict_oldest_group(&mut self) -> Option<Group> {
+        let key = self.eviction_order.first_key_value()?.1.clone();
         self.evict_group(&key)
     }
 
