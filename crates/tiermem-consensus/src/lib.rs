@@ -1,1 +1,29 @@
-//! Raft replica with the restart rule of tiermem, without I/O.
+//! One Raft replica with the restart rule, as a synchronous state machine on raft-rs.
+//!
+//! A node cannot tell whether its disk was rolled back, so every replica starts as
+//! [`Standing::Recovering`]. It becomes active once it has fsynced and applied its own committed
+//! `Rejoin` entry. A quorum is three active voters, or else all voters that are not declared lost
+//! (see [`quorum`]). raft-rs counts every voter, so [`Replica`] decides what raft-rs gets to see:
+//!
+//! - Votes are withheld until they form a quorum, and a vote must raise the voter's term.
+//! - An acknowledgement that needs the second form of quorum is clamped to the quorum's index.
+//! - Reads are confirmed by rounds of heartbeats, which the same quorum function counts.
+//! - Each replica object has a random instance number. Progress and replies belong to one
+//!   instance, so nothing that an earlier boot said or asked is attributed to a later one.
+//!
+//! The driver calls the input methods, then [`Replica::poll`], and performs the [`Output`].
+
+mod configuration;
+mod memory_log;
+mod message;
+mod peers;
+pub mod quorum;
+mod replica;
+mod state;
+
+pub use message::{Envelope, Standing};
+pub use replica::{CommittedCommand, LogUpdate, Output, Replica, ReplicaOptions, TICK_INTERVAL};
+pub use state::AppliedState;
+
+/// The number of voters of every Raft group.
+pub const VOTER_COUNT: usize = 5;

@@ -1,1 +1,12 @@
-//! Node registry, shard map and balancer of tiermem, without I/O.
+//! The state of the control group: the node registry and the shard map, without I/O.
+//!
+//! The map states what is desired. Each shard leader moves its own members toward it, so the data
+//! path keeps working while the control group is down.
+
+mod balancer;
+mod command;
+mod map;
+
+pub use balancer::plan_assignments;
+pub use command::Command;
+pub use map::{ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, ShardAssignment};

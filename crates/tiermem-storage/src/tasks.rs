@@ -31,6 +31,11 @@ impl Tasks {
         }
     }
 
+    /// Creates a group of tasks that stops with this one, and can also be stopped by itself.
+    pub fn create_child(&self) -> Self {
+        Self { token: self.token.child_token(), failure: Arc::default() }
+    }
+
     /// Stops all tasks.
     pub fn stop(&self) {
         self.token.cancel();

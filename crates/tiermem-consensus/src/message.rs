@@ -1,0 +1,163 @@
+//! Messages between replicas. The protobuf parser of raft-rs never sees network bytes.
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{BootId, NodeId};
+
+/// How far a replica can be trusted since its node started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has no state at all.
+    Empty,
+    /// It has state, which may be older than what it once acknowledged.
+    Recovering,
+    /// It has fsynced and applied its `Rejoin` entry.
+    Active,
+}
+
+/// A message to the replica of the same group on another node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(crate) from_instance: u64,
+    /// The instance of the recipient that the sender last heard from; 0 if none.
+    pub(crate) to_instance: u64,
+    pub(crate) standing: Standing,
+    pub(crate) configuration_index: u64,
+    pub(crate) body: Body,
+}
+
+impl Envelope {
+    /// Whether a node without a replica of the group creates an empty one for this message.
+    /// `tombstone_index` is the configuration index at which the node was last removed, or 0.
+    pub fn creates_replica(&self, tombstone_index: u64) -> bool {
+        let Body::Raft(message) = &self.body else { return false };
+        !message.kind.is_response() && self.configuration_index >= tombstone_index
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Raft(RaftMessage),
+    /// Asks the leader to append a `Rejoin` entry.
+    Rejoin {
+        boot: BootId,
+        observed_index: u64,
+    },
+    /// A replica without a leader asks whether it is still a member.
+    Probe,
+    /// The recipient is no member as of `configuration_index`.
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MessageKind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+    /// The leader has discarded the entries up to `index`, which the recipient seems to need.
+    SnapshotOffer,
+}
+
+const MESSAGE_TYPES: [(MessageKind, MessageType); 10] = [
+    (MessageKind::Append, MessageType::MsgAppend),
+    (MessageKind::AppendResponse, MessageType::MsgAppendResponse),
+    (MessageKind::Heartbeat, MessageType::MsgHeartbeat),
+    (MessageKind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (MessageKind::PreVote, MessageType::MsgRequestPreVote),
+    (MessageKind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (MessageKind::Vote, MessageType::MsgRequestVote),
+    (MessageKind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (MessageKind::TimeoutNow, MessageType::MsgTimeoutNow),
+    (MessageKind::SnapshotOffer, MessageType::MsgSnapshot),
+];
+
+impl MessageKind {
+    pub fn is_response(self) -> bool {
+        use MessageKind::*;
+        matches!(self, AppendResponse | HeartbeatResponse | PreVoteResponse | VoteResponse)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RaftEntry {
+    term: u64,
+    is_configuration: bool,
+    context: Bytes,
+    data: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    pub kind: MessageKind,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    pub commit_term: u64,
+    pub reject: bool,
+    pub reject_hint: u64,
+    /// In heartbeats and their responses, the read round.
+    pub context: Bytes,
+    /// They follow `index`.
+    pub entries: Vec<RaftEntry>,
+}
+
+impl RaftMessage {
+    /// Converts a message that raft-rs sends to a peer.
+    pub fn encode(mut message: Message) -> Self {
+        let message_type = message.get_msg_type();
+        let (kind, _) = (MESSAGE_TYPES.into_iter().find(|(_, known)| *known == message_type))
+            .unwrap_or_else(|| panic!("raft-rs sent an unexpected {message_type:?}"));
+        let entries = message.take_entries().into_iter().map(|entry| RaftEntry {
+            term: entry.term,
+            is_configuration: entry.get_entry_type() == EntryType::EntryConfChangeV2,
+            context: entry.context,
+            data: entry.data,
+        });
+        Self {
+            kind,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context,
+            entries: entries.collect(),
+        }
+    }
+
+    pub fn decode(self, from: NodeId, to: NodeId) -> Message {
+        let entries = (self.index.saturating_add(1)..).zip(self.entries).map(|(index, entry)| {
+            let entry_type = match entry.is_configuration {
+                true => EntryType::EntryConfChangeV2,
+                false => EntryType::EntryNormal,
+            };
+            let RaftEntry { term, context, data, .. } = entry;
+            Entry { entry_type, term, index, data, context, ..Entry::default() }
+        });
+        Message {
+            msg_type: MESSAGE_TYPES[self.kind as usize].1,
+            from: from.0.into(),
+            to: to.0.into(),
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: entries.collect(),
+            ..Message::default()
+        }
+    }
+}

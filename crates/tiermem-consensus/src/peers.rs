@@ -1,0 +1,52 @@
+//! What a replica knows about the current instance of another replica.
+
+use crate::Standing;
+
+/// The highest value that a peer reported, with its standing at that moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Report(Option<(Standing, u64)>);
+
+impl Report {
+    pub fn raise(&mut self, standing: Standing, value: u64) {
+        if self.0.is_none_or(|(_, known)| {
+            value > known || value == known && standing == Standing::Active
+        }) {
+            self.0 = Some((standing, value));
+        }
+    }
+
+    pub fn get(self) -> Option<(Standing, u64)> {
+        self.0
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub instance: u64,
+    pub standing: Standing,
+    pub last_contact_tick: u64,
+    /// The fsynced log index that it acknowledged in this term, before any clamping.
+    pub acknowledged: Report,
+    /// The latest read round that it confirmed in this term.
+    pub read_round: Report,
+    /// 1 if it granted its vote in the running election.
+    pub vote: Report,
+}
+
+impl Peer {
+    pub fn new(instance: u64) -> Self {
+        Self {
+            instance,
+            standing: Standing::Empty,
+            last_contact_tick: 0,
+            acknowledged: Report::default(),
+            read_round: Report::default(),
+            vote: Report::default(),
+        }
+    }
+
+    /// Forgets what belongs to an earlier term or role.
+    pub fn reset_reports(&mut self) {
+        (self.acknowledged, self.read_round, self.vote) = Default::default();
+    }
+}

@@ -1,0 +1,373 @@
+//! The replica: its inputs from the driver, and its queries.
+
+mod output;
+mod receive;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use output::{CommittedCommand, LogUpdate, Output};
+use protobuf::Message as _;
+use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot};
+use raft::{RawNode, StateRole};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tiermem_proto::{BootId, NodeId, codec};
+
+use crate::configuration::{self, Step};
+use crate::memory_log::MemoryLog;
+use crate::message::Body;
+use crate::peers::Peer;
+use crate::quorum::LostNodes;
+use crate::{AppliedState, Envelope, Standing};
+
+/// The interval at which the driver calls [`Replica::tick`].
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const HEARTBEAT_TICKS: usize = 2;
+const ELECTION_TICKS: std::ops::Range<usize> = 7..13;
+/// A leader keeps its role for this long after an election or a failed transfer.
+const TRANSFER_INTERVAL_TICKS: u64 = 40;
+/// A leader whose log write takes longer hands over its role, since it cannot apply entries.
+const MAX_UPDATE_TICKS: u64 = 40;
+const PROBE_INTERVAL_TICKS: u64 = 40;
+/// A member that trails the commit index by more entries is not caught up.
+const MAX_READY_LAG: u64 = 256;
+
+/// The identity of a replica.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaOptions {
+    /// Its node.
+    pub node: NodeId,
+    /// The current boot of the node.
+    pub boot: BootId,
+    /// Random. It determines the instance number and the election timeouts.
+    pub seed: u64,
+    /// The configuration index at which an earlier replica on this node was removed, or 0.
+    /// Messages of older configurations are ignored.
+    pub tombstone_index: u64,
+}
+
+/// Rounds of heartbeats that confirm the leadership for reads. One round is in flight at a time.
+#[derive(Default)]
+struct ReadRounds {
+    requested: u64,
+    started: u64,
+    confirmed: u64,
+    completed: u64,
+    /// Started and incomplete rounds, with the commit index at their start.
+    indexes: VecDeque<(u64, u64)>,
+}
+
+/// The messages that wait for one log update.
+struct PendingUpdate {
+    token: u64,
+    start_tick: u64,
+    last_ready_number: u64,
+    has_snapshot: bool,
+    messages: Vec<(NodeId, Envelope)>,
+}
+
+/// One member of one Raft group.
+pub struct Replica {
+    options: ReplicaOptions,
+    instance: u64,
+    random: SmallRng,
+    raw: RawNode<MemoryLog>,
+    applied: AppliedState,
+    lost: Arc<LostNodes>,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The term and role to which the reports in `peers` belong.
+    observed_role: (u64, StateRole),
+    tick_count: u64,
+    election_timeout: usize,
+    next_transfer_tick: u64,
+    reads: ReadRounds,
+    pending_updates: VecDeque<PendingUpdate>,
+    must_clear_stored_entries: bool,
+    output: Output,
+}
+
+impl Replica {
+    /// Opens a replica from what the index and the shared log hold. With the default `applied`
+    /// state, it is empty and waits for a snapshot.
+    pub fn new(
+        options: ReplicaOptions,
+        applied: AppliedState,
+        hard_state: HardState,
+        entries: Vec<Entry>,
+    ) -> Self {
+        let log = MemoryLog::recover(&applied, hard_state, entries);
+        let must_clear_stored_entries = log.is_empty();
+        let config = raft::Config {
+            id: options.node.0.into(),
+            applied: applied.index,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: ELECTION_TICKS.start,
+            min_election_tick: ELECTION_TICKS.start,
+            max_election_tick: ELECTION_TICKS.end,
+            max_size_per_msg: 1 << 20,
+            max_committed_size_per_ready: 1 << 20,
+            max_uncommitted_size: 64 << 20,
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raw = RawNode::new(&config, log, &logger).expect("the Raft configuration is valid");
+        let mut random = SmallRng::seed_from_u64(options.seed);
+        Self {
+            options,
+            instance: random.random_range(1..=u64::MAX),
+            election_timeout: random.random_range(ELECTION_TICKS),
+            random,
+            observed_role: (raw.raft.term, raw.raft.state),
+            raw,
+            applied,
+            lost: Arc::default(),
+            peers: BTreeMap::new(),
+            tick_count: 0,
+            next_transfer_tick: 0,
+            reads: ReadRounds::default(),
+            pending_updates: VecDeque::new(),
+            must_clear_stored_entries,
+            output: Output::default(),
+        }
+    }
+
+    /// The state after all commands that [`Replica::poll`] has returned.
+    pub fn applied(&self) -> &AppliedState {
+        &self.applied
+    }
+
+    /// The current term.
+    pub fn term(&self) -> u64 {
+        self.raw.raft.term
+    }
+
+    /// The leader, as far as this replica knows.
+    pub fn leader(&self) -> Option<NodeId> {
+        let leader = self.raw.raft.leader_id;
+        (leader != raft::INVALID_ID).then_some(NodeId(leader as u32))
+    }
+
+    /// Whether this replica leads.
+    pub fn is_leader(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    /// The index of the oldest entry in the log.
+    pub fn first_index(&self) -> u64 {
+        self.raw.store().get_truncated_index() + 1
+    }
+
+    /// How far this replica can be trusted.
+    pub fn standing(&self) -> Standing {
+        let is_installing = self.raw.snap().is_some()
+            || self.pending_updates.iter().any(|update| update.has_snapshot);
+        if self.applied.index == 0 {
+            Standing::Empty
+        } else if self.applied.membership.has_rejoined(self.options.node, self.options.boot)
+            && !is_installing
+        {
+            Standing::Active
+        } else {
+            Standing::Recovering
+        }
+    }
+
+    /// Counts the voters that are active and answer this leader, itself included.
+    pub fn count_active_voters(&self) -> usize {
+        let is_active = |node: &&NodeId| match **node == self.options.node {
+            true => self.standing() == Standing::Active,
+            false => self.is_peer_active(**node),
+        };
+        self.applied.membership.voters.iter().filter(is_active).count()
+    }
+
+    fn is_peer_active(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            peer.standing == Standing::Active
+                && self.tick_count - peer.last_contact_tick <= ELECTION_TICKS.start as u64
+        })
+    }
+
+    /// Replaces the nodes that an operator declared lost.
+    pub fn set_lost_nodes(&mut self, lost: Arc<LostNodes>) {
+        self.lost = lost;
+    }
+
+    /// Starts an election now, instead of after the election timeout.
+    pub fn campaign(&mut self) {
+        if self.raw.raft.promotable() {
+            let _ = self.raw.campaign();
+            self.observe_role();
+        }
+    }
+
+    /// Advances time by [`TICK_INTERVAL`]. A leader also moves the members toward
+    /// `desired_voters`, whose first element is the preferred leader.
+    pub fn tick(&mut self, desired_voters: &[NodeId]) {
+        self.tick_count += 1;
+        if self.is_leader() {
+            // A quorum of all remaining voters can be a minority, which raft-rs would depose.
+            for node in self.get_surplus_lost_voters() {
+                self.mark_recently_active(node);
+            }
+        }
+        // raft-rs draws its timeouts from an unseeded generator.
+        self.raw.raft.set_randomized_election_timeout(self.election_timeout);
+        self.raw.tick();
+        if self.raw.raft.election_elapsed == 0 {
+            self.election_timeout = self.random.random_range(ELECTION_TICKS);
+            if self.raw.raft.state == StateRole::PreCandidate {
+                self.peers.values_mut().for_each(Peer::reset_reports);
+            }
+        }
+        self.observe_role();
+        if self.is_leader() {
+            self.forward_acknowledgements();
+            self.reconfigure(desired_voters);
+        }
+        self.request_rejoin();
+        if self.leader().is_none() && self.tick_count.is_multiple_of(PROBE_INTERVAL_TICKS) {
+            let membership = self.applied.membership.clone();
+            for node in membership.members.keys() {
+                self.send(*node, Body::Probe);
+            }
+        }
+    }
+
+    /// Appends `commands`, none of which is empty, and returns the index of the first. `None`
+    /// means that they had no effect, because this replica does not lead or is overloaded.
+    pub fn propose(&mut self, commands: impl IntoIterator<Item = Bytes>) -> Option<u64> {
+        let entries = commands.into_iter().map(|data| Entry { data, ..Entry::default() });
+        self.propose_entries(entries.collect())
+    }
+
+    fn propose_entries(&mut self, entries: Vec<Entry>) -> Option<u64> {
+        if !self.is_leader() || entries.is_empty() {
+            return None;
+        }
+        let first_index = self.raw.raft.raft_log.last_index() + 1;
+        let message = Message {
+            msg_type: MessageType::MsgPropose,
+            from: self.raw.raft.id,
+            entries: entries.into(),
+            ..Message::default()
+        };
+        self.raw.raft.step(message).ok().map(|()| first_index)
+    }
+
+    /// Begins a linearizable read and returns its round, or `None` if this replica does not lead.
+    /// The read may use the state machine once [`Replica::completed_read_round`] reaches the round
+    /// within the same term.
+    pub fn request_read(&mut self) -> Option<u64> {
+        self.is_leader().then(|| {
+            self.reads.requested = self.reads.started + 1;
+            self.reads.requested
+        })
+    }
+
+    /// The latest round that a quorum has confirmed and whose commit index has been applied.
+    pub fn completed_read_round(&self) -> u64 {
+        self.reads.completed
+    }
+
+    /// Adopts the state of a downloaded snapshot, unless it is of no use any more. If so, the
+    /// driver must switch the state machine to its rows before the next [`Replica::poll`].
+    pub fn install_snapshot(&mut self, state: AppliedState) -> bool {
+        if self.is_leader()
+            || state.index <= self.raw.raft.raft_log.committed
+            || state.membership.configuration_index < self.options.tombstone_index
+        {
+            return false;
+        }
+        if self.raw.raft.state != StateRole::Follower || self.term() < state.term {
+            self.raw.raft.become_follower(self.term().max(state.term), raft::INVALID_ID);
+            self.observe_role();
+        }
+        let mut snapshot = Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.index, metadata.term) = (state.index, state.term);
+        metadata.set_conf_state(state.to_conf_state());
+        let is_restored = self.raw.raft.restore(snapshot);
+        if is_restored {
+            self.applied = state;
+        }
+        is_restored
+    }
+
+    /// Discards old entries, but none above `flushed_index`, the applied index that the index
+    /// files hold. Returns the new first index if it changed.
+    pub fn truncate_log(&mut self, flushed_index: u64, retained_bytes: u64) -> Option<u64> {
+        let previous_index = self.first_index();
+        let max_index = flushed_index.min(self.raw.raft.raft_log.persisted);
+        self.raw.mut_store().truncate(max_index, retained_bytes);
+        Some(self.first_index()).filter(|index| *index != previous_index)
+    }
+
+    /// Drops the reports and reads of an earlier term or role.
+    fn observe_role(&mut self) {
+        let role = (self.term(), self.raw.raft.state);
+        if role != self.observed_role {
+            self.observed_role = role;
+            self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
+            self.peers.values_mut().for_each(Peer::reset_reports);
+            self.reads.indexes.clear();
+            (self.reads.requested, self.reads.confirmed) = (self.reads.started, self.reads.started);
+        }
+    }
+
+    fn request_rejoin(&mut self) {
+        let ReplicaOptions { node, boot, .. } = self.options;
+        let is_due = self.tick_count.is_multiple_of(HEARTBEAT_TICKS as u64);
+        let Some(leader) = self.leader() else { return };
+        // Requests before the first applied entry of this term would only lengthen a stalled log.
+        if is_due && self.standing() == Standing::Recovering && self.applied.term == self.term() {
+            let observed_index = self.applied.index;
+            match leader == node {
+                true => self.propose_rejoin(node, boot, observed_index),
+                false => self.send(leader, Body::Rejoin { boot, observed_index }),
+            }
+        }
+    }
+
+    fn reconfigure(&mut self, desired_voters: &[NodeId]) {
+        let raft = &self.raw.raft;
+        let can_change = !raft.has_pending_conf() && self.applied.term == raft.term;
+        let is_ready = |node: NodeId| {
+            let progress = raft.prs().get(node.0.into());
+            self.is_peer_active(node)
+                && progress.is_some_and(|progress| {
+                    progress.matched > 0 && progress.matched + MAX_READY_LAG >= self.applied.index
+                })
+        };
+        let membership = &self.applied.membership;
+        let oldest_update = self.pending_updates.front();
+        let step = if oldest_update.is_some_and(|u| self.tick_count - u.start_tick > MAX_UPDATE_TICKS) {
+            membership.voters.iter().copied().find(|node| is_ready(*node)).map(Step::TransferLeadership)
+        } else if can_change && !desired_voters.is_empty() {
+            configuration::plan_step(membership, desired_voters, self.options.node, is_ready)
+        } else {
+            None
+        };
+        match step {
+            Some(Step::Propose(change)) => {
+                let data = change.to_raft().write_to_bytes().expect("encoding cannot fail");
+                self.propose_entries(vec![Entry {
+                    entry_type: EntryType::EntryConfChangeV2,
+                    data: data.into(),
+                    context: codec::encode(&change).into(),
+                    ..Entry::default()
+                }]);
+            }
+            Some(Step::TransferLeadership(node)) if self.tick_count >= self.next_transfer_tick => {
+                self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
+                self.raw.transfer_leader(node.0.into());
+            }
+            _ => {}
+        }
+    }
+}

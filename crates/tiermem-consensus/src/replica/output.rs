@@ -1,0 +1,229 @@
+//! The work that a replica hands to its driver.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::SnapshotStatus;
+use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType};
+use tiermem_proto::codec::{self, DecodeError};
+use tiermem_proto::{Membership, NodeId};
+
+use super::{PendingUpdate, Replica};
+use crate::Envelope;
+use crate::configuration::Change;
+use crate::message::{Body, RaftMessage};
+
+/// What the driver must do after [`Replica::poll`].
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Send these now. They may be lost, delayed, duplicated or reordered.
+    pub messages: Vec<(NodeId, Envelope)>,
+    /// Write and fsync this, in order, then call [`Replica::confirm_update`].
+    pub log_update: Option<LogUpdate>,
+    /// Apply these, and store [`Replica::applied`] atomically with their effects.
+    pub commands: Vec<CommittedCommand>,
+    /// Download a snapshot from this node, unless a download is running, and pass its state to
+    /// [`Replica::install_snapshot`].
+    pub snapshot_source: Option<NodeId>,
+    /// The replica is no member as of this configuration index. Replace it with a tombstone.
+    pub removal_index: Option<u64>,
+}
+
+/// A change of the stored log.
+#[derive(Debug)]
+pub struct LogUpdate {
+    /// Identifies the update in [`Replica::confirm_update`]. Unique across replicas.
+    pub token: (u64, u64),
+    /// The update follows a snapshot, whose rows must be durable first.
+    pub needs_index_flush: bool,
+    /// Discard all stored entries first.
+    pub clears_entries: bool,
+    /// They replace any entries from the index of the first.
+    pub entries: Vec<Entry>,
+    /// The current term, vote and commit index.
+    pub hard_state: HardState,
+}
+
+/// A command to apply.
+#[derive(Debug)]
+pub struct CommittedCommand {
+    /// Its log index.
+    pub index: u64,
+    /// The term in which it was proposed.
+    pub term: u64,
+    /// The proposed bytes.
+    pub data: Bytes,
+    /// The members as of `index`.
+    pub membership: Arc<Membership>,
+}
+
+impl Replica {
+    /// Collects the work that the inputs since the last call have caused. Call it again while
+    /// [`Replica::has_output`] holds. An error means that the log is damaged.
+    pub fn poll(&mut self) -> Result<Output, DecodeError> {
+        self.start_read_round();
+        if self.raw.has_ready() {
+            self.process_ready()?;
+        }
+        while let Some((round, _)) = (self.reads.indexes).pop_front_if(|(round, index)| {
+            *round <= self.reads.confirmed && *index <= self.applied.index
+        }) {
+            self.reads.completed = round;
+        }
+        Ok(std::mem::take(&mut self.output))
+    }
+
+    /// Whether [`Replica::poll`] has more work without a new input.
+    pub fn has_output(&self) -> bool {
+        self.raw.has_ready()
+    }
+
+    /// Reports that the update with `token`, and all earlier ones, are durable.
+    pub fn confirm_update(&mut self, (instance, token): (u64, u64)) {
+        while instance == self.instance
+            && let Some(update) = self.pending_updates.pop_front_if(|update| update.token <= token)
+        {
+            self.raw.on_persist_ready(update.last_ready_number);
+            self.output.messages.extend(update.messages);
+        }
+        if self.is_leader() {
+            self.forward_acknowledgements();
+        }
+    }
+
+    fn start_read_round(&mut self) {
+        if !self.is_leader() {
+            return;
+        }
+        if self.reads.confirmed < self.reads.started {
+            let round = self.compute_quorum(self.reads.started, |peer| peer.read_round);
+            self.reads.confirmed = self.reads.confirmed.max(round);
+        }
+        let reads = &mut self.reads;
+        // Before its first commit in this term, a leader may not know the latest commit index.
+        if reads.requested > reads.started
+            && reads.confirmed == reads.started
+            && self.raw.raft.commit_to_current_term()
+        {
+            reads.started += 1;
+            reads.indexes.push_back((reads.started, self.raw.raft.raft_log.committed));
+            self.raw.ping();
+        }
+    }
+
+    fn process_ready(&mut self) -> Result<(), DecodeError> {
+        let mut ready = self.raw.ready();
+        let number = ready.number();
+        let has_snapshot = !ready.snapshot().is_empty();
+        if has_snapshot {
+            let metadata = ready.snapshot().get_metadata();
+            self.raw.mut_store().reset(metadata.index, metadata.term);
+        }
+        self.raw.mut_store().append(ready.entries());
+        if ready.must_sync() {
+            self.output.log_update = Some(LogUpdate {
+                token: (self.instance, number),
+                needs_index_flush: has_snapshot,
+                clears_entries: std::mem::take(&mut self.must_clear_stored_entries) | has_snapshot,
+                entries: ready.take_entries(),
+                hard_state: self.raw.raft.hard_state(),
+            });
+            self.pending_updates.push_back(PendingUpdate {
+                token: number,
+                start_tick: self.tick_count,
+                last_ready_number: number,
+                has_snapshot,
+                messages: Vec::new(),
+            });
+        }
+        let mut offered_followers = Vec::new();
+        for message in ready.take_messages() {
+            if message.get_msg_type() == MessageType::MsgSnapshot {
+                offered_followers.push(message.to);
+            }
+            let message = self.seal_raft_message(message);
+            self.output.messages.push(message);
+        }
+        for message in ready.take_persisted_messages() {
+            // A heartbeat response promises nothing about the disk, so reads do not wait for it.
+            let is_heartbeat = message.get_msg_type() == MessageType::MsgHeartbeatResponse;
+            let message = self.seal_raft_message(message);
+            match self.pending_updates.back_mut() {
+                Some(update) if !is_heartbeat => update.messages.push(message),
+                _ => self.output.messages.push(message),
+            }
+        }
+        let committed_entries = ready.take_committed_entries();
+        self.raw.advance_append_async(ready);
+        match self.pending_updates.back_mut() {
+            Some(update) => update.last_ready_number = number,
+            None => self.raw.on_persist_ready(number),
+        }
+        for follower in offered_followers {
+            // The leader keeps probing, and repeats the offer until the follower has caught up.
+            self.raw.report_snapshot(follower, SnapshotStatus::Failure);
+        }
+        for entry in committed_entries {
+            self.apply_entry(entry)?;
+        }
+        self.raw.advance_apply_to(self.applied.index);
+        Ok(())
+    }
+
+    fn apply_entry(&mut self, entry: Entry) -> Result<(), DecodeError> {
+        let Entry { index, term, entry_type, data, context, .. } = entry;
+        (self.applied.index, self.applied.term) = (index, term);
+        if entry_type == EntryType::EntryConfChangeV2 {
+            let change = codec::decode::<Change>(&context)?;
+            let configuration = (self.raw.apply_conf_change(&change.to_raft()))
+                .unwrap_or_else(|error| panic!("cannot apply {change:?} at {index}: {error}"));
+            self.applied.apply_configuration(index, &configuration);
+            // A node that is added again starts without the acknowledgements of its past.
+            if let Change::AddLearner(node) = change
+                && let Some(peer) = self.peers.get_mut(&node)
+            {
+                peer.reset_reports();
+            }
+            if !self.applied.membership.members.contains_key(&self.options.node) {
+                self.raw.raft.become_follower(self.term(), raft::INVALID_ID);
+                self.observe_role();
+                self.output.removal_index = Some(index);
+            }
+        } else if !context.is_empty() {
+            self.applied.apply_rejoin(index, codec::decode(&context)?);
+        } else if !data.is_empty() {
+            let membership = self.applied.membership.clone();
+            self.output.commands.push(CommittedCommand { index, term, data, membership });
+        }
+        Ok(())
+    }
+
+    fn seal_raft_message(&self, mut message: Message) -> (NodeId, Envelope) {
+        match message.get_msg_type() {
+            MessageType::MsgHeartbeat => {
+                message.context = Bytes::copy_from_slice(&self.reads.started.to_le_bytes());
+            }
+            MessageType::MsgSnapshot => message.index = message.get_snapshot().get_metadata().index,
+            _ => {}
+        }
+        self.seal(NodeId(message.to as u32), Body::Raft(RaftMessage::encode(message)))
+    }
+
+    fn seal(&self, to: NodeId, body: Body) -> (NodeId, Envelope) {
+        let envelope = Envelope {
+            from_instance: self.instance,
+            to_instance: self.peers.get(&to).map_or(0, |peer| peer.instance),
+            standing: self.standing(),
+            configuration_index: self.applied.membership.configuration_index,
+            body,
+        };
+        (to, envelope)
+    }
+
+    pub(super) fn send(&mut self, to: NodeId, body: Body) {
+        if to != self.options.node {
+            let message = self.seal(to, body);
+            self.output.messages.push(message);
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Incoming messages, and the filter between them and raft-rs.
+
+use raft::eraftpb::{Entry, Message, MessageType};
+use raft::{ProgressState, StateRole};
+use tiermem_proto::{BootId, NodeId, codec};
+
+use super::Replica;
+use crate::message::{Body, MessageKind, RaftMessage};
+use crate::peers::{Peer, Report};
+use crate::quorum::{MAX_MISSING_VOTERS, compute_quorum_value};
+use crate::state::Rejoin;
+use crate::{Envelope, Standing};
+
+impl Replica {
+    /// Handles a message of the replica on `from`.
+    pub fn receive(&mut self, from: NodeId, envelope: Envelope) {
+        let Envelope { from_instance, to_instance, standing, configuration_index, body } = envelope;
+        // Once the replica has state again, its log refuses the candidates of old configurations.
+        let is_vetoed =
+            self.applied.index == 0 && configuration_index < self.options.tombstone_index;
+        if is_vetoed || from == self.options.node || self.lost.contains_key(&from) {
+            return;
+        }
+        self.observe_peer(from, from_instance, standing);
+        let own_index = self.applied.membership.configuration_index;
+        let is_member = self.applied.membership.members.contains_key(&from);
+        let is_for_this_instance = to_instance == self.instance;
+        match body {
+            Body::Removed if is_for_this_instance && configuration_index > own_index => {
+                self.output.removal_index = Some(configuration_index);
+            }
+            Body::Removed => {}
+            _ if !is_member && configuration_index < own_index => self.send(from, Body::Removed),
+            Body::Probe => {}
+            Body::Rejoin { boot, observed_index } => {
+                self.propose_rejoin(from, boot, observed_index);
+            }
+            Body::Raft(message) if message.kind.is_response() && !is_for_this_instance => {}
+            Body::Raft(mut message) => {
+                if message.kind == MessageKind::Heartbeat {
+                    // The leader bounds this index by what it believes the recipient to hold.
+                    let last_index = self.raw.raft.raft_log.last_index();
+                    let limit = if is_for_this_instance { last_index } else { 0 };
+                    message.commit = message.commit.min(limit);
+                }
+                self.receive_raft_message(from, standing, message);
+            }
+        }
+    }
+
+    /// Starts from nothing when `from` turns out to be another instance, since its log may be
+    /// shorter than before.
+    fn observe_peer(&mut self, from: NodeId, instance: u64, standing: Standing) {
+        let peer = self.peers.entry(from).or_insert_with(|| Peer::new(instance));
+        let is_replaced = peer.instance != instance;
+        if is_replaced {
+            *peer = Peer::new(instance);
+        }
+        (peer.standing, peer.last_contact_tick) = (standing, self.tick_count);
+        if is_replaced {
+            let raft = &mut self.raw.raft;
+            raft.msgs.retain(|message| message.to != u64::from(from.0));
+            let next_index = raft.raft_log.last_index() + 1;
+            if let Some(progress) = raft.mut_prs().get_mut(from.0.into()) {
+                progress.matched = 0;
+                progress.become_probe();
+                progress.next_idx = next_index;
+            }
+        }
+    }
+
+    fn receive_raft_message(&mut self, from: NodeId, standing: Standing, mut wire: RaftMessage) {
+        let kind = wire.kind;
+        if kind == MessageKind::SnapshotOffer {
+            if wire.term >= self.term() && self.raw.raft.raft_log.committed < wire.index {
+                self.output.snapshot_source = Some(from);
+            }
+            // An append before the start of the log is answered with the commit index.
+            (wire.kind, wire.index, wire.log_term, wire.commit) = (MessageKind::Append, 0, 0, 0);
+        }
+        let mut message = wire.decode(from, self.options.node);
+        let is_for_this_leader = self.is_leader() && message.term == self.term();
+        match kind {
+            // A rolled-back candidate could otherwise win the same term twice.
+            MessageKind::Vote if message.term == self.term() => {}
+            MessageKind::VoteResponse | MessageKind::PreVoteResponse if !message.reject => {
+                self.count_vote(from, standing, message);
+            }
+            MessageKind::AppendResponse if is_for_this_leader && !message.reject => {
+                if message.index <= self.raw.raft.raft_log.last_index() {
+                    self.get_peer(from).acknowledged.raise(standing, message.index);
+                    self.mark_recently_active(from);
+                    self.forward_acknowledgements();
+                }
+            }
+            MessageKind::HeartbeatResponse if is_for_this_leader => {
+                if let Ok(round) = message.take_context()[..].try_into() {
+                    self.get_peer(from).read_round.raise(standing, u64::from_le_bytes(round));
+                }
+                self.step(message);
+            }
+            _ => self.step(message),
+        }
+    }
+
+    fn get_peer(&mut self, node: NodeId) -> &mut Peer {
+        self.peers.get_mut(&node).expect("observe_peer has added the sender")
+    }
+
+    fn step(&mut self, message: Message) {
+        // raft-rs refuses only responses of nodes that are no members.
+        let _ = self.raw.step(message);
+        self.observe_role();
+    }
+
+    pub(super) fn mark_recently_active(&mut self, node: NodeId) {
+        if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0.into()) {
+            progress.recent_active = true;
+        }
+    }
+
+    pub(super) fn propose_rejoin(&mut self, node: NodeId, boot: BootId, observed_index: u64) {
+        if self.is_leader() && !self.applied.membership.has_rejoined(node, boot) {
+            let context = codec::encode(&Rejoin { node, boot, observed_index }).into();
+            self.propose_entries(vec![Entry { context, ..Entry::default() }]);
+        }
+    }
+
+    /// Computes the value that a quorum has reached, given the value of this replica.
+    pub(super) fn compute_quorum(&self, own_value: u64, get_report: fn(&Peer) -> Report) -> u64 {
+        let own_report = (self.standing(), own_value);
+        compute_quorum_value(&self.applied.membership, &self.lost, |node| {
+            match node == self.options.node {
+                true => Some(own_report),
+                false => get_report(self.peers.get(&node)?).get(),
+            }
+        })
+    }
+
+    /// The lost voters, if raft-rs cannot reach a majority without them.
+    pub(super) fn get_surplus_lost_voters(&self) -> Vec<NodeId> {
+        let lost = self.lost.keys().copied().filter(|node| self.applied.membership.is_voter(*node));
+        Some(lost.collect::<Vec<_>>())
+            .filter(|lost| lost.len() > MAX_MISSING_VOTERS)
+            .unwrap_or_default()
+    }
+
+    /// Withholds granted votes from raft-rs until they form a quorum.
+    fn count_vote(&mut self, from: NodeId, standing: Standing, message: Message) {
+        let expected = match self.raw.raft.state {
+            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.term() + 1),
+            StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.term()),
+            StateRole::Follower | StateRole::Leader => return,
+        };
+        if (message.get_msg_type(), message.term) != expected {
+            return;
+        }
+        self.get_peer(from).vote.raise(standing, 1);
+        if self.compute_quorum(1, |peer| peer.vote) == 0 {
+            return;
+        }
+        let voters = self.peers.iter().filter(|(_, peer)| peer.vote.get().is_some());
+        let mut voters: Vec<NodeId> = voters.map(|(node, _)| *node).collect();
+        voters.extend(self.get_surplus_lost_voters());
+        let role = self.observed_role;
+        for voter in voters {
+            if self.observed_role == role {
+                self.step(Message { from: voter.0.into(), ..message.clone() });
+            }
+        }
+    }
+
+    /// Passes acknowledgements on to raft-rs, such that its majority never exceeds the quorum.
+    ///
+    /// A majority of unclamped indexes consists of active voters, so it is a quorum. All other
+    /// indexes are clamped to what a quorum has acknowledged.
+    pub(super) fn forward_acknowledgements(&mut self) {
+        let log = &self.raw.raft.raft_log;
+        let quorum_index =
+            self.compute_quorum(log.persisted, |peer| peer.acknowledged).max(log.committed);
+        let is_active = self.standing() == Standing::Active;
+        let mut indexes: Vec<(NodeId, u64, u64)> = (self.peers.iter())
+            .filter_map(|(node, peer)| {
+                let (standing, index) = peer.acknowledged.get()?;
+                let is_trusted = is_active && standing == Standing::Active;
+                Some((*node, index, if is_trusted { index } else { index.min(quorum_index) }))
+            })
+            .collect();
+        let lost_voters = self.get_surplus_lost_voters().into_iter();
+        indexes.extend(lost_voters.map(|node| (node, quorum_index, quorum_index)));
+        for (node, acknowledged_index, index) in indexes {
+            let id = u64::from(node.0);
+            if self.raw.raft.prs().get(id).is_some_and(|progress| progress.matched < index) {
+                self.step(Message {
+                    msg_type: MessageType::MsgAppendResponse,
+                    from: id,
+                    term: self.term(),
+                    index,
+                    ..Message::default()
+                });
+            }
+            // Flow control follows the real index, or a clamped follower would never catch up.
+            if let Some(progress) = self.raw.raft.mut_prs().get_mut(id)
+                && index < acknowledged_index
+            {
+                if progress.state == ProgressState::Replicate {
+                    progress.ins.free_to(acknowledged_index);
+                } else {
+                    progress.become_replicate();
+                }
+                progress.next_idx = progress.next_idx.max(acknowledged_index + 1);
+            }
+        }
+    }
+}

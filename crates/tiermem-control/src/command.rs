@@ -1,0 +1,101 @@
+//! The commands in the log of the control group.
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{Error, NodeId};
+
+use crate::map::REPLICA_COUNT;
+use crate::{ClusterMap, NodeInfo, NodeRecord, NodeState, plan_assignments};
+
+/// A change of the cluster map.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Adds a node, or updates the addresses of the node with this name and marks it as up.
+    Register(NodeInfo),
+    /// Reports missed heartbeats.
+    MarkDown(NodeId),
+    /// Moves everything off a node.
+    Drain(NodeId),
+    /// Records an operator's declaration.
+    DeclareLost {
+        /// The node.
+        node: NodeId,
+        /// See [`NodeState::Lost`].
+        accept_data_loss: bool,
+    },
+    /// Changes the speed of the aging clock.
+    SetTimeScale {
+        /// When the change takes effect.
+        wall_time_us: u64,
+        /// Aging seconds for each wall-clock second.
+        scale: f64,
+        /// The value comes from the configuration file, not from an API call.
+        is_configured: bool,
+    },
+}
+
+impl ClusterMap {
+    /// Applies `command` and reassigns replicas as needed. After an error the map is unchanged.
+    pub fn apply(&mut self, command: Command) -> Result<(), Error> {
+        let previous = self.clone();
+        match command {
+            Command::Register(info) => self.register(info)?,
+            Command::MarkDown(node) if self.is_up(node) => self.set_state(node, NodeState::Down),
+            Command::MarkDown(_) => {}
+            Command::Drain(node) => self.drain(node)?,
+            Command::DeclareLost { node, accept_data_loss } => {
+                self.set_state(node, NodeState::Lost { accept_data_loss });
+            }
+            Command::SetTimeScale { wall_time_us, scale, is_configured } => {
+                if !(0.0..=1e9).contains(&scale) {
+                    let message = format!("time_scale is {scale}; it must be between 0 and 1e9");
+                    return Err(Error::invalid_argument(message));
+                }
+                self.clock = self.clock.rescale(wall_time_us, scale);
+                if is_configured {
+                    self.configured_time_scale = scale;
+                }
+            }
+        }
+        plan_assignments(self);
+        self.version += u64::from(*self != previous);
+        Ok(())
+    }
+
+    fn set_state(&mut self, node: NodeId, state: NodeState) {
+        if let Some(record) = self.nodes.get_mut(&node) {
+            record.state = state;
+        }
+    }
+
+    fn register(&mut self, info: NodeInfo) -> Result<(), Error> {
+        let next_id = NodeId(self.nodes.last_key_value().map_or(0, |(id, _)| id.0) + 1);
+        let id = self.find_node(&info.name).unwrap_or(next_id);
+        let state = match self.nodes.get(&id).map(|node| node.state) {
+            Some(NodeState::Lost { .. }) => {
+                return Err(Error::invalid_argument(format!(
+                    "node {:?} was declared lost; join with an empty directory and a new name",
+                    info.name
+                )));
+            }
+            Some(NodeState::Draining) => NodeState::Draining,
+            _ => NodeState::Up,
+        };
+        self.nodes.insert(id, NodeRecord { info, state });
+        Ok(())
+    }
+
+    fn drain(&mut self, node: NodeId) -> Result<(), Error> {
+        let remaining_count =
+            self.nodes.keys().filter(|id| **id != node && self.is_up(**id)).count();
+        if remaining_count < REPLICA_COUNT {
+            return Err(Error::invalid_argument(format!(
+                "draining would leave {remaining_count} nodes up, and a cluster needs \
+                 {REPLICA_COUNT}; join another node first"
+            )));
+        }
+        if !matches!(self.nodes.get(&node).map(|node| node.state), Some(NodeState::Lost { .. })) {
+            self.set_state(node, NodeState::Draining);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! The cluster map.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId};
+
+/// The voters of every Raft group.
+pub(crate) const REPLICA_COUNT: usize = 5;
+const MAX_SHARD_COUNT: u32 = 4096;
+
+/// What a node states about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// Unique in the cluster. A node with an empty disk finds its ID by this name.
+    pub name: String,
+    /// Its failure domain.
+    pub zone: String,
+    /// The gRPC address.
+    pub endpoint: String,
+    /// The address for other nodes.
+    pub peer_address: String,
+}
+
+/// The role of a node in the plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    /// It takes replicas and payload copies.
+    Up,
+    /// It has missed its heartbeats for `failure_timeout`. It is up again with the next one.
+    Down,
+    /// An operator asked to move everything off it.
+    Draining,
+    /// An operator declared that it never returns.
+    Lost {
+        /// Whether more than two members of a group may be missing.
+        accept_data_loss: bool,
+    },
+}
+
+/// A registered node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// Its name and addresses.
+    pub info: NodeInfo,
+    /// Its role.
+    pub state: NodeState,
+}
+
+/// The desired replicas of a Raft group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardAssignment {
+    /// The keys of a data shard. The control group has the default range and owns no keys.
+    pub range: KeyRange,
+    /// Five nodes; the first is the preferred leader.
+    pub replicas: Vec<NodeId>,
+}
+
+/// A running node without a cluster, as `init` found it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founder {
+    /// Its name and addresses.
+    pub info: NodeInfo,
+    /// The only boot that may create the first state of its replicas.
+    pub boot: BootId,
+}
+
+/// The replicated state of the control group. Every node keeps a copy of a recent version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Random; it keeps the messages and packs of different clusters apart.
+    pub cluster_id: BootId,
+    /// Increases with each change.
+    pub version: u64,
+    /// The registry.
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The control group, then the data shards.
+    pub shards: BTreeMap<ShardId, ShardAssignment>,
+    /// The clock of placement.
+    pub clock: AgingClock,
+    /// The latest `policy.time_scale` that a control leader had in its configuration.
+    pub configured_time_scale: f64,
+}
+
+impl ClusterMap {
+    /// Creates the first map. The founders get the IDs 1, 2, ... in order.
+    pub fn create(
+        cluster_id: BootId,
+        founders: &[Founder],
+        shard_count: u32,
+        wall_time_us: u64,
+        time_scale: f64,
+    ) -> Result<Self, Error> {
+        let names: BTreeSet<&str> = founders.iter().map(|node| node.info.name.as_str()).collect();
+        if names.len() < REPLICA_COUNT || names.len() != founders.len() {
+            return Err(Error::invalid_argument(format!(
+                "a cluster needs at least {REPLICA_COUNT} nodes with distinct names, but the {} \
+                 endpoints have the names {names:?}",
+                founders.len()
+            )));
+        }
+        let shard_count = if shard_count == 0 { 2 * founders.len() as u32 } else { shard_count };
+        tiermem_proto::limits::check_limit(
+            "shard_count",
+            shard_count.into(),
+            MAX_SHARD_COUNT.into(),
+        )?;
+        let nodes: BTreeMap<NodeId, NodeRecord> = (1..)
+            .zip(founders)
+            .map(|(id, node)| {
+                (NodeId(id), NodeRecord { info: node.info.clone(), state: NodeState::Up })
+            })
+            .collect();
+        // Replica sets are windows of one ring, so there are no more copysets than nodes.
+        let ring = order_ring(&nodes);
+        let ranges =
+            std::iter::once(KeyRange::default()).chain(KeyRange::split_evenly(shard_count));
+        let shards = ranges.enumerate().map(|(index, range)| {
+            let replicas = ring.iter().cycle().skip(index % ring.len()).take(REPLICA_COUNT);
+            (
+                ShardId(index as u32),
+                ShardAssignment { range, replicas: replicas.copied().collect() },
+            )
+        });
+        let origin = AgingTime(wall_time_us);
+        Ok(Self {
+            cluster_id,
+            version: 1,
+            shards: shards.collect(),
+            nodes,
+            clock: AgingClock { wall_origin_us: wall_time_us, origin, scale: time_scale },
+            configured_time_scale: time_scale,
+        })
+    }
+
+    /// The data shards, in key order.
+    pub fn data_shards(&self) -> impl Iterator<Item = (ShardId, &ShardAssignment)> {
+        self.shards.range(ShardId(1)..).map(|(id, shard)| (*id, shard))
+    }
+
+    /// Finds the shard that owns the encoded `key`.
+    pub fn find_shard(&self, key: &[u8]) -> ShardId {
+        let mut shards = self.data_shards();
+        shards.find(|(_, shard)| shard.range.contains(key)).expect("shards cover all keys").0
+    }
+
+    /// Finds a node by its name.
+    pub fn find_node(&self, name: &str) -> Option<NodeId> {
+        self.nodes.iter().find(|(_, node)| node.info.name == name).map(|(id, _)| *id)
+    }
+
+    /// Finds a node that an operator has named.
+    pub fn resolve_node(&self, name: &str) -> Result<NodeId, Error> {
+        self.find_node(name)
+            .ok_or_else(|| Error::invalid_argument(format!("the cluster has no node {name:?}")))
+    }
+
+    /// Whether `node` may take replicas and payload copies.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.state == NodeState::Up)
+    }
+}
+
+/// Orders the nodes so that the nodes of each zone are spread evenly around the ring.
+fn order_ring(nodes: &BTreeMap<NodeId, NodeRecord>) -> Vec<NodeId> {
+    let mut zones: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
+    for (id, node) in nodes {
+        zones.entry(&node.info.zone).or_default().push(*id);
+    }
+    let mut positions: Vec<(usize, NodeId)> = (zones.values())
+        .flat_map(|zone| {
+            let spacing = (nodes.len() << 16) / zone.len();
+            zone.iter().enumerate().map(move |(index, id)| (index * spacing + spacing / 2, *id))
+        })
+        .collect();
+    positions.sort_by_key(|(position, _)| *position);
+    positions.into_iter().map(|(_, id)| id).collect()
+}
