@@ -1,1 +1,30 @@
-//! A tiermem node: request paths, background work and network drivers.
+//! A tiermem node.
+//!
+//! [`NodeService`] is the entry point: it serves client requests and peer messages on top of an
+//! [`Environment`] of devices. [`server`] supplies real disks and sockets, and the simulation
+//! supplies simulated ones. All other modules use only Tokio time and `Tasks`, and draw random
+//! numbers only from the boot ID, so a seed replays them exactly.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `cluster` | Creates or joins a cluster, and follows the control group |
+//! | `raft_host` | Drives all replicas: log, apply, snapshots |
+//! | `data` | Commits, reads and payload copies |
+//! | `migration` | The placement loop and migration engine of each shard leader |
+//! | `holder` | Checks, scrubs, compacts and deletes the segments of this node |
+
+mod cluster;
+mod data;
+mod environment;
+mod holder;
+mod migration;
+mod node;
+pub mod peer;
+mod raft_host;
+mod service;
+mod status;
+
+pub use data::{CommitUpload, DataStream};
+pub use environment::{Clock, Environment, Network, NodeOptions};
+pub use raft_host::{ShardSnapshot, load_replica_snapshots};
+pub use service::NodeService;

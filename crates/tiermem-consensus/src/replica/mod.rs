@@ -346,13 +346,19 @@ impl Replica {
         };
         let membership = &self.applied.membership;
         let oldest_update = self.pending_updates.front();
-        let step = if oldest_update.is_some_and(|u| self.tick_count - u.start_tick > MAX_UPDATE_TICKS) {
-            membership.voters.iter().copied().find(|node| is_ready(*node)).map(Step::TransferLeadership)
-        } else if can_change && !desired_voters.is_empty() {
-            configuration::plan_step(membership, desired_voters, self.options.node, is_ready)
-        } else {
-            None
-        };
+        let step =
+            if oldest_update.is_some_and(|u| self.tick_count - u.start_tick > MAX_UPDATE_TICKS) {
+                membership
+                    .voters
+                    .iter()
+                    .copied()
+                    .find(|node| is_ready(*node))
+                    .map(Step::TransferLeadership)
+            } else if can_change && !desired_voters.is_empty() {
+                configuration::plan_step(membership, desired_voters, self.options.node, is_ready)
+            } else {
+                None
+            };
         match step {
             Some(Step::Propose(change)) => {
                 let data = change.to_raft().write_to_bytes().expect("encoding cannot fail");

@@ -1,0 +1,163 @@
+//! How a node becomes a member: from its own disk, by `init`, or through a seed.
+//!
+//! Only `init` creates replicas with state, and only on the boots that it has named. A node that
+//! finds its name in the map of a seed starts with empty replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tiermem_control::{ClusterMap, Founder, NodeState};
+use tiermem_proto::{Error, ErrorKind, NodeId, Result};
+use tiermem_storage::StorageError;
+use tiermem_storage::index::WriteBatch;
+
+use super::ClusterRecord;
+use crate::node::{CALL_TIMEOUT, Node};
+use crate::peer::{Description, Genesis, PeerRequest, Request, Response};
+use crate::{NodeService, raft_host};
+
+const JOIN_INTERVAL: Duration = Duration::from_millis(200);
+/// Covers an index flush, or a search for the control leader.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
+
+impl NodeService {
+    pub(crate) async fn resume_or_join(self: &Arc<Self>) -> Result<(), StorageError> {
+        if let Some(record) = ClusterRecord::load(&*self.environment.index.snapshot())? {
+            return self.start_member(record).await;
+        }
+        let service = self.clone();
+        self.environment.tasks.spawn(async move {
+            for seed in service.options.seed_addresses.iter().cycle() {
+                match service.join_through(seed).await {
+                    _ if service.node.get().is_some() => return,
+                    Err(error) if error.kind() == ErrorKind::InvalidArgument => {
+                        return service.environment.tasks.fail(StorageError::Fatal(error.message));
+                    }
+                    Err(error) => tracing::debug!(seed, %error, "cannot join"),
+                    Ok(()) => {}
+                }
+                tokio::time::sleep(JOIN_INTERVAL).await;
+            }
+        });
+        Ok(())
+    }
+
+    async fn start_member(&self, record: ClusterRecord) -> Result<(), StorageError> {
+        tracing::info!(node = %record.node_id, cluster = %record.map.cluster_id, "starting");
+        let node = Node::start(self.options.clone(), self.environment.clone(), record).await?;
+        assert!(self.node.set(node).is_ok(), "the node became a member twice");
+        Ok(())
+    }
+
+    /// Stores `record` with the first `rows` of the replicas, and starts the member.
+    async fn admit(&self, record: ClusterRecord, mut rows: WriteBatch) -> Result<()> {
+        let _admission = self.admission.lock().await;
+        if let Some(node) = self.node.get() {
+            return match node.cluster.cluster_id == record.map.cluster_id {
+                true => Ok(()),
+                false => Err(create_membership_error(&self.options.info.name, &node.get_map())),
+            };
+        }
+        rows.push(record.to_row());
+        self.environment.index.write(rows);
+        self.environment.index.flush().await?;
+        Ok(self.start_member(record).await.inspect_err(|error| {
+            self.environment.tasks.fail(error.clone());
+        })?)
+    }
+
+    async fn call_address(&self, address: &str, request: Request) -> Result<Response> {
+        let timeout = match request {
+            Request::Describe => CALL_TIMEOUT,
+            _ => ADMISSION_TIMEOUT,
+        };
+        let call = self.environment.network.call(address, PeerRequest(request));
+        let response = tokio::time::timeout(timeout, call).await.map_err(|_| {
+            Error::unavailable(format!("the node at {address} did not answer within {timeout:?}"))
+        })?;
+        Ok(response?.0)
+    }
+
+    async fn fetch_description(&self, address: &str) -> Result<Box<Description>> {
+        self.call_address(address, Request::Describe).await?.try_into()
+    }
+
+    pub(crate) fn describe(&self) -> Description {
+        Description {
+            identity: Founder { info: self.options.info.clone(), boot: self.options.boot },
+            map: self.get_map().ok(),
+            genesis: self.genesis.get().cloned(),
+        }
+    }
+
+    async fn join_through(&self, seed: &str) -> Result<()> {
+        let Description { map, genesis, .. } = *self.fetch_description(seed).await?;
+        if let Some(genesis) = genesis.filter(|genesis| genesis.boots.contains(&self.options.boot))
+        {
+            return self.bootstrap(genesis).await;
+        }
+        let Some(mut map) = map else { return Ok(()) };
+        let info = &self.options.info;
+        match map.find_node(&info.name).map(|id| &map.nodes[&id]) {
+            Some(known) if !matches!(known.state, NodeState::Lost { .. }) => {
+                if let Ok(other) = self.fetch_description(&known.info.peer_address).await
+                    && other.identity.info.name == info.name
+                    && other.identity.boot != self.options.boot
+                {
+                    return Err(Error::invalid_argument(format!(
+                        "a node named {:?} is already running at {}",
+                        info.name, known.info.endpoint
+                    )));
+                }
+            }
+            _ => map = self.call_address(seed, Request::Join(info.clone())).await?.try_into()?,
+        }
+        self.admit(ClusterRecord::new(map.resolve_node(&info.name)?, map), Vec::new()).await
+    }
+
+    pub(crate) async fn bootstrap(&self, genesis: Genesis) -> Result<()> {
+        let Some(position) = genesis.boots.iter().position(|boot| *boot == self.options.boot)
+        else {
+            let name = &self.options.info.name;
+            return Err(Error::unavailable(format!("node {name:?} restarted during init")));
+        };
+        let id = NodeId(position as u32 + 1);
+        let rows = raft_host::create_initial_rows(id, &genesis);
+        let record = ClusterRecord::new(id, genesis.map.clone());
+        if *self.genesis.get_or_init(|| genesis.clone()) != genesis {
+            return Err(create_membership_error(&self.options.info.name, &genesis.map));
+        }
+        self.admit(record, rows).await
+    }
+
+    /// Serves `Admin.Init` for the nodes at `peer_addresses`, and returns the cluster ID.
+    pub async fn init(&self, peer_addresses: &[String], shard_count: u32) -> Result<String> {
+        let descriptions = peer_addresses.iter().map(|address| self.fetch_description(address));
+        let mut founders = Vec::new();
+        for description in try_join_all(descriptions).await? {
+            if let Some(map) = &description.map {
+                return Err(create_membership_error(&description.identity.info.name, map));
+            }
+            founders.push(description.identity);
+        }
+        let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
+        let cluster_id = boots.iter().copied().min().unwrap_or_default();
+        let (now_us, policy) = (self.environment.clock.get_unix_time_us(), &self.config().policy);
+        let map =
+            ClusterMap::create(cluster_id, &founders, shard_count, now_us, policy.time_scale)?;
+        let request = Request::Bootstrap(Genesis { map, boots });
+        // The first founder accepts one genesis only, which decides between concurrent calls.
+        let mut addresses: Vec<_> = founders.iter().map(|f| f.boot).zip(peer_addresses).collect();
+        addresses.sort();
+        self.call_address(addresses[0].1, request.clone()).await?;
+        let others = addresses[1..].iter();
+        try_join_all(others.map(|(_, address)| self.call_address(address, request.clone())))
+            .await?;
+        Ok(cluster_id.to_string())
+    }
+}
+
+fn create_membership_error(name: &str, map: &ClusterMap) -> Error {
+    Error::invalid_argument(format!("node {name:?} already belongs to cluster {}", map.cluster_id))
+}

@@ -1,0 +1,101 @@
+//! The stored identity of this node and its copy of the cluster map.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::quorum::LostNodes;
+use tiermem_control::{ClusterMap, NodeState};
+use tiermem_proto::{BootId, NodeId, codec};
+use tiermem_storage::Result;
+use tiermem_storage::index::{Index, IndexRead};
+
+use crate::raft_host::CLUSTER_KEY;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClusterRecord {
+    pub node_id: NodeId,
+    pub map: Arc<ClusterMap>,
+    /// Declarations reach a node directly, because the control group may be waiting for them.
+    pub lost: Arc<LostNodes>,
+}
+
+impl ClusterRecord {
+    pub fn new(node_id: NodeId, map: ClusterMap) -> Self {
+        let mut record = Self { node_id, map: Arc::new(map), lost: Arc::default() };
+        record.add_lost_nodes([]);
+        record
+    }
+
+    pub fn load(index: &dyn IndexRead) -> Result<Option<Self>> {
+        Ok(index.get(CLUSTER_KEY)?.map(|value| codec::decode(&value)).transpose()?)
+    }
+
+    pub fn to_row(&self) -> (Bytes, Option<Bytes>) {
+        (Bytes::from_static(CLUSTER_KEY), Some(codec::encode(self).into()))
+    }
+
+    /// Adds `declared` and the lost nodes of the map.
+    fn add_lost_nodes(&mut self, declared: impl IntoIterator<Item = (NodeId, bool)>) {
+        let recorded = self.map.nodes.iter().filter_map(|(id, node)| match node.state {
+            NodeState::Lost { accept_data_loss } => Some((*id, accept_data_loss)),
+            _ => None,
+        });
+        for (node, accept_data_loss) in recorded.chain(declared) {
+            *Arc::make_mut(&mut self.lost).entry(node).or_default() |= accept_data_loss;
+        }
+    }
+}
+
+pub(crate) struct ClusterView {
+    pub cluster_id: BootId,
+    record: RwLock<ClusterRecord>,
+    index: Arc<dyn Index>,
+}
+
+impl ClusterView {
+    pub fn new(record: ClusterRecord, index: Arc<dyn Index>) -> Self {
+        Self { cluster_id: record.map.cluster_id, record: RwLock::new(record), index }
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.record.read().map.clone()
+    }
+
+    pub fn get_lost_nodes(&self) -> Arc<LostNodes> {
+        self.record.read().lost.clone()
+    }
+
+    /// The map, with the declarations that the control group has not recorded yet.
+    pub fn get_map_with_lost_nodes(&self) -> ClusterMap {
+        let record = self.record.read();
+        let mut map = ClusterMap::clone(&record.map);
+        for (id, node) in &mut map.nodes {
+            if let Some(&accept_data_loss) = record.lost.get(id) {
+                node.state = NodeState::Lost { accept_data_loss };
+            }
+        }
+        map
+    }
+
+    /// Replaces the map if `map` is newer.
+    pub fn adopt_map(&self, map: ClusterMap) {
+        let mut record = self.record.write();
+        if map.cluster_id == self.cluster_id && map.version > record.map.version {
+            record.map = Arc::new(map);
+            record.add_lost_nodes([]);
+            self.index.write(vec![record.to_row()]);
+        }
+    }
+
+    /// Durably records a declaration.
+    pub async fn add_lost_nodes(&self, declared: LostNodes) -> Result<()> {
+        {
+            let mut record = self.record.write();
+            record.add_lost_nodes(declared);
+            self.index.write(vec![record.to_row()]);
+        }
+        self.index.flush().await
+    }
+}

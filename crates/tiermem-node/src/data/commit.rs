@@ -1,0 +1,239 @@
+//! Proposes writes whose payloads are durable, and answers from the applied outcome.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_proto::api::{commit_request::Imported, condition::Expected};
+use tiermem_proto::{
+    AgingTime, DEFAULT_TENANT, Error, ErrorKind, GroupKey, KeyRange, Kind, Result, SegmentId, api,
+    limits,
+};
+use tiermem_shard::{
+    Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
+    RequestKey, WriteOutcome, query,
+};
+use tiermem_storage::Payload;
+use tiermem_storage::index::compute_prefix_end;
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+
+use super::upload::Value;
+use crate::migration;
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+/// The number of fsynced copies with which a payload is acknowledged.
+pub(super) const COPY_COUNT: usize = 3;
+const MAX_COPY_ROUNDS: usize = 3;
+
+pub(super) fn convert_kind(kind: Kind) -> ObjectKind {
+    match kind {
+        Kind::State => ObjectKind::State,
+        Kind::Vector => ObjectKind::Vector,
+        Kind::Blob => ObjectKind::Blob,
+        Kind::Trace => ObjectKind::Trace,
+    }
+}
+
+pub(super) fn resolve_request_id(node: &Node, id: Option<api::RequestId>) -> api::RequestId {
+    id.unwrap_or_else(|| api::RequestId {
+        issue_time_us: node.get_unix_time_us(),
+        nonce_high: node.draw_random(),
+        nonce_low: node.draw_random(),
+    })
+}
+
+fn convert_request_id(id: api::RequestId) -> RequestKey {
+    let nonce = (u128::from(id.nonce_high) << 64) | u128::from(id.nonce_low);
+    RequestKey { issue_time_us: id.issue_time_us, nonce: nonce.to_be_bytes() }
+}
+
+fn convert_receipt(receipt: Receipt) -> api::CommitResponse {
+    let Receipt { version, first_offsets, skipped_puts } = receipt;
+    api::CommitResponse { version, first_offsets, skipped_puts }
+}
+
+/// Answers an attempt that failed without effect, with the result of an earlier one if there is.
+pub(super) fn resolve_failure(
+    node: &Node,
+    shard: &Shard,
+    request: api::RequestId,
+    error: Error,
+) -> Result<api::CommitResponse> {
+    let result =
+        query::get_request_result(&shard.take_snapshot().rows, convert_request_id(request));
+    match node.check_index(result)? {
+        Some(WriteOutcome::Duplicate(receipt)) => Ok(convert_receipt(receipt)),
+        Some(WriteOutcome::Refused(recorded)) => Err(recorded),
+        _ => Err(error),
+    }
+}
+
+async fn propose_write(
+    node: &Node,
+    shard: &Shard,
+    request: api::RequestId,
+    command: &Command,
+) -> Result<WriteOutcome> {
+    match shard.propose(command).await.map_err(|error| error.with_request_id(request))? {
+        Outcome::Write(WriteOutcome::Refused(mut error)) => {
+            if error.kind() == ErrorKind::RequestExpired {
+                error.detail.cluster_time_us =
+                    error.detail.cluster_time_us.max(node.get_unix_time_us());
+            }
+            Err(error)
+        }
+        Outcome::Write(outcome) => Ok(outcome),
+        other => Err(Error::internal(format!("a write had the outcome {other:?}"))),
+    }
+}
+
+/// A commit whose payloads have their copies.
+pub(super) struct PreparedCommit {
+    pub group: GroupKey,
+    pub request: api::RequestId,
+    pub header: api::CommitRequest,
+    pub values: Vec<Value>,
+    /// The payloads to write through to DRAM.
+    pub cached: Vec<Payload>,
+}
+
+impl PreparedCommit {
+    pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
+        let Self { group, request, header, values, cached } = self;
+        let now = node.get_aging_time();
+        let import_time = header.imported.map(|imported| match imported {
+            Imported::LastAccessTimeUs(time_us) => {
+                now - Duration::from_micros(node.get_unix_time_us().saturating_sub(time_us))
+            }
+            Imported::IdleTimeUs(idle_us) => now - Duration::from_micros(idle_us),
+        });
+        let time = import_time.unwrap_or(now);
+        let deletes_group = header.delete_group;
+        let mut command = Command::Commit(Commit {
+            request: convert_request_id(request),
+            group: group.clone(),
+            conditions: convert_conditions(&header),
+            operations: convert_operations(header, values),
+            time,
+            due_time: migration::compute_commit_due_time(node, time),
+        });
+        for _ in 0..MAX_COPY_ROUNDS {
+            match propose_write(node, shard, request, &command).await? {
+                WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
+                    if deletes_group {
+                        node.dram.evict_group(&group);
+                    }
+                    if receipt.version != 0
+                        && import_time.is_none()
+                        && let Ok(leadership) = shard.get_leadership()
+                    {
+                        let copies = cached.into_iter().map(|p| (p.id, p.data)).collect();
+                        node.dram.insert(&group, copies, now);
+                        leadership.record_commit(&group, is_new_group, now);
+                    }
+                    node.dram.remove_payloads(&group, &dropped_payloads);
+                    return Ok(convert_receipt(receipt));
+                }
+                WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
+                WriteOutcome::Refused(error) => return Err(error),
+                WriteOutcome::StaleLocations(stale) => {
+                    for payload in list_payloads(&mut command) {
+                        replace_stale_copies(node, shard, &group, payload, &stale).await?;
+                    }
+                }
+            }
+        }
+        Err(Error::unavailable(format!("the holders of shard {} keep changing", shard.id)))
+    }
+}
+
+fn convert_conditions(header: &api::CommitRequest) -> Vec<Condition> {
+    let conditions = header.conditions.iter().filter_map(|condition| {
+        let name = condition.name.clone();
+        Some(match condition.expected? {
+            Expected::Version(version) => Condition::ObjectVersion(name, version),
+            Expected::TraceLength(length) => Condition::TraceLength(name, length),
+        })
+    });
+    header.if_version.map(Condition::GroupVersion).into_iter().chain(conditions).collect()
+}
+
+fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Operation> {
+    let mut operations = Vec::from_iter(header.delete_group.then_some(Operation::DeleteGroup));
+    operations.extend(header.delete_ranges.into_iter().map(|range| Operation::DeleteRange {
+        prefix: range.prefix,
+        start: range.start,
+        end: range.end,
+    }));
+    operations.extend(header.deletes.into_iter().map(|name| Operation::Delete { name }));
+    let mut values = values.into_iter();
+    for (put, Value { kind, payloads, .. }) in header.puts.into_iter().zip(values.by_ref()) {
+        let api::Put { name, metadata, if_absent, .. } = put;
+        operations.push(Operation::Put { name, kind, metadata, if_absent, payloads });
+    }
+    for (append, Value { record_sizes, payloads, .. }) in header.appends.into_iter().zip(values) {
+        operations.push(Operation::Append { name: append.name, record_sizes, payloads });
+    }
+    operations
+}
+
+fn list_payloads(command: &mut Command) -> Vec<&mut NewPayload> {
+    let Command::Commit(commit) = command else { return Vec::new() };
+    let payloads = commit.operations.iter_mut().filter_map(|operation| match operation {
+        Operation::Put { payloads, .. } | Operation::Append { payloads, .. } => Some(payloads),
+        _ => None,
+    });
+    payloads.flatten().collect()
+}
+
+/// Copies `payload` again if a holder has restarted, left or fenced its segment since the write.
+async fn replace_stale_copies(
+    node: &Arc<Node>,
+    shard: &Shard,
+    group: &GroupKey,
+    payload: &mut NewPayload,
+    stale: &[SegmentId],
+) -> Result<()> {
+    let NewPayload { id, size, checksum, .. } = *payload;
+    let locations = payload.locations.clone();
+    payload
+        .locations
+        .retain(|copy| copy.segment().is_some_and(|segment| !stale.contains(&segment)));
+    let missing_count = COPY_COUNT - payload.locations.len();
+    if missing_count == 0 {
+        return Ok(());
+    }
+    let (kind, write_time) = (ObjectKind::Blob, AgingTime::default());
+    let record = PayloadRecord { id, size, checksum, kind, write_time, locations };
+    let data = node.fetch_payloads(&[(group, &record)], Priority::Foreground).await.remove(0)?;
+    let write = SegmentWrite {
+        group: group.clone(),
+        lifetime: Lifetime::Long,
+        payload: Payload { id, checksum, data },
+    };
+    let holders: Vec<_> = payload.locations.iter().filter_map(|copy| copy.holder()).collect();
+    let copies = node.replicate(shard, &[write], missing_count, &holders).await?;
+    payload.locations.extend(copies.into_iter().flatten());
+    Ok(())
+}
+
+pub(crate) async fn delete_namespace(
+    node: &Arc<Node>,
+    request: &api::DeleteNamespaceRequest,
+) -> Result<api::DeleteNamespaceResponse> {
+    limits::validate_name("namespace", &request.namespace)?;
+    let prefix = GroupKey::encode_prefix(DEFAULT_TENANT, &request.namespace, "");
+    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
+    let id = resolve_request_id(node, request.request_id);
+    let command = Command::DeleteNamespace {
+        request: convert_request_id(id),
+        tenant: DEFAULT_TENANT.to_owned(),
+        namespace: request.namespace.clone(),
+    };
+    if let WriteOutcome::Applied { .. } = propose_write(node, &shard, id, &command).await? {
+        let end = compute_prefix_end(&prefix).into();
+        node.dram.evict_range(&KeyRange { start: prefix.into(), end });
+    }
+    Ok(api::DeleteNamespaceResponse {})
+}

@@ -1,0 +1,93 @@
+//! Requests that describe, list or move groups.
+
+use std::sync::Arc;
+
+use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Result, ShardId, Tier, api, limits};
+use tiermem_shard::{DurableTier, GroupRecord, query};
+
+use crate::node::Node;
+
+pub(super) fn get_serving_tier(node: &Node, group: &GroupKey, record: &GroupRecord) -> Tier {
+    match record.placement.tier {
+        _ if node.dram.is_resident(group) => Tier::Dram,
+        DurableTier::Nvme => Tier::Nvme,
+        DurableTier::Archive => Tier::Archive,
+    }
+}
+
+fn resolve_group(namespace: &str, group: &str) -> Result<GroupKey> {
+    limits::validate_group(namespace, group)?;
+    Ok(GroupKey::new(DEFAULT_TENANT, namespace, group))
+}
+
+pub(crate) async fn stat(node: &Node, request: &api::StatRequest) -> Result<api::StatResponse> {
+    let group = resolve_group(&request.namespace, &request.group)?;
+    let shard = node.find_led_shard(&group)?;
+    let snapshot = shard.take_linearizable_snapshot().await?;
+    let Some(record) = node.check_index(query::get_group(&snapshot.rows, &group))? else {
+        return Ok(api::StatResponse::default());
+    };
+    let last_access_time = match shard.get_leadership() {
+        Ok(leadership) => leadership.get_last_access_time(&group, &record),
+        Err(_) => record.placement.last_access_time,
+    };
+    Ok(api::StatResponse {
+        version: record.version,
+        tier: get_serving_tier(node, &group, &record).into(),
+        object_count: record.object_count,
+        logical_bytes: record.logical_bytes,
+        idle_time_us: node.get_aging_time().duration_since(last_access_time).as_micros() as u64,
+        fresh_bytes: record.usage.fresh_bytes,
+        warm_bytes: record.usage.warm_bytes,
+        cold_bytes: record.usage.cold_bytes,
+        archive_move_count: record.placement.move_count,
+        dram_move_count: node.dram.count_moves(&group),
+    })
+}
+
+pub(crate) async fn move_group(
+    node: &Arc<Node>,
+    request: &api::MoveRequest,
+) -> Result<api::MoveResponse> {
+    let group = resolve_group(&request.namespace, &request.group)?;
+    if request.tier() == Tier::Unspecified {
+        let message = format!("tier is {}; it must be DRAM, NVME or ARCHIVE", request.tier);
+        return Err(Error::invalid_argument(message));
+    }
+    let shard = node.find_led_shard(&group)?;
+    // A deposed leader must not answer from its old state.
+    shard.take_linearizable_snapshot().await?;
+    shard.get_leadership()?.move_group(group, request.tier()).await?;
+    Ok(api::MoveResponse {})
+}
+
+pub(crate) async fn list_groups(
+    node: &Node,
+    request: &api::ListGroupsRequest,
+) -> Result<api::NamePage> {
+    let api::ListGroupsRequest { namespace, prefix, cursor, limit } = request;
+    limits::validate_name("namespace", namespace)?;
+    limits::validate_bound("group", prefix)?;
+    limits::validate_bound("group", cursor)?;
+    let limit = limits::resolve_page_length(*limit)?;
+    let key = GroupKey::encode_prefix(DEFAULT_TENANT, namespace, "");
+    let shard = node.get_led_shard(node.get_map().find_shard(&key))?;
+    let rows = shard.take_linearizable_snapshot().await?.rows;
+    node.check_index(query::list_groups(&rows, DEFAULT_TENANT, namespace, prefix, cursor, limit))
+}
+
+pub(crate) async fn list_namespaces(
+    node: &Node,
+    shard: ShardId,
+    request: &api::ListNamespacesRequest,
+) -> Result<api::NamePage> {
+    let api::ListNamespacesRequest { prefix, cursor, limit, .. } = request;
+    limits::validate_bound("namespace", prefix)?;
+    limits::validate_bound("namespace", cursor)?;
+    let limit = limits::resolve_page_length(*limit)?;
+    if node.get_map().data_shards().all(|(id, _)| id != shard) {
+        return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
+    }
+    let rows = node.get_led_shard(shard)?.take_linearizable_snapshot().await?.rows;
+    node.check_index(query::list_namespaces(&rows, DEFAULT_TENANT, prefix, cursor, limit))
+}

@@ -1,0 +1,31 @@
+//! The data path of a shard leader.
+
+mod commit;
+mod fetch;
+mod group;
+mod pins;
+mod read;
+mod replicate;
+mod upload;
+
+pub(crate) use commit::delete_namespace;
+pub(crate) use group::{list_groups, list_namespaces, move_group, stat};
+pub(crate) use pins::{HOLD_PERIOD, PackPins};
+pub use read::DataStream;
+pub(crate) use read::{read_inline, read_stream};
+pub use upload::CommitUpload;
+
+use std::time::Duration;
+
+use tiermem_storage::scheduler::Priority;
+
+/// The timeout of a peer call that moves `bytes` of payloads.
+fn compute_transfer_timeout(bytes: u64, priority: Priority) -> Duration {
+    let base = Duration::from_secs(if priority == Priority::Foreground { 5 } else { 30 });
+    base + Duration::from_micros(bytes)
+}
+
+/// The time after which a transfer of `bytes` is also tried elsewhere: `base` plus 10 ms a MB.
+fn compute_hedge_delay(base: Duration, bytes: u64) -> Duration {
+    base + Duration::from_micros(bytes / 100)
+}

@@ -1,0 +1,84 @@
+//! Delays the deletion of files that a long read or upload uses. No guarantee depends on it: an
+//! operation that loses a file fails or restarts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_proto::{FileId, Location, NodeId, PackId, SegmentId};
+use tiermem_storage::Tasks;
+use tokio::time::Instant;
+
+use crate::node::{CALL_TIMEOUT, Node};
+use crate::peer::{MemberRequest, Response};
+
+/// A file is kept for this long after its last write or hold.
+pub(crate) const HOLD_PERIOD: Duration = Duration::from_secs(4);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The packs that reads on this node use, with the time of their last hold.
+#[derive(Default)]
+pub(crate) struct PackPins(Mutex<BTreeMap<PackId, Instant>>);
+
+impl PackPins {
+    pub fn is_pinned(&self, pack: PackId) -> bool {
+        self.0.lock().get(&pack).is_some_and(|time| time.elapsed() < HOLD_PERIOD)
+    }
+
+    fn hold(&self, packs: Vec<PackId>) {
+        let mut pins = self.0.lock();
+        pins.retain(|_, time| time.elapsed() < HOLD_PERIOD);
+        pins.extend(packs.into_iter().map(|pack| (pack, Instant::now())));
+    }
+}
+
+/// Holds files until it is dropped.
+pub(super) struct Pin {
+    files: Arc<Mutex<BTreeSet<FileId>>>,
+    tasks: Tasks,
+}
+
+impl Pin {
+    pub fn new<'a>(node: &Arc<Node>, locations: impl IntoIterator<Item = &'a Location>) -> Self {
+        let pin = Self { files: Arc::default(), tasks: node.tasks.create_child() };
+        pin.add(locations);
+        let (node, files) = (node.clone(), pin.files.clone());
+        pin.tasks.spawn(async move {
+            loop {
+                hold_files(&node, &files.lock());
+                tokio::time::sleep(REFRESH_INTERVAL).await;
+            }
+        });
+        pin
+    }
+
+    pub fn add<'a>(&self, locations: impl IntoIterator<Item = &'a Location>) {
+        self.files.lock().extend(locations.into_iter().map(|location| location.file));
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.tasks.stop();
+    }
+}
+
+fn hold_files(node: &Arc<Node>, files: &BTreeSet<FileId>) {
+    let mut segments: BTreeMap<NodeId, Vec<SegmentId>> = BTreeMap::new();
+    let mut packs = Vec::new();
+    for file in files {
+        match *file {
+            FileId::Segment(segment) => segments.entry(segment.node).or_default().push(segment),
+            FileId::Pack(pack) => packs.push(pack),
+        }
+    }
+    node.pack_pins.hold(packs);
+    for (holder, segments) in segments {
+        let caller = node.clone();
+        node.tasks.spawn(async move {
+            let request = MemberRequest::Hold(segments);
+            let _ = caller.call::<Response>(holder, request, CALL_TIMEOUT).await;
+        });
+    }
+}

@@ -1,0 +1,205 @@
+//! Linearizable reads: one confirmed snapshot of the index, then exactly its payload IDs.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tiermem_proto::{AgingTime, DEFAULT_TENANT, Error, GroupKey, PayloadId, Result, api, limits};
+use tiermem_shard::query::{self, Slice};
+use tiermem_storage::scheduler::Priority;
+
+use super::group::get_serving_tier;
+use super::pins::Pin;
+use crate::migration;
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+/// `ReadStream` puts up to this many bytes into its first message.
+const INLINE_BYTES: u64 = 4 << 20;
+/// A streamed read fetches this many bytes at a time, so that a cold group takes few GETs.
+const WINDOW_BYTES: u64 = 16 << 20;
+const WINDOWS_IN_FLIGHT: usize = 3;
+const MAX_RESTARTS: usize = 8;
+
+/// The data of a streamed read, in parts of at most 1 MiB.
+pub type DataStream = BoxStream<'static, Result<Bytes>>;
+
+/// Fetches the slices of one version of a group.
+struct Reader {
+    node: Arc<Node>,
+    shard: Arc<Shard>,
+    group: GroupKey,
+    touch_time: Option<AgingTime>,
+}
+
+fn measure_slices(slices: &[Slice]) -> u64 {
+    slices.iter().map(|slice| slice.range.len() as u64).sum()
+}
+
+pub(crate) async fn read_inline(
+    node: &Arc<Node>,
+    request: &api::ReadRequest,
+) -> Result<api::ReadResponse> {
+    Ok(read(node, request, false).await?.0)
+}
+
+pub(crate) async fn read_stream(
+    node: &Arc<Node>,
+    request: &api::ReadRequest,
+) -> Result<(api::ReadResponse, Option<DataStream>)> {
+    read(node, request, true).await
+}
+
+async fn read(
+    node: &Arc<Node>,
+    request: &api::ReadRequest,
+    may_stream: bool,
+) -> Result<(api::ReadResponse, Option<DataStream>)> {
+    limits::validate_read(request)?;
+    let group = GroupKey::new(DEFAULT_TENANT, &request.namespace, &request.group);
+    let shard = node.find_led_shard(&group)?;
+    let touch_time = (!request.no_touch).then(|| node.get_aging_time());
+    let reader = Reader { node: node.clone(), shard, group, touch_time };
+    for _ in 0..MAX_RESTARTS {
+        let snapshot = reader.shard.take_linearizable_snapshot().await?;
+        let plan = node.check_index(query::plan_read(&snapshot.rows, &reader.group, request))??;
+        drop(snapshot);
+        let (mut response, slices) = (plan.response, plan.slices);
+        let Some(record) = plan.group else { return Ok((response, None)) };
+        response.set_tier(get_serving_tier(node, &reader.group, &record));
+        let record_touch = |reader: &Reader| {
+            if let (Some(time), Ok(leadership)) = (touch_time, reader.shard.get_leadership()) {
+                leadership.record_touch(&reader.group, &record, time);
+            }
+        };
+        let data_bytes = measure_slices(&slices);
+        if may_stream && data_bytes > INLINE_BYTES {
+            record_touch(&reader);
+            response.streamed = true;
+            return Ok((response, Some(reader.stream(slices))));
+        }
+        let quantity = "the size of a read without ReadStream in bytes";
+        limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;
+        if let Some(parts) = reader.fetch(slices).await? {
+            record_touch(&reader);
+            fill_response(&mut response, parts.into());
+            return Ok((response, None));
+        }
+    }
+    Err(create_overwritten_error())
+}
+
+fn create_overwritten_error() -> Error {
+    Error::unavailable("the version that the read began with has been collected; read again")
+}
+
+impl Reader {
+    /// Returns the bytes of `slices`, or `None` if their version has been collected.
+    async fn fetch(&self, mut slices: Vec<Slice>) -> Result<Option<Vec<Bytes>>> {
+        let Self { node, group, .. } = self;
+        let ids: Vec<PayloadId> = slices.iter().map(|slice| slice.payload.id).collect();
+        let mut values = node.dram.get(group, &ids, self.touch_time);
+        loop {
+            let missing: Vec<usize> = (0..ids.len()).filter(|i| values[*i].is_none()).collect();
+            if missing.is_empty() {
+                let parts = values.into_iter().flatten().zip(slices);
+                let cut = |(data, slice): (Bytes, Slice)| {
+                    data.slice(slice.range.start as usize..slice.range.end as usize)
+                };
+                return Ok(Some(parts.map(cut).collect()));
+            }
+            let payloads: Vec<_> = missing.iter().map(|i| (group, &slices[*i].payload)).collect();
+            let results = node.fetch_payloads(&payloads, Priority::Foreground).await;
+            let mut copies = Vec::new();
+            for (index, result) in missing.into_iter().zip(results) {
+                let slice = &mut slices[index];
+                let error = match result {
+                    Ok(data) => {
+                        if migration::is_cached_on_read(&slice.payload) {
+                            copies.push((slice.payload.id, data.clone()));
+                        }
+                        values[index] = Some(data);
+                        continue;
+                    }
+                    Err(error) => error,
+                };
+                let current =
+                    query::get_payload(&self.shard.take_snapshot().rows, group, slice.slot);
+                match node.check_index(current)?.filter(|current| current.id == slice.payload.id) {
+                    None => return Ok(None),
+                    Some(current) if current != slice.payload => slice.payload = current,
+                    Some(_) => {
+                        let message =
+                            format!("no copy of the data of {group:?} is readable: {error}");
+                        return Err(Error::unavailable(message));
+                    }
+                }
+            }
+            if let (Some(time), false) = (self.touch_time, copies.is_empty())
+                && self.shard.get_leadership().is_ok()
+            {
+                node.dram.insert(group, copies, time);
+            }
+        }
+    }
+
+    fn stream(self, slices: Vec<Slice>) -> DataStream {
+        let pin = Pin::new(&self.node, slices.iter().flat_map(|slice| &slice.payload.locations));
+        let mut windows: Vec<Vec<Slice>> = Vec::new();
+        let mut room = 0;
+        for slice in slices {
+            let size = u64::from(slice.payload.size);
+            if size > room {
+                windows.push(Vec::new());
+                room = WINDOW_BYTES;
+            }
+            room -= size;
+            windows.last_mut().expect("a window has been added").push(slice);
+        }
+        let state = Arc::new((self, pin));
+        let fetch_window = move |window| {
+            let state = state.clone();
+            async move {
+                let parts = state.0.fetch(window).await?.ok_or_else(create_overwritten_error)?;
+                Ok::<_, Error>(stream::iter(merge_small_parts(parts)).map(Ok))
+            }
+        };
+        stream::iter(windows).map(fetch_window).buffered(WINDOWS_IN_FLIGHT).try_flatten().boxed()
+    }
+}
+
+/// Joins neighboring small parts, so that a long trace does not take a message for each.
+fn merge_small_parts(parts: Vec<Bytes>) -> Vec<Bytes> {
+    const SMALL_BYTES: usize = 16 << 10;
+    let runs = parts.chunk_by(|left, right| left.len().max(right.len()) <= SMALL_BYTES);
+    let chunks = runs.flat_map(|run| run.chunks(limits::MAX_PAYLOAD_BYTES / SMALL_BYTES));
+    chunks
+        .map(|chunk| if let [part] = chunk { part.clone() } else { chunk.concat().into() })
+        .collect()
+}
+
+/// Distributes the concatenation of `parts` over the values and records of `response`.
+fn fill_response(response: &mut api::ReadResponse, mut parts: VecDeque<Bytes>) {
+    let mut take = |length: usize| {
+        let mut joined = Vec::new();
+        while joined.len() < length {
+            let front = parts.front_mut().expect("the slices cover the response");
+            let part = front.split_to(front.len().min(length - joined.len()));
+            parts.pop_front_if(|front| front.is_empty());
+            if part.len() == length {
+                return part;
+            }
+            joined.reserve_exact(length - joined.len());
+            joined.extend_from_slice(&part);
+        }
+        joined.into()
+    };
+    let range_objects = response.ranges.iter_mut().flat_map(|range| &mut range.objects);
+    for object in response.objects.iter_mut().chain(range_objects) {
+        object.data = take(object.data_length as usize);
+    }
+    for trace in &mut response.traces {
+        trace.records = trace.record_sizes.iter().map(|size| take(*size as usize)).collect();
+    }
+}

@@ -1,0 +1,140 @@
+//! Writes durable local copies of payloads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use tiermem_control::NodeState;
+use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
+use tiermem_shard::PayloadRecord;
+use tiermem_storage::Payload;
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+
+use super::{compute_hedge_delay, compute_transfer_timeout};
+use crate::node::Node;
+use crate::peer::MemberRequest;
+use crate::raft_host::Shard;
+
+const WRITE_HEDGE_DELAY: Duration = Duration::from_millis(100);
+
+impl Node {
+    /// The members of `shard` that may take new copies, in ID order. Some may be unresponsive or
+    /// full; see [`Node::get_peer_health`].
+    pub(crate) fn list_holders(&self, shard: &Shard) -> Vec<NodeId> {
+        let (map, lost) = (self.get_map(), self.cluster.get_lost_nodes());
+        let is_usable = |id: &NodeId| match map.nodes.get(id).map(|node| node.state) {
+            Some(NodeState::Up) => !lost.contains_key(id),
+            // The control group may be unable to record that the node is back.
+            Some(NodeState::Down) => self.get_peer_health(*id).is_responsive,
+            _ => false,
+        };
+        let membership = shard.get_membership();
+        let rejoined = membership.members.iter().filter(|(_, member)| member.boot.is_some());
+        rejoined.map(|(id, _)| *id).filter(is_usable).collect()
+    }
+
+    /// Makes `holder` fetch `payloads` from their copies and write them to its own segments.
+    /// Returns the fsynced locations in order, which stay usable for `HOLD_PERIOD`.
+    pub(crate) async fn copy_payloads(
+        self: &Arc<Self>,
+        holder: NodeId,
+        payloads: Vec<(GroupKey, PayloadRecord)>,
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let request = MemberRequest::CopyPayloads { payloads, priority };
+        self.call(holder, request, compute_transfer_timeout(bytes, priority)).await
+    }
+
+    /// As [`Node::copy_payloads`], for bytes that this node has at hand.
+    pub(crate) async fn write_payloads(
+        self: &Arc<Self>,
+        holder: NodeId,
+        writes: Vec<SegmentWrite>,
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let timeout = compute_transfer_timeout(measure_writes(&writes), priority);
+        self.call(holder, MemberRequest::WritePayloads { writes, priority }, timeout).await
+    }
+
+    /// Serves [`Node::copy_payloads`].
+    pub(crate) async fn store_copies(
+        self: &Arc<Self>,
+        payloads: Vec<(GroupKey, PayloadRecord)>,
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let references: Vec<_> = payloads.iter().map(|(group, record)| (group, record)).collect();
+        let values = self.fetch_payloads(&references, priority).await;
+        let mut writes = Vec::with_capacity(payloads.len());
+        for ((group, record), data) in payloads.into_iter().zip(values) {
+            let payload = Payload { id: record.id, checksum: record.checksum, data: data? };
+            writes.push(SegmentWrite { group, lifetime: Lifetime::Long, payload });
+        }
+        Ok(self.segments.write(writes, priority).await?)
+    }
+
+    /// Writes all of `writes` to `copy_count` holders other than `excluded`, and returns the
+    /// locations of each write. A slow or failed holder is replaced by the next one.
+    pub(super) async fn replicate(
+        self: &Arc<Self>,
+        shard: &Shard,
+        writes: &[SegmentWrite],
+        copy_count: usize,
+        excluded: &[NodeId],
+    ) -> Result<Vec<Vec<Location>>> {
+        let bytes = measure_writes(writes);
+        let mut holders = self.list_holders(shard);
+        holders.retain(|holder| !excluded.contains(holder));
+        // The leader keeps a copy for its reads, and the others share the rest evenly.
+        holders.sort_by_cached_key(|holder| {
+            let health = self.get_peer_health(*holder);
+            let is_full = health.available_bytes < bytes;
+            (!health.is_responsive, is_full, *holder != self.id, self.draw_random())
+        });
+        let mut holders = holders.into_iter();
+        let write_copy = |holder| async move {
+            let locations =
+                self.write_payloads(holder, writes.to_vec(), Priority::Foreground).await?;
+            let membership = shard.get_membership();
+            let mut segments = locations.iter().filter_map(Location::segment);
+            match segments.all(|segment| membership.has_rejoined(holder, segment.boot)) {
+                true => Ok(locations),
+                false => Err(Error::unavailable(format!("node {holder} has not rejoined yet"))),
+            }
+        };
+        let mut requests: FuturesUnordered<_> =
+            holders.by_ref().take(copy_count).map(write_copy).collect();
+        let mut locations = vec![Vec::with_capacity(copy_count); writes.len()];
+        let (mut written_count, mut errors) = (0, Vec::new());
+        let hedge_delay = compute_hedge_delay(WRITE_HEDGE_DELAY, bytes);
+        while written_count < copy_count {
+            if written_count + requests.len() < copy_count {
+                return Err(summarize_errors(shard, errors));
+            }
+            match tokio::time::timeout(hedge_delay, requests.next()).await {
+                Ok(Some(Ok(copies))) => {
+                    written_count += 1;
+                    locations.iter_mut().zip(copies).for_each(|(all, copy)| all.push(copy));
+                    continue;
+                }
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) | Err(_) => {}
+            }
+            requests.extend(holders.next().map(write_copy));
+        }
+        Ok(locations)
+    }
+}
+
+fn measure_writes(writes: &[SegmentWrite]) -> u64 {
+    writes.iter().map(|write| write.payload.data.len() as u64).sum()
+}
+
+fn summarize_errors(shard: &Shard, errors: Vec<Error>) -> Error {
+    if let Some(full) = errors.iter().find(|error| error.kind() == ErrorKind::TierFull) {
+        return full.clone();
+    }
+    let causes: Vec<String> = errors.into_iter().map(|error| error.message).collect();
+    Error::unavailable(format!("shard {} cannot write three copies: {causes:?}", shard.id))
+}

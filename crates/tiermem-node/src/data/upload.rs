@@ -1,0 +1,263 @@
+//! Cuts the data of a commit into payloads and writes their copies, in bounded memory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
+use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Location, Result, api, codec};
+use tiermem_shard::{NewPayload, ObjectKind};
+use tiermem_storage::Payload;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tokio::sync::oneshot;
+
+use super::commit::{self, COPY_COUNT, PreparedCommit};
+use super::pins::Pin;
+use crate::migration;
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+/// Smaller than for values, because a read of the newest records fetches whole payloads.
+const TRACE_PAYLOAD_BYTES: usize = 256 << 10;
+const BATCH_BYTES: usize = 4 << 20;
+const MAX_BATCHES_IN_FLIGHT: usize = 4;
+/// Bounds the size of the Raft entry.
+const MAX_PAYLOAD_COUNT: u64 = 65_536;
+/// Bounds what one commit writes through to DRAM.
+const MAX_CACHED_BYTES: usize = 8 << 20;
+
+/// A put or an append.
+pub(super) struct Value {
+    pub kind: ObjectKind,
+    pub size: u64,
+    pub record_sizes: Vec<u32>,
+    pub payloads: Vec<NewPayload>,
+}
+
+/// Payloads that are written together, with the index of the value that each belongs to.
+#[derive(Default)]
+struct Batch {
+    owners: Vec<usize>,
+    writes: Vec<SegmentWrite>,
+    size: usize,
+}
+
+type WrittenBatch = (Batch, Result<Vec<Vec<Location>>>);
+
+/// A commit that is receiving its data. Dropping it before `finish` has no effect.
+pub struct CommitUpload {
+    node: Arc<Node>,
+    shard: Arc<Shard>,
+    group: GroupKey,
+    /// The request, without its data.
+    header: api::CommitRequest,
+    operation_count: u64,
+    payload_count: u64,
+    /// The puts, then the appends.
+    values: Vec<Value>,
+    /// Received bytes that have not been cut into payloads, with the index of their value.
+    received: VecDeque<(usize, Bytes)>,
+    received_bytes: usize,
+    batch: Batch,
+    in_flight: VecDeque<oneshot::Receiver<WrittenBatch>>,
+    cached: Vec<Payload>,
+    cached_bytes: usize,
+    pin: Option<Arc<Pin>>,
+}
+
+impl CommitUpload {
+    pub(crate) fn begin(node: Arc<Node>, request: &api::CommitRequest) -> Result<Self> {
+        limits::validate_commit(request)?;
+        let group = GroupKey::new(DEFAULT_TENANT, &request.namespace, &request.group);
+        let mut upload = Self {
+            shard: node.find_led_shard(&group)?,
+            node,
+            group,
+            header: request.clone(),
+            operation_count: limits::count_operations(request),
+            payload_count: 0,
+            values: Vec::new(),
+            received: VecDeque::new(),
+            received_bytes: 0,
+            batch: Batch::default(),
+            in_flight: VecDeque::new(),
+            cached: Vec::new(),
+            cached_bytes: 0,
+            pin: None,
+        };
+        for index in 0..request.puts.len() {
+            let data = std::mem::take(&mut upload.header.puts[index].data);
+            upload.add_value(commit::convert_kind(request.puts[index].kind()));
+            upload.receive(index, data);
+        }
+        for index in 0..request.appends.len() {
+            let records = std::mem::take(&mut upload.header.appends[index].records);
+            upload.add_value(ObjectKind::Trace);
+            upload.receive_records(request.puts.len() + index, records);
+        }
+        Ok(upload)
+    }
+
+    fn add_value(&mut self, kind: ObjectKind) {
+        self.values.push(Value { kind, size: 0, record_sizes: Vec::new(), payloads: Vec::new() });
+    }
+
+    fn receive(&mut self, value_index: usize, data: Bytes) {
+        self.values[value_index].size += data.len() as u64;
+        self.received_bytes += data.len();
+        if !data.is_empty() {
+            self.received.push_back((value_index, data));
+        }
+    }
+
+    fn receive_records(&mut self, value_index: usize, records: Vec<Bytes>) {
+        for record in records {
+            self.values[value_index].record_sizes.push(record.len() as u32);
+            self.receive(value_index, record);
+        }
+    }
+
+    /// Handles a `CommitPart.PutData`.
+    pub async fn add_put_data(&mut self, put_index: u32, data: Bytes) -> Result<()> {
+        let index = put_index as usize;
+        let put = get_operation(&self.header.puts, "put_index", index)?;
+        limits::validate_object_size(&put.name, self.values[index].size + data.len() as u64)?;
+        self.receive(index, data);
+        self.cut_payloads(MAX_PAYLOAD_BYTES).await
+    }
+
+    /// Handles a `CommitPart.AppendRecords`.
+    pub async fn add_records(&mut self, append_index: u32, records: Vec<Bytes>) -> Result<()> {
+        let append = get_operation(&self.header.appends, "append_index", append_index as usize)?;
+        for record in &records {
+            limits::validate_record_size(&append.name, record.len() as u64)?;
+        }
+        let index = self.header.puts.len() + append_index as usize;
+        // An append without records has already been counted once.
+        let counted = usize::from(self.values[index].record_sizes.is_empty());
+        self.operation_count += records.len().saturating_sub(counted) as u64;
+        limits::validate_operation_count(self.operation_count)?;
+        self.receive_records(index, records);
+        self.cut_payloads(MAX_PAYLOAD_BYTES).await
+    }
+
+    /// Makes the remaining payloads durable, and commits.
+    pub async fn finish(mut self) -> Result<api::CommitResponse> {
+        let request = commit::resolve_request_id(&self.node, self.header.request_id);
+        if let Err(error) = self.write_remaining_payloads().await {
+            return commit::resolve_failure(&self.node, &self.shard, request, error);
+        }
+        let Self { node, shard, group, header, values, cached, pin: _pin, .. } = self;
+        PreparedCommit { group, request, header, values, cached }.run(&node, &shard).await
+    }
+
+    async fn write_remaining_payloads(&mut self) -> Result<()> {
+        self.cut_payloads(1).await?;
+        let last = std::mem::take(&mut self.batch);
+        let last = write_batch(&self.node, &self.shard, last).await;
+        while !self.in_flight.is_empty() {
+            self.complete_oldest_batch().await?;
+        }
+        self.record_batch(last)
+    }
+
+    /// Cuts payloads while at least `min_received_bytes` are waiting.
+    async fn cut_payloads(&mut self, min_received_bytes: usize) -> Result<()> {
+        while self.received_bytes >= min_received_bytes {
+            if self.batch.size >= BATCH_BYTES {
+                self.start_batch().await?;
+            }
+            self.payload_count += 1;
+            limits::check_limit(
+                "the payload count of the commit",
+                self.payload_count,
+                MAX_PAYLOAD_COUNT,
+            )?;
+            let (owner, data) = self.take_payload_bytes();
+            let (id, checksum) = (self.node.allocate_payload_id(), codec::compute_checksum(&data));
+            let lifetime = match self.values[owner].kind {
+                ObjectKind::State | ObjectKind::Vector => Lifetime::Short,
+                ObjectKind::Blob | ObjectKind::Trace => Lifetime::Long,
+            };
+            self.batch.size += data.len();
+            self.batch.owners.push(owner);
+            let payload = Payload { id, checksum, data };
+            self.batch.writes.push(SegmentWrite { group: self.group.clone(), lifetime, payload });
+        }
+        Ok(())
+    }
+
+    /// Takes the oldest received bytes that belong to one value and fit into one payload.
+    fn take_payload_bytes(&mut self) -> (usize, Bytes) {
+        let owner = self.received[0].0;
+        let mut room = match self.values[owner].kind {
+            ObjectKind::Trace => TRACE_PAYLOAD_BYTES,
+            _ => MAX_PAYLOAD_BYTES,
+        };
+        let mut parts = Vec::new();
+        while room > 0
+            && let Some((_, data)) = self.received.front_mut().filter(|(index, _)| *index == owner)
+        {
+            let part = data.split_to(room.min(data.len()));
+            room -= part.len();
+            parts.push(part);
+            self.received.pop_front_if(|(_, data)| data.is_empty());
+        }
+        let data = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+        self.received_bytes -= data.len();
+        (owner, data)
+    }
+
+    async fn start_batch(&mut self) -> Result<()> {
+        if self.in_flight.len() >= MAX_BATCHES_IN_FLIGHT {
+            self.complete_oldest_batch().await?;
+        }
+        let pin = self.pin.get_or_insert_with(|| Arc::new(Pin::new(&self.node, []))).clone();
+        let (node, shard) = (self.node.clone(), self.shard.clone());
+        let batch = std::mem::take(&mut self.batch);
+        let (sender, receiver) = oneshot::channel();
+        self.node.tasks.spawn(async move {
+            let written = write_batch(&node, &shard, batch).await;
+            pin.add(written.1.iter().flatten().flatten());
+            let _ = sender.send(written);
+        });
+        self.in_flight.push_back(receiver);
+        Ok(())
+    }
+
+    async fn complete_oldest_batch(&mut self) -> Result<()> {
+        let Some(receiver) = self.in_flight.pop_front() else { return Ok(()) };
+        let written = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))?;
+        self.record_batch(written)
+    }
+
+    fn record_batch(&mut self, (batch, locations): WrittenBatch) -> Result<()> {
+        for ((owner, write), locations) in
+            batch.owners.into_iter().zip(batch.writes).zip(locations?)
+        {
+            let (value, payload) = (&mut self.values[owner], write.payload);
+            let (id, checksum, size) = (payload.id, payload.checksum, payload.data.len() as u32);
+            value.payloads.push(NewPayload { id, size, checksum, locations });
+            if self.cached_bytes < MAX_CACHED_BYTES && migration::is_cacheable(value.kind, size) {
+                self.cached_bytes += payload.data.len();
+                self.cached.push(payload);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn write_batch(node: &Arc<Node>, shard: &Shard, batch: Batch) -> WrittenBatch {
+    let locations = match batch.writes.is_empty() {
+        true => Ok(Vec::new()),
+        false => node.replicate(shard, &batch.writes, COPY_COUNT, &[]).await,
+    };
+    (batch, locations)
+}
+
+fn get_operation<'a, T>(operations: &'a [T], field: &str, index: usize) -> Result<&'a T> {
+    operations.get(index).ok_or_else(|| {
+        let count = operations.len();
+        Error::invalid_argument(format!("{field} is {index}, but the header has {count} of them"))
+    })
+}

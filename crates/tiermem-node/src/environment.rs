@@ -1,0 +1,58 @@
+//! The devices and settings with which a node starts.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use object_store::ObjectStore;
+use tiermem_config::Config;
+use tiermem_control::NodeInfo;
+use tiermem_proto::{BootId, Result};
+use tiermem_storage::{Tasks, disk::Disk, index::Index, log::LogStore};
+
+use crate::peer::{PeerRequest, PeerResponse, RaftBatch};
+
+/// The wall clock. No guarantee depends on it.
+pub trait Clock: Send + Sync {
+    /// Microseconds since the Unix epoch.
+    fn get_unix_time_us(&self) -> u64;
+}
+
+/// The connections to other nodes, by peer address.
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Queues `batch` for `NodeService::receive_raft`. It never blocks, and may drop the batch.
+    fn send_raft(&self, address: &str, batch: RaftBatch);
+
+    /// Calls `NodeService::handle_peer_request`, and fails with `Unavailable` if the connection
+    /// does. The caller sets the timeout by dropping the future.
+    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse>;
+}
+
+/// Everything through which a node reaches the outside.
+#[derive(Clone)]
+#[allow(missing_docs)]
+pub struct Environment {
+    pub clock: Arc<dyn Clock>,
+    pub network: Arc<dyn Network>,
+    /// The directory of segments.
+    pub disk: Arc<dyn Disk>,
+    pub index: Arc<dyn Index>,
+    pub log: Arc<dyn LogStore>,
+    pub archive: Arc<dyn ObjectStore>,
+    /// Runs all tasks of the node. A failure stops them: after `Corrupt`, the node can start again
+    /// with an empty index and log.
+    pub tasks: Tasks,
+}
+
+/// The identity and settings of one boot.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// The name and the advertised addresses.
+    pub info: NodeInfo,
+    /// Random, and never used for a second start.
+    pub boot: BootId,
+    /// The peer addresses through which a node without state finds its cluster.
+    pub seed_addresses: Vec<String>,
+    /// The configuration file.
+    pub config: Config,
+}

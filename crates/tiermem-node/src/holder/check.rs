@@ -1,0 +1,123 @@
+//! Finds missing and corrupt segments, and reports them so that the shard leaders repair them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_proto::{FileId, Result, SegmentId};
+use tiermem_shard::{Command, query};
+use tiermem_storage::StorageError;
+use tiermem_storage::scheduler::Priority;
+
+use super::{list_data_shards, list_references, propose};
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
+
+/// Compares the references of each shard with the disk, once this boot has rejoined it. From then
+/// on the shard accepts no new reference to a segment of an earlier boot.
+pub(super) async fn run_restart_check(node: Arc<Node>) {
+    let mut valid_lengths = BTreeMap::new();
+    loop {
+        for shard in list_data_shards(&node) {
+            if let Err(error) = check_shard(&node, &shard, &mut valid_lengths).await {
+                tracing::debug!(shard = %shard.id, %error, "cannot finish the segment check");
+            }
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
+
+async fn check_shard(
+    node: &Arc<Node>,
+    shard: &Shard,
+    valid_lengths: &mut BTreeMap<SegmentId, u64>,
+) -> Result<()> {
+    let snapshot = shard.take_snapshot();
+    if !snapshot.applied.membership.has_rejoined(node.id, node.boot) {
+        return Ok(());
+    }
+    let record = node.check_index(query::get_shard(&snapshot.rows))?;
+    if record.checked_boots.get(&node.id) == Some(&node.boot) {
+        return Ok(());
+    }
+    let references = list_references(node, &snapshot)?;
+    drop(snapshot);
+    let mut damaged = Vec::new();
+    for (segment, file) in references.into_iter().filter(|(segment, _)| segment.boot != node.boot) {
+        let valid_length = match valid_lengths.get(&segment) {
+            Some(length) => *length,
+            None => measure_valid_length(node, segment).await?,
+        };
+        valid_lengths.insert(segment, valid_length);
+        if valid_length < file.length {
+            damaged.push(segment);
+        }
+    }
+    if !damaged.is_empty() {
+        tracing::warn!(shard = %shard.id, count = damaged.len(), "segments are missing or torn");
+    }
+    let command = Command::FinishSegmentCheck { node: node.id, boot: node.boot, damaged };
+    propose(node, shard.id, command).await.map(drop)
+}
+
+/// The end of the last payload that the segment still has.
+async fn measure_valid_length(node: &Node, segment: SegmentId) -> Result<u64> {
+    match node.segments.read_directory(segment, Priority::Repair).await {
+        Ok(entries) => {
+            let ends =
+                entries.iter().map(|entry| entry.extent.offset + u64::from(entry.extent.size));
+            Ok(ends.max().unwrap_or(0))
+        }
+        Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => Ok(0),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Reads every closed segment once in each `scrub_interval`.
+pub(super) async fn run_scrub(node: Arc<Node>) {
+    let interval = node.config.nvme.scrub_interval;
+    let mut damaged = BTreeSet::new();
+    loop {
+        let mut segments = node.segments.list_segments();
+        segments.retain(|segment| !segment.is_open);
+        // A node that restarts often still covers all segments.
+        let start = node.draw_random() as usize % segments.len().max(1);
+        segments.rotate_left(start);
+        let pause = interval / segments.len().max(1) as u32;
+        if segments.is_empty() {
+            tokio::time::sleep(pause.min(MAX_SCRUB_PAUSE)).await;
+        }
+        for segment in segments {
+            tokio::time::sleep(pause.min(MAX_SCRUB_PAUSE * 60)).await;
+            match node.segments.verify(segment.id, Priority::Scrub).await {
+                Err(error @ StorageError::Corrupt(_)) => {
+                    tracing::warn!(%error, "the scrub found a corrupt segment");
+                    damaged.insert(FileId::Segment(segment.id));
+                }
+                // It has no effect if the segment was released and deleted in the meantime.
+                Err(StorageError::NotFound(_)) => drop(damaged.insert(FileId::Segment(segment.id))),
+                _ => {}
+            }
+            if !damaged.is_empty() && report_damage(&node, &damaged).await.is_ok() {
+                damaged.clear();
+            }
+        }
+    }
+}
+
+async fn report_damage(node: &Arc<Node>, files: &BTreeSet<FileId>) -> Result<()> {
+    for shard in list_data_shards(node) {
+        let mut referenced = Vec::new();
+        for file in files {
+            let record = node.check_index(query::get_file(&shard.take_snapshot().rows, *file))?;
+            referenced.extend(record.filter(|record| !record.is_damaged).map(|_| *file));
+        }
+        if !referenced.is_empty() {
+            propose(node, shard.id, Command::MarkDamaged(referenced)).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! Chooses sparse segments, and asks the shard leaders to move the live payloads out of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tiermem_proto::{FileId, GroupKey, SegmentId};
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::SegmentSummary;
+use tokio::time::Instant;
+
+use super::reclaim::{References, is_settled};
+use crate::node::Node;
+use crate::peer::{MemberRequest, Response};
+
+/// Most overwritten payloads die within this time, so compacting sooner copies more.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(10);
+/// The share of garbage that is tolerated in the settled segments, and in any one of them.
+const TOLERATED_GARBAGE_RATIO: f64 = 0.08;
+/// A rewrite adds padding, so a smaller gain may be none.
+const MIN_GAIN_BYTES: u64 = 32 << 10;
+/// An upper estimate of what a segment stores for each payload, beside its bytes and group key.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+const MAX_RUNNING_COUNT: usize = 16;
+const RETRY_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Compactor {
+    /// When each running compaction was requested.
+    request_times: BTreeMap<SegmentId, Instant>,
+    /// The segment bytes that one payload byte takes after a rewrite, once the directory is known.
+    expansions: BTreeMap<SegmentId, f64>,
+}
+
+/// A settled segment with references.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Candidate {
+    id: SegmentId,
+    physical_bytes: u64,
+    garbage_bytes: u64,
+}
+
+impl Candidate {
+    fn compute_garbage_ratio(&self) -> f64 {
+        self.garbage_bytes as f64 / self.physical_bytes as f64
+    }
+
+    fn is_worth_compacting(&self) -> bool {
+        self.garbage_bytes >= MIN_GAIN_BYTES
+            && self.compute_garbage_ratio() > TOLERATED_GARBAGE_RATIO
+    }
+}
+
+/// Selects the sparsest segments until the remaining garbage is tolerable.
+fn select_segments(mut candidates: Vec<Candidate>, is_nearly_full: bool) -> Vec<Candidate> {
+    let physical_bytes: u64 = candidates.iter().map(|candidate| candidate.physical_bytes).sum();
+    let tolerated_bytes = match is_nearly_full {
+        true => 0,
+        false => (physical_bytes as f64 * TOLERATED_GARBAGE_RATIO) as u64,
+    };
+    let mut garbage_bytes: u64 = candidates.iter().map(|candidate| candidate.garbage_bytes).sum();
+    candidates.retain(Candidate::is_worth_compacting);
+    candidates.sort_by(|a, b| b.compute_garbage_ratio().total_cmp(&a.compute_garbage_ratio()));
+    candidates.retain(|candidate| {
+        let is_needed = garbage_bytes > tolerated_bytes;
+        garbage_bytes -= candidate.garbage_bytes;
+        is_needed
+    });
+    candidates
+}
+
+impl Compactor {
+    pub async fn run_round(
+        &mut self,
+        node: &Arc<Node>,
+        segments: &[SegmentSummary],
+        references: &References,
+    ) {
+        self.expansions.retain(|id, _| references.contains_key(id));
+        self.request_times
+            .retain(|id, time| references.contains_key(id) && time.elapsed() < RETRY_INTERVAL);
+        let is_nearly_full =
+            node.segments.available_bytes() < node.config.nvme.capacity.as_u64() / 4;
+        let candidates = (segments.iter())
+            .filter(|s| is_settled(s) && (is_nearly_full || s.idle_time >= MIN_IDLE_TIME))
+            .filter(|segment| !self.request_times.contains_key(&segment.id))
+            .filter_map(|segment| self.assess(segment.id, segment.physical_bytes, references));
+        let selected = select_segments(candidates.collect(), is_nearly_full);
+        let free_count = MAX_RUNNING_COUNT.saturating_sub(self.request_times.len());
+        let priority = if is_nearly_full { Priority::SpaceRelief } else { Priority::Demotion };
+        let mut requests = Vec::new();
+        for Candidate { id, physical_bytes, .. } in selected.into_iter().take(free_count) {
+            // Without a directory, the scrub reports the segment, and repair empties it.
+            let entries = node.segments.read_directory(id, priority).await.unwrap_or_default();
+            let payload_bytes: u64 = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
+            let key_bytes: usize = entries.iter().map(|entry| entry.group.as_bytes().len()).sum();
+            // Each entry is stored in its batch and in the directory.
+            let overhead_bytes =
+                2 * (key_bytes as u64 + entries.len() as u64 * ENTRY_OVERHEAD_BYTES);
+            let expansion = 1.0 + overhead_bytes as f64 / payload_bytes.max(1) as f64;
+            self.expansions.insert(id, expansion);
+            if !self.assess(id, physical_bytes, references).is_some_and(|c| c.is_worth_compacting())
+            {
+                continue;
+            }
+            self.request_times.insert(id, Instant::now());
+            let groups: BTreeSet<GroupKey> = entries.into_iter().map(|entry| entry.group).collect();
+            for shard in references[&id].keys().filter_map(|shard| node.get_shard(*shard)) {
+                let groups = groups.iter().filter(|group| shard.range.contains(group.as_bytes()));
+                let (shard, file, groups) =
+                    (shard.id, FileId::Segment(id), groups.cloned().collect());
+                let request = MemberRequest::Evacuate { shard, file, groups };
+                requests.push(node.call_leader::<Response>(shard, request));
+            }
+        }
+        join_all(requests).await;
+    }
+
+    fn assess(
+        &self,
+        id: SegmentId,
+        physical_bytes: u64,
+        references: &References,
+    ) -> Option<Candidate> {
+        let live_bytes: u64 = references.get(&id)?.values().sum();
+        let rewritten_bytes = live_bytes as f64 * self.expansions.get(&id).unwrap_or(&1.0);
+        let garbage_bytes = physical_bytes.saturating_sub(rewritten_bytes as u64);
+        Some(Candidate { id, physical_bytes, garbage_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_proto::{BootId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn selects_the_sparsest_segments_until_garbage_is_tolerable() {
+        let cases: [(&str, &[u64], bool, &[u64]); 4] = [
+            ("dense", &[5, 5, 5, 5], false, &[]),
+            ("one sparse segment suffices", &[15, 90, 0, 10], false, &[1]),
+            ("sparsest first", &[50, 90, 70, 0], false, &[1, 2, 0]),
+            ("nearly full", &[15, 90, 0, 10], true, &[1, 0, 3]),
+        ];
+        for (name, garbage_percents, is_nearly_full, expected) in cases {
+            let candidates = (0..).zip(garbage_percents).map(|(sequence, percent)| Candidate {
+                id: SegmentId { node: NodeId(1), boot: BootId::default(), sequence },
+                physical_bytes: 100 << 20,
+                garbage_bytes: percent << 20,
+            });
+            let selected = select_segments(candidates.collect(), is_nearly_full);
+            let sequences: Vec<u64> = selected.iter().map(|segment| segment.id.sequence).collect();
+            assert_eq!(sequences, expected, "case: {name}");
+        }
+    }
+}

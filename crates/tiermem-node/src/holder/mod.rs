@@ -1,0 +1,55 @@
+//! The care of this node's segments: the check after a restart, the scrub, and reclamation.
+
+mod check;
+mod compaction;
+mod reclaim;
+
+use std::sync::Arc;
+
+use tiermem_consensus::Standing;
+use tiermem_proto::{BootId, FileId, NodeId, Result, SegmentId, ShardId};
+use tiermem_shard::{Command, FileRecord, Outcome, query};
+
+use crate::node::Node;
+use crate::peer::MemberRequest;
+use crate::raft_host::{Shard, ShardSnapshot};
+
+const FILE_PAGE_LENGTH: usize = 256;
+
+pub(crate) fn start(node: &Arc<Node>) {
+    node.tasks.spawn(check::run_restart_check(node.clone()));
+    node.tasks.spawn(check::run_scrub(node.clone()));
+    node.tasks.spawn(reclaim::run(node.clone()));
+}
+
+/// The replicas of data shards on this node that have state.
+fn list_data_shards(node: &Node) -> Vec<Arc<Shard>> {
+    let mut shards = node.list_shards();
+    shards.retain(|s| s.id != ShardId::CONTROL && s.get_view().standing != Standing::Empty);
+    shards
+}
+
+/// Lists the segments of this node to which `snapshot` refers.
+fn list_references(node: &Node, snapshot: &ShardSnapshot) -> Result<Vec<(SegmentId, FileRecord)>> {
+    let (boot, sequence) = (BootId([u8::MAX; 16]), u64::MAX);
+    let mut cursor = FileId::Segment(SegmentId { node: NodeId(node.id.0 - 1), boot, sequence });
+    let mut references = Vec::new();
+    loop {
+        let page = query::list_files(&snapshot.rows, Some(cursor), FILE_PAGE_LENGTH);
+        let page = node.check_index(page)?;
+        let Some((last_file, _)) = page.last() else { return Ok(references) };
+        cursor = *last_file;
+        for (file, record) in page {
+            match file {
+                FileId::Segment(segment) if segment.node == node.id => {
+                    references.push((segment, record));
+                }
+                _ => return Ok(references),
+            }
+        }
+    }
+}
+
+async fn propose(node: &Arc<Node>, shard: ShardId, command: Command) -> Result<Outcome> {
+    node.call_leader(shard, MemberRequest::Propose(shard, command)).await
+}

@@ -1,0 +1,230 @@
+//! The state that all tasks of a cluster member share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tiermem_config::Config;
+use tiermem_control::{ClusterMap, NodeInfo};
+use tiermem_proto::{
+    AgingTime, BootId, Error, ErrorKind, GroupKey, NodeId, PayloadId, Result, ShardId,
+};
+use tiermem_storage::dram::DramTier;
+use tiermem_storage::pack::PackStore;
+use tiermem_storage::segment::{SegmentOptions, SegmentStore};
+use tiermem_storage::{StorageError, Tasks};
+use tokio::time::Instant;
+
+use crate::cluster::{ClusterRecord, ClusterView, FailureDetector};
+use crate::data::PackPins;
+use crate::peer::{MemberRequest, PeerRequest, Request, Response};
+use crate::raft_host::{Inbox, Shard, SnapshotSessions};
+use crate::{Environment, NodeOptions, cluster, holder, migration, raft_host};
+
+/// The timeout of a peer call that moves no payloads.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A peer that has been silent for longer is the last choice for reads and writes.
+const SILENCE_LIMIT: Duration = Duration::from_millis(300);
+
+/// What the latest Raft batch of a peer has shown.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PeerHealth {
+    /// The node has been heard from lately. Only a leader hears from all members of its shard.
+    pub is_responsive: bool,
+    /// The space for foreground writes on its NVMe tier.
+    pub available_bytes: u64,
+}
+
+/// A node that belongs to a cluster.
+pub(crate) struct Node {
+    pub id: NodeId,
+    pub boot: BootId,
+    pub info: NodeInfo,
+    pub config: Config,
+    pub environment: Environment,
+    pub tasks: Tasks,
+    pub cluster: ClusterView,
+    pub dram: DramTier,
+    pub segments: Arc<SegmentStore>,
+    pub packs: PackStore,
+    pub pack_pins: PackPins,
+    pub migration_counters: migration::Counters,
+    pub failure_detector: FailureDetector,
+    pub snapshot_sessions: SnapshotSessions,
+    pub inbox: Inbox,
+    /// The replicas on this node, the control group included.
+    pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
+    /// Every shard of which this boot has had a replica, and so may have stored payloads.
+    pub served_shards: Mutex<BTreeSet<ShardId>>,
+    peer_contacts: Mutex<BTreeMap<NodeId, (Instant, u64)>>,
+    next_payload_sequence: AtomicU64,
+    random: Mutex<StdRng>,
+}
+
+impl Node {
+    /// Opens the tiers and replicas, and starts the background tasks.
+    pub async fn start(
+        options: NodeOptions,
+        environment: Environment,
+        record: ClusterRecord,
+    ) -> Result<Arc<Self>, StorageError> {
+        let NodeOptions { info, boot, config, .. } = options;
+        let (id, tasks) = (record.node_id, environment.tasks.clone());
+        let capacity_bytes = config.nvme.capacity.as_u64();
+        let segment_options = SegmentOptions { node: id, boot, capacity_bytes };
+        let segments =
+            SegmentStore::open(environment.disk.clone(), segment_options, &tasks).await?;
+        let (inbox, receiver) = tokio::sync::mpsc::unbounded_channel();
+        let seed = std::array::from_fn(|index| boot.0[index % boot.0.len()]);
+        let node = Arc::new(Self {
+            id,
+            boot,
+            info,
+            dram: DramTier::new(config.dram.capacity.as_u64()),
+            segments,
+            packs: PackStore::new(environment.archive.clone(), record.map.cluster_id),
+            cluster: ClusterView::new(record, environment.index.clone()),
+            config,
+            environment,
+            tasks,
+            pack_pins: PackPins::default(),
+            migration_counters: migration::Counters::default(),
+            failure_detector: FailureDetector::default(),
+            snapshot_sessions: SnapshotSessions::default(),
+            inbox,
+            shards: RwLock::default(),
+            served_shards: Mutex::default(),
+            peer_contacts: Mutex::default(),
+            next_payload_sequence: AtomicU64::new(0),
+            random: Mutex::new(StdRng::from_seed(seed)),
+        });
+        raft_host::start(&node, receiver)?;
+        cluster::start(&node);
+        holder::start(&node);
+        migration::start(&node);
+        Ok(node)
+    }
+
+    /// The newest cluster map that this node has seen.
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.cluster.get_map()
+    }
+
+    pub fn get_unix_time_us(&self) -> u64 {
+        self.environment.clock.get_unix_time_us()
+    }
+
+    pub fn get_aging_time(&self) -> AgingTime {
+        self.get_map().clock.convert(self.get_unix_time_us())
+    }
+
+    pub fn draw_random(&self) -> u64 {
+        self.random.lock().random()
+    }
+
+    pub fn allocate_payload_id(&self) -> PayloadId {
+        let sequence = self.next_payload_sequence.fetch_add(1, Ordering::Relaxed);
+        PayloadId { boot: self.boot, sequence }
+    }
+
+    pub fn get_shard(&self, id: ShardId) -> Option<Arc<Shard>> {
+        self.shards.read().get(&id).cloned()
+    }
+
+    pub fn list_shards(&self) -> Vec<Arc<Shard>> {
+        self.shards.read().values().cloned().collect()
+    }
+
+    /// The replica of `id`, if this node believes that it leads; otherwise `NotLeader`.
+    pub fn get_led_shard(&self, id: ShardId) -> Result<Arc<Shard>> {
+        let shard = self.get_shard(id).ok_or_else(|| Error::not_leader(None))?;
+        match shard.get_leader() {
+            Some(leader) if leader == self.id => Ok(shard),
+            leader => Err(Error::not_leader(leader)),
+        }
+    }
+
+    /// As [`Node::get_led_shard`], for the shard that owns `group`.
+    pub fn find_led_shard(&self, group: &GroupKey) -> Result<Arc<Shard>> {
+        self.get_led_shard(self.get_map().find_shard(group.as_bytes()))
+    }
+
+    /// Passes on the result of an index read. An error stops the node, which then discards its
+    /// metadata and catches up from its peers.
+    pub fn check_index<T>(&self, result: Result<T, StorageError>) -> Result<T> {
+        result.map_err(|error| {
+            self.tasks.fail(error.clone());
+            Error::unavailable(format!("the index of node {:?} failed: {error}", self.info.name))
+        })
+    }
+
+    pub fn record_contact(&self, peer: NodeId, available_bytes: u64) {
+        self.peer_contacts.lock().insert(peer, (Instant::now(), available_bytes));
+    }
+
+    pub fn get_peer_health(&self, peer: NodeId) -> PeerHealth {
+        if peer == self.id {
+            let available_bytes = self.segments.available_bytes();
+            return PeerHealth { is_responsive: true, available_bytes };
+        }
+        let contact = self.peer_contacts.lock().get(&peer).copied();
+        PeerHealth {
+            is_responsive: contact.is_some_and(|(time, _)| time.elapsed() <= SILENCE_LIMIT),
+            available_bytes: contact.map_or(self.config.nvme.capacity.as_u64(), |(_, bytes)| bytes),
+        }
+    }
+
+    /// Calls a member of the cluster, which may be this node. After an error, the call may or may
+    /// not have taken effect.
+    pub async fn call<T: TryFrom<Response, Error: Into<Error>>>(
+        self: &Arc<Self>,
+        to: NodeId,
+        request: MemberRequest,
+        timeout: Duration,
+    ) -> Result<T> {
+        let call = async {
+            if to == self.id {
+                return self.handle_member_request(request).await;
+            }
+            let map = self.get_map();
+            let peer = map.nodes.get(&to);
+            let peer = peer.ok_or_else(|| Error::unavailable(format!("node {to} is unknown")))?;
+            let request = PeerRequest(Request::Member { cluster_id: map.cluster_id, to, request });
+            Ok(self.environment.network.call(&peer.info.peer_address, request).await?.0)
+        };
+        let response = tokio::time::timeout(timeout, call).await.map_err(|_| {
+            Error::unavailable(format!("node {to} did not answer within {timeout:?}"))
+        })??;
+        T::try_from(response).map_err(Into::into)
+    }
+
+    /// Calls the leader of `shard`. It tries each desired replica at most once, and follows hints.
+    pub async fn call_leader<T: TryFrom<Response, Error: Into<Error>>>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: MemberRequest,
+    ) -> Result<T> {
+        let replicas = self.get_map().shards.get(&shard).map(|shard| shard.replicas.clone());
+        let mut remaining = replicas.unwrap_or_default();
+        let mut hint = self.get_shard(shard).and_then(|shard| shard.get_leader());
+        let mut last_error = Error::not_leader(None);
+        let mut tried = Vec::new();
+        while let Some(target) = hint.take().or(remaining.first().copied()) {
+            remaining.retain(|node| *node != target);
+            tried.push(target);
+            match self.call(target, request.clone(), CALL_TIMEOUT).await {
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::NotLeader | ErrorKind::Unavailable) =>
+                {
+                    hint = error.leader().filter(|leader| !tried.contains(leader));
+                    last_error = error;
+                }
+                result => return result,
+            }
+        }
+        Err(Error::unavailable(format!("shard {shard} has no reachable leader: {last_error}")))
+    }
+}

@@ -1,0 +1,301 @@
+//! The one task that owns all replicas. Each round takes all waiting inputs, and produces one log
+//! write and one message batch for each peer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tiermem_consensus::{AppliedState, Envelope, TICK_INTERVAL};
+use tiermem_proto::{Error, NodeId, ShardId};
+use tiermem_shard::Outcome;
+use tiermem_storage::Result;
+use tiermem_storage::log::{LogWrite, StoredLog};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::MissedTickBehavior;
+
+use super::hosted::{HostedReplica, Reply};
+use super::layout::{self, KeyspaceId, ReplicaRow};
+use super::log_writer::{LogBatch, run_index_flusher, run_log_writer};
+use super::{ShardSnapshot, snapshot};
+use crate::node::Node;
+use crate::peer::RaftBatch;
+
+const MAX_INPUTS_PER_ROUND: usize = 1024;
+
+pub(crate) type Inbox = UnboundedSender<Input>;
+
+pub(crate) enum Input {
+    Messages(NodeId, Vec<(ShardId, Envelope)>),
+    Propose(ShardId, Bytes, Reply<Outcome>),
+    Read(ShardId, Reply<ShardSnapshot>),
+    /// The log updates with these tokens are durable.
+    Persisted(Vec<(ShardId, (u64, u64))>),
+    /// The index files hold these applied indexes.
+    Flushed(Vec<(ShardId, u64)>),
+    Downloaded(ShardId, KeyspaceId, Result<AppliedState, Error>),
+}
+
+struct EventLoop {
+    node: Arc<Node>,
+    replicas: BTreeMap<ShardId, HostedReplica>,
+    /// The configuration indexes at which replicas were removed from this node.
+    tombstones: BTreeMap<ShardId, u64>,
+    last_keyspace: KeyspaceId,
+    /// The replicas that may have output.
+    changed: BTreeSet<ShardId>,
+    outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
+    log_batch: LogBatch,
+    log_writer: UnboundedSender<LogBatch>,
+}
+
+/// Opens the stored replicas and starts their tasks.
+pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Result<()> {
+    let index = node.environment.index.snapshot();
+    let (rows, keyspaces) = (ReplicaRow::load_all(&*index)?, layout::list_keyspaces(&*index)?);
+    let mut logs = node.environment.log.load()?;
+    let (log_writer, batches) = unbounded_channel();
+    let mut event_loop = EventLoop {
+        node: node.clone(),
+        replicas: BTreeMap::new(),
+        tombstones: BTreeMap::new(),
+        last_keyspace: keyspaces.last().copied().unwrap_or_default(),
+        changed: BTreeSet::new(),
+        outgoing: BTreeMap::new(),
+        log_batch: LogBatch::default(),
+        log_writer,
+    };
+    for keyspace in keyspaces {
+        if rows.values().all(|row| row.keyspace != keyspace) {
+            event_loop.discard_keyspace(keyspace);
+        }
+    }
+    let map = node.get_map();
+    for (id, row) in rows {
+        event_loop.tombstones.insert(id, row.tombstone_index);
+        if row.applied.index > 0 {
+            let mut hosted =
+                HostedReplica::open(node, id, row, logs.remove(&id).unwrap_or_default());
+            if map.shards.get(&id).is_some_and(|shard| shard.replicas[0] == node.id) {
+                hosted.replica.campaign();
+            }
+            event_loop.replicas.insert(id, hosted);
+        }
+    }
+    for (id, log) in logs {
+        // Entries are of no use without the state that they continue, but the vote still counts.
+        event_loop.create_empty_replica(id, StoredLog { entries: Vec::new(), ..log });
+    }
+    spawn_essential(node, run_log_writer(node.clone(), batches));
+    spawn_essential(node, run_index_flusher(node.clone()));
+    spawn_essential(node, event_loop.run(inputs));
+    Ok(())
+}
+
+/// Runs a task whose failure stops the node.
+fn spawn_essential(node: &Node, task: impl Future<Output = Result<()>> + Send + 'static) {
+    let tasks = node.tasks.clone();
+    node.tasks.spawn(async move {
+        if let Err(error) = task.await {
+            tasks.fail(error);
+        }
+    });
+}
+
+impl EventLoop {
+    async fn run(mut self, mut receiver: UnboundedReceiver<Input>) -> Result<()> {
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut inputs = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.tick(),
+                _ = receiver.recv_many(&mut inputs, MAX_INPUTS_PER_ROUND) => {}
+                () = std::future::ready(()), if !self.changed.is_empty() => {}
+            }
+            for input in inputs.drain(..) {
+                self.handle_input(input)?;
+            }
+            self.process_changed_replicas()?;
+            // Lets the woken tasks run, so that the next round finds a larger batch.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn tick(&mut self) {
+        let map = self.node.get_map();
+        for (id, hosted) in &mut self.replicas {
+            hosted.tick(&self.node, &map);
+            self.changed.insert(*id);
+        }
+    }
+
+    fn get_replica(&mut self, id: ShardId) -> Option<&mut HostedReplica> {
+        self.changed.insert(id);
+        self.replicas.get_mut(&id)
+    }
+
+    fn create_empty_replica(&mut self, id: ShardId, log: StoredLog) {
+        let tombstone_index = self.tombstones.get(&id).copied().unwrap_or(0);
+        let row = ReplicaRow { tombstone_index, ..ReplicaRow::default() };
+        self.replicas.insert(id, HostedReplica::open(&self.node, id, row, log));
+    }
+
+    fn handle_input(&mut self, input: Input) -> Result<()> {
+        let node = self.node.clone();
+        match input {
+            Input::Messages(from, messages) => {
+                for (id, envelope) in messages {
+                    if !self.replicas.contains_key(&id)
+                        && envelope.creates_replica(self.tombstones.get(&id).copied().unwrap_or(0))
+                    {
+                        self.create_empty_replica(id, StoredLog::default());
+                    }
+                    if let Some(hosted) = self.get_replica(id) {
+                        hosted.replica.receive(from, envelope);
+                    }
+                }
+            }
+            Input::Propose(id, data, reply) => match self.get_replica(id) {
+                Some(hosted) => hosted.queue_proposal(data, reply),
+                None => drop(reply.send(Err(Error::not_leader(None)))),
+            },
+            Input::Read(id, reply) => {
+                if let Some(hosted) = self.get_replica(id) {
+                    hosted.request_read(&node, reply);
+                }
+            }
+            Input::Persisted(tokens) => {
+                for (id, token) in tokens {
+                    if let Some(hosted) = self.get_replica(id) {
+                        hosted.replica.confirm_update(token);
+                    }
+                }
+            }
+            Input::Flushed(indexes) => {
+                let retained_bytes = node.config.cluster.log_retention.as_u64();
+                for (id, index) in indexes {
+                    let index =
+                        index.min(node.snapshot_sessions.get_oldest_index(id).unwrap_or(index));
+                    let hosted = self.get_replica(id);
+                    if let Some(first_index) =
+                        hosted.and_then(|hosted| hosted.replica.truncate_log(index, retained_bytes))
+                    {
+                        // A restart takes the term of the entry before the first from the log.
+                        self.log_batch.writes.push((id, LogWrite::TruncateBefore(first_index - 1)));
+                    }
+                }
+            }
+            Input::Downloaded(id, keyspace, result) => {
+                // Output that was produced before the snapshot refers to the old rows.
+                self.process_replica(id)?;
+                let mut unused_keyspace = keyspace;
+                if let Some(hosted) = self.get_replica(id) {
+                    hosted.is_downloading = false;
+                    match result {
+                        Ok(state) => {
+                            unused_keyspace = hosted.install_snapshot(&node, keyspace, state)
+                        }
+                        Err(error) => tracing::debug!(shard = %id, %error, "cannot get a snapshot"),
+                    }
+                }
+                self.discard_keyspace(unused_keyspace);
+                self.process_replica(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends and logs the output of all replicas first, so that the peers and the disk work while
+    /// this node applies entries.
+    fn process_changed_replicas(&mut self) -> Result<()> {
+        let mut pending = Vec::new();
+        for id in std::mem::take(&mut self.changed) {
+            pending.extend(self.collect_output(id)?.map(|output| (id, output)));
+        }
+        self.dispatch();
+        for (id, output) in pending {
+            self.complete_output(id, output)?;
+        }
+        self.dispatch();
+        Ok(())
+    }
+
+    fn process_replica(&mut self, id: ShardId) -> Result<()> {
+        self.collect_output(id)?.map_or(Ok(()), |output| self.complete_output(id, output))
+    }
+
+    /// Polls a replica, and queues its messages and its log update.
+    fn collect_output(&mut self, id: ShardId) -> Result<Option<tiermem_consensus::Output>> {
+        let Some(hosted) = self.replicas.get_mut(&id) else { return Ok(None) };
+        hosted.submit_proposals(&self.node);
+        let mut output = hosted.replica.poll()?;
+        for (to, envelope) in output.messages.drain(..) {
+            self.outgoing.entry(to).or_default().push((id, envelope));
+        }
+        if let Some(update) = output.log_update.take() {
+            self.log_batch.add_update(id, update);
+        }
+        Ok(Some(output))
+    }
+
+    fn complete_output(&mut self, id: ShardId, output: tiermem_consensus::Output) -> Result<()> {
+        let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
+        hosted.apply(&self.node, output.commands)?;
+        if hosted.replica.has_output() {
+            self.changed.insert(id);
+        }
+        if let Some(tombstone_index) = output.removal_index {
+            self.remove_replica(id, tombstone_index);
+        } else if let Some(source) = output.snapshot_source.filter(|_| !hosted.is_downloading) {
+            hosted.is_downloading = true;
+            self.last_keyspace.0 += 1;
+            let (node, keyspace) = (self.node.clone(), self.last_keyspace);
+            self.node.tasks.spawn(async move {
+                let result = snapshot::download(&node, id, source, keyspace).await;
+                let _ = node.inbox.send(Input::Downloaded(id, keyspace, result));
+            });
+        }
+        Ok(())
+    }
+
+    fn dispatch(&mut self) {
+        if !self.log_batch.writes.is_empty() {
+            let _ = self.log_writer.send(std::mem::take(&mut self.log_batch));
+        }
+        if self.outgoing.is_empty() {
+            return;
+        }
+        let (node, map) = (&self.node, self.node.get_map());
+        let (cluster_id, available_bytes) = (map.cluster_id, node.segments.available_bytes());
+        for (to, messages) in std::mem::take(&mut self.outgoing) {
+            if let Some(peer) = map.nodes.get(&to) {
+                let batch = RaftBatch { cluster_id, from: node.id, to, available_bytes, messages };
+                node.environment.network.send_raft(&peer.info.peer_address, batch);
+            }
+        }
+    }
+
+    fn remove_replica(&mut self, id: ShardId, tombstone_index: u64) {
+        let Some(mut hosted) = self.replicas.remove(&id) else { return };
+        tracing::info!(shard = %id, tombstone_index, "removing the replica");
+        hosted.stop_leading(&self.node);
+        self.node.shards.write().remove(&id);
+        let tombstone_index = tombstone_index.max(hosted.row.tombstone_index);
+        self.tombstones.insert(id, tombstone_index);
+        let tombstone = ReplicaRow { tombstone_index, ..ReplicaRow::default() };
+        self.node.environment.index.write(vec![tombstone.to_row(id)]);
+        self.log_batch.needs_index_flush = true;
+        self.log_batch.writes.push((id, LogWrite::Remove));
+        hosted.shard.freeze();
+        self.discard_keyspace(hosted.row.keyspace);
+    }
+
+    fn discard_keyspace(&self, keyspace: KeyspaceId) {
+        let index = self.node.environment.index.clone();
+        spawn_essential(
+            &self.node,
+            async move { layout::delete_keyspace(&*index, keyspace).await },
+        );
+    }
+}

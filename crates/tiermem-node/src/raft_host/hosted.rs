@@ -1,0 +1,252 @@
+//! One replica within the event loop: its state machine and the callers that wait for it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tiermem_consensus::{AppliedState, CommittedCommand, Replica, ReplicaOptions};
+use tiermem_control::ClusterMap;
+use tiermem_proto::{Error, ShardId, codec};
+use tiermem_shard::Outcome;
+use tiermem_storage::index::{IndexRead, Transaction};
+use tiermem_storage::log::StoredLog;
+use tiermem_storage::{Result, StorageError};
+use tokio::sync::oneshot;
+
+use super::layout::{KeyspaceId, MAP_KEY, ReplicaRow};
+use super::shard::{Shard, ShardSnapshot, ShardView};
+use crate::migration::Leadership;
+use crate::node::Node;
+
+/// A caller stops waiting for a quorum after this many ticks.
+const MAX_WAIT_TICKS: u64 = 200;
+
+pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
+
+/// Dropping a waiter tells the caller that the outcome is unknown.
+struct Waiter<T> {
+    /// The log index of a proposal, or the round of a read.
+    position: u64,
+    start_tick: u64,
+    reply: Reply<T>,
+}
+
+pub(super) struct HostedReplica {
+    pub replica: Replica,
+    pub shard: Arc<Shard>,
+    pub row: ReplicaRow,
+    pub is_downloading: bool,
+    /// The term in which the waiters were added.
+    led_term: Option<u64>,
+    tick_count: u64,
+    queued_proposals: Vec<(Bytes, Reply<Outcome>)>,
+    proposals: VecDeque<Waiter<Outcome>>,
+    reads: VecDeque<Waiter<ShardSnapshot>>,
+}
+
+impl HostedReplica {
+    pub fn open(node: &Node, id: ShardId, row: ReplicaRow, log: StoredLog) -> Self {
+        let (seed, tombstone_index) = (node.draw_random(), row.tombstone_index);
+        let options = ReplicaOptions { node: node.id, boot: node.boot, seed, tombstone_index };
+        let mut replica = Replica::new(options, row.applied.clone(), log.hard_state, log.entries);
+        replica.set_lost_nodes(node.cluster.get_lost_nodes());
+        let range = node.get_map().shards.get(&id).map(|shard| shard.range.clone());
+        let shard = Arc::new(Shard {
+            id,
+            range: range.unwrap_or_default(),
+            inbox: node.inbox.clone(),
+            index: node.environment.index.clone(),
+            view: RwLock::new(create_view(&replica, row.keyspace, None)),
+            final_snapshot: OnceLock::new(),
+        });
+        node.shards.write().insert(id, shard.clone());
+        node.served_shards.lock().insert(id);
+        Self {
+            replica,
+            shard,
+            row,
+            is_downloading: false,
+            led_term: None,
+            tick_count: 0,
+            queued_proposals: Vec::new(),
+            proposals: VecDeque::new(),
+            reads: VecDeque::new(),
+        }
+    }
+
+    pub fn tick(&mut self, node: &Node, map: &ClusterMap) {
+        self.tick_count += 1;
+        self.replica.set_lost_nodes(node.cluster.get_lost_nodes());
+        self.replica.tick(map.shards.get(&self.shard.id).map_or(&[], |shard| &shard.replicas));
+        let oldest_tick = self.tick_count.saturating_sub(MAX_WAIT_TICKS);
+        while self.proposals.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
+        while self.reads.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
+    }
+
+    pub fn queue_proposal(&mut self, data: Bytes, reply: Reply<Outcome>) {
+        self.queued_proposals.push((data, reply));
+    }
+
+    pub fn request_read(&mut self, node: &Node, reply: Reply<ShardSnapshot>) {
+        self.observe_term(node);
+        match self.replica.request_read() {
+            Some(position) => {
+                self.reads.push_back(Waiter { position, start_tick: self.tick_count, reply });
+            }
+            None => drop(reply.send(Err(Error::not_leader(self.replica.leader())))),
+        }
+    }
+
+    /// Appends the queued proposals as one batch.
+    pub fn submit_proposals(&mut self, node: &Node) {
+        self.observe_term(node);
+        let (commands, replies): (Vec<_>, Vec<_>) = self.queued_proposals.drain(..).unzip();
+        let first_index = self.replica.propose(commands);
+        let other_leader = self.replica.leader().filter(|leader| *leader != node.id);
+        for (offset, reply) in (0..).zip(replies) {
+            match first_index {
+                Some(index) => self.proposals.push_back(Waiter {
+                    position: index + offset,
+                    start_tick: self.tick_count,
+                    reply,
+                }),
+                None => drop(reply.send(Err(Error::not_leader(other_leader)))),
+            }
+        }
+    }
+
+    /// Ends everything that belongs to a term which this replica no longer leads.
+    fn observe_term(&mut self, node: &Node) {
+        let led_term = self.replica.is_leader().then(|| self.replica.term());
+        if led_term != self.led_term {
+            tracing::debug!(shard = %self.shard.id, ?led_term, "leadership changed");
+            self.led_term = led_term;
+            self.stop_leading(node);
+        }
+    }
+
+    pub fn stop_leading(&mut self, node: &Node) {
+        self.proposals.clear();
+        self.reads.clear();
+        let leadership = self.shard.view.write().leadership.take();
+        if let Some(leadership) = leadership {
+            leadership.stop();
+            node.dram.evict_range(&self.shard.range);
+        }
+    }
+
+    /// Applies `commands`, publishes the new state, and answers the callers that waited for it.
+    pub fn apply(&mut self, node: &Arc<Node>, commands: Vec<CommittedCommand>) -> Result<()> {
+        let mut replies = Vec::new();
+        if self.replica.applied().index != self.row.applied.index {
+            let index = &node.environment.index;
+            let rows = self.row.keyspace.open(index.snapshot());
+            let mut transaction = Transaction::new(&rows);
+            for command in commands {
+                let outcome = match self.shard.id {
+                    ShardId::CONTROL => apply_control(node, &mut transaction, &command.data)?,
+                    _ => {
+                        let decoded = codec::decode(&command.data)?;
+                        Ok(tiermem_shard::apply(&mut transaction, &command.membership, decoded)?)
+                    }
+                };
+                if self.led_term == Some(command.term)
+                    && let Some(waiter) =
+                        self.proposals.pop_front_if(|w| w.position == command.index)
+                {
+                    replies.push((waiter.reply, outcome));
+                }
+            }
+            self.row.applied = self.replica.applied().clone();
+            let mut batch = self.row.keyspace.qualify(transaction.into_batch());
+            batch.push(self.row.to_row(self.shard.id));
+            index.write(batch);
+        }
+        self.observe_term(node);
+        self.publish(node);
+        for (reply, outcome) in replies {
+            let _ = reply.send(outcome);
+        }
+        let round = self.replica.completed_read_round();
+        let mut snapshot = None;
+        while let Some(waiter) = self.reads.pop_front_if(|waiter| waiter.position <= round) {
+            let snapshot = snapshot.get_or_insert_with(|| self.shard.take_snapshot());
+            let _ = waiter.reply.send(Ok(snapshot.clone()));
+        }
+        Ok(())
+    }
+
+    /// Switches to a downloaded snapshot if it is still of use, and returns the unused keyspace.
+    pub fn install_snapshot(
+        &mut self,
+        node: &Arc<Node>,
+        keyspace: KeyspaceId,
+        state: AppliedState,
+    ) -> KeyspaceId {
+        if !self.replica.install_snapshot(state.clone()) {
+            return keyspace;
+        }
+        tracing::info!(shard = %self.shard.id, index = state.index, "installed a snapshot");
+        self.row.applied = state;
+        let previous = std::mem::replace(&mut self.row.keyspace, keyspace);
+        node.environment.index.write(vec![self.row.to_row(self.shard.id)]);
+        self.observe_term(node);
+        self.publish(node);
+        previous
+    }
+
+    fn publish(&mut self, node: &Arc<Node>) {
+        let mut view = self.shard.view.write();
+        *view = create_view(&self.replica, self.row.keyspace, view.leadership.take());
+        let needs_engine = view.leadership.is_none()
+            && self.shard.id != ShardId::CONTROL
+            && self.led_term == Some(self.row.applied.term);
+        drop(view);
+        if needs_engine {
+            let leadership = Leadership::start(node.clone(), self.shard.clone());
+            self.shard.view.write().leadership = Some(leadership);
+        }
+    }
+}
+
+impl Drop for HostedReplica {
+    fn drop(&mut self) {
+        // The engine refers to the shard, so the cycle must be broken.
+        let mut view = self.shard.view.write();
+        view.leader = None;
+        let leadership = view.leadership.take();
+        drop(view);
+        drop(leadership);
+    }
+}
+
+fn create_view(
+    replica: &Replica,
+    keyspace: KeyspaceId,
+    leadership: Option<Arc<Leadership>>,
+) -> ShardView {
+    ShardView {
+        keyspace,
+        applied: replica.applied().clone(),
+        leader: replica.leader(),
+        term: replica.term(),
+        standing: replica.standing(),
+        active_voter_count: if replica.is_leader() { replica.count_active_voters() } else { 0 },
+        first_log_index: replica.first_index(),
+        leadership,
+    }
+}
+
+fn apply_control(
+    node: &Node,
+    transaction: &mut Transaction<'_>,
+    data: &[u8],
+) -> Result<Result<Outcome, Error>> {
+    let missing = || StorageError::Corrupt("the control group has no cluster map".to_owned());
+    let mut map: ClusterMap = codec::decode(&transaction.get(MAP_KEY)?.ok_or_else(missing)?)?;
+    let result = map.apply(codec::decode(data)?);
+    transaction.put(MAP_KEY, codec::encode(&map));
+    node.cluster.adopt_map(map);
+    Ok(result.map(|()| Outcome::Done))
+}

@@ -1,0 +1,148 @@
+//! The layout of the index.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `00 'c'` | The identity of the node and the cluster map |
+//! | `00 'r' shard` | A [`ReplicaRow`] |
+//! | `01 keyspace key` | A row of the state machine that uses `keyspace` |
+//!
+//! A snapshot is downloaded into a new keyspace, so one write of the replica row installs it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::AppliedState;
+use tiermem_proto::{NodeId, ShardId, codec};
+use tiermem_storage::index::{
+    Direction, Index, IndexRead, Keyspace, MemoryIndex, Transaction, WriteBatch, compute_prefix_end,
+};
+use tiermem_storage::{Result, StorageError};
+
+use super::ShardSnapshot;
+use crate::peer::Genesis;
+
+pub(crate) const CLUSTER_KEY: &[u8] = b"\0c";
+const REPLICA_PREFIX: &[u8] = b"\0r";
+const KEYSPACE_TAG: u8 = 1;
+/// The only row in the keyspace of the control group.
+pub(super) const MAP_KEY: &[u8] = b"m";
+const DELETION_BATCH_ROWS: usize = 4096;
+
+/// Names a keyspace. The default one never has rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct KeyspaceId(pub u32);
+
+impl KeyspaceId {
+    fn encode_prefix(self) -> Bytes {
+        [&[KEYSPACE_TAG][..], &self.0.to_be_bytes()].concat().into()
+    }
+
+    pub fn open(self, snapshot: Arc<dyn IndexRead>) -> Keyspace {
+        Keyspace::new(snapshot, self.encode_prefix())
+    }
+
+    /// Converts writes within this keyspace to writes of the whole index.
+    pub fn qualify(self, mut batch: WriteBatch) -> WriteBatch {
+        let prefix = self.encode_prefix();
+        for (key, _) in &mut batch {
+            *key = [&prefix[..], key].concat().into();
+        }
+        batch
+    }
+}
+
+/// A replica, or the tombstone of a removed one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ReplicaRow {
+    pub keyspace: KeyspaceId,
+    pub applied: AppliedState,
+    /// The configuration index of the latest removal, or 0.
+    pub tombstone_index: u64,
+}
+
+impl ReplicaRow {
+    fn encode_key(shard: ShardId) -> Bytes {
+        [REPLICA_PREFIX, &shard.0.to_be_bytes()].concat().into()
+    }
+
+    pub fn to_row(&self, shard: ShardId) -> (Bytes, Option<Bytes>) {
+        (Self::encode_key(shard), Some(codec::encode(self).into()))
+    }
+
+    pub fn load_all(index: &dyn IndexRead) -> Result<BTreeMap<ShardId, Self>> {
+        let rows =
+            index.scan(REPLICA_PREFIX, &compute_prefix_end(REPLICA_PREFIX), Direction::Forward);
+        rows.map(|row| {
+            let (key, value) = row?;
+            Ok((ShardId(decode_number(&key, REPLICA_PREFIX.len())?), codec::decode(&value)?))
+        })
+        .collect()
+    }
+}
+
+fn decode_number(key: &[u8], offset: usize) -> Result<u32> {
+    let bytes = key.get(offset..).and_then(|rest| rest.first_chunk());
+    let error = || StorageError::Corrupt(format!("the index key {key:?} is too short"));
+    bytes.map(|bytes| u32::from_be_bytes(*bytes)).ok_or_else(error)
+}
+
+/// Opens the state of every replica with state in a snapshot of the index of a node.
+pub fn load_replica_snapshots(
+    index: Arc<dyn IndexRead>,
+) -> Result<BTreeMap<ShardId, ShardSnapshot>> {
+    let rows = ReplicaRow::load_all(&*index)?.into_iter().filter(|(_, row)| row.applied.index > 0);
+    let open = |row: ReplicaRow| ShardSnapshot {
+        rows: row.keyspace.open(index.clone()),
+        applied: row.applied,
+    };
+    Ok(rows.map(|(shard, row)| (shard, open(row))).collect())
+}
+
+/// Lists the keyspaces that have rows.
+pub(super) fn list_keyspaces(index: &dyn IndexRead) -> Result<BTreeSet<KeyspaceId>> {
+    let mut keyspaces = BTreeSet::new();
+    let mut start = vec![KEYSPACE_TAG];
+    while let Some(row) = { index.scan(&start, &[KEYSPACE_TAG + 1], Direction::Forward).next() } {
+        let keyspace = KeyspaceId(decode_number(&row?.0, 1)?);
+        start = compute_prefix_end(&keyspace.encode_prefix());
+        keyspaces.insert(keyspace);
+    }
+    Ok(keyspaces)
+}
+
+/// Deletes the rows of a keyspace that no replica uses.
+pub(super) async fn delete_keyspace(index: &dyn Index, keyspace: KeyspaceId) -> Result<()> {
+    let mut start = keyspace.encode_prefix();
+    let end = compute_prefix_end(&start);
+    loop {
+        let batch = (index.snapshot().scan(&start, &end, Direction::Forward))
+            .take(DELETION_BATCH_ROWS)
+            .map(|row| Ok((row?.0, None)))
+            .collect::<Result<WriteBatch>>()?;
+        let Some((last_key, _)) = batch.last() else { return Ok(()) };
+        start = last_key.clone();
+        index.write(batch);
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+}
+
+/// Creates the rows of the replicas that the founder `node` starts with.
+pub(crate) fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch {
+    let empty_index = MemoryIndex::default().snapshot();
+    let mut batch = WriteBatch::new();
+    let shards = genesis.map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&node));
+    for (keyspace, (&id, shard)) in (1..).map(KeyspaceId).zip(shards) {
+        let mut transaction = Transaction::new(&*empty_index);
+        match id {
+            ShardId::CONTROL => transaction.put(MAP_KEY, codec::encode(&genesis.map)),
+            _ => tiermem_shard::initialize(&mut transaction, shard.range.clone()),
+        }
+        batch.extend(keyspace.qualify(transaction.into_batch()));
+        let founders = shard.replicas.iter().map(|id| (*id, genesis.boots[id.0 as usize - 1]));
+        let applied = AppliedState::create_initial(founders);
+        batch.push(ReplicaRow { keyspace, applied, tombstone_index: 0 }.to_row(id));
+    }
+    batch
+}

@@ -1,0 +1,18 @@
+//! Drives all replicas of a node: one event loop, one log writer, and periodic index flushes.
+//!
+//! The Raft log is the only journal of the index. Applying an entry writes to the index in memory,
+//! together with the applied position, and the log is truncated only through a flushed position.
+
+mod event_loop;
+mod hosted;
+mod layout;
+mod log_writer;
+mod shard;
+mod snapshot;
+
+pub(crate) use event_loop::{Inbox, Input, start};
+pub use layout::load_replica_snapshots;
+pub(crate) use layout::{CLUSTER_KEY, create_initial_rows};
+pub(crate) use shard::Shard;
+pub use shard::ShardSnapshot;
+pub(crate) use snapshot::SnapshotSessions;

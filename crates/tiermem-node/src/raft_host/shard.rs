@@ -1,0 +1,110 @@
+//! The handle through which other tasks use a replica.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLock;
+use tiermem_consensus::{AppliedState, Standing};
+use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
+use tiermem_shard::{Command, Outcome};
+use tiermem_storage::index::{Index, Keyspace};
+use tokio::sync::oneshot;
+
+use super::layout::KeyspaceId;
+use super::{Inbox, Input};
+use crate::migration::Leadership;
+
+/// One applied state of a replica. All of it is committed, but it may be old.
+#[derive(Clone)]
+pub struct ShardSnapshot {
+    /// The rows, for `tiermem_shard::query`. An empty replica has none.
+    pub rows: Keyspace,
+    /// The position and members, no newer than `rows`.
+    pub applied: AppliedState,
+}
+
+/// What the event loop has last published about a replica.
+#[derive(Clone)]
+pub(crate) struct ShardView {
+    pub(super) keyspace: KeyspaceId,
+    pub applied: AppliedState,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub standing: Standing,
+    pub active_voter_count: usize,
+    pub first_log_index: u64,
+    /// Present while this replica leads a data shard and has applied an entry of its term.
+    pub(super) leadership: Option<Arc<Leadership>>,
+}
+
+/// A replica on this node.
+pub(crate) struct Shard {
+    pub id: ShardId,
+    pub range: KeyRange,
+    pub(super) inbox: Inbox,
+    pub(super) index: Arc<dyn Index>,
+    pub(super) view: RwLock<ShardView>,
+    /// The last state of a removed replica, for tasks that still have this handle.
+    pub(super) final_snapshot: OnceLock<ShardSnapshot>,
+}
+
+impl Shard {
+    pub fn get_view(&self) -> ShardView {
+        self.view.read().clone()
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.view.read().leader
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.view.read().applied.membership.clone()
+    }
+
+    /// The migration engine of the current term, or `NotLeader`.
+    pub fn get_leadership(&self) -> Result<Arc<Leadership>> {
+        let view = self.view.read();
+        view.leadership.clone().ok_or_else(|| Error::not_leader(view.leader))
+    }
+
+    /// The applied state. It includes every command whose outcome this node has returned.
+    pub fn take_snapshot(&self) -> ShardSnapshot {
+        let view = self.view.read();
+        let rows = view.keyspace.open(self.index.snapshot());
+        let current = || ShardSnapshot { rows, applied: view.applied.clone() };
+        self.final_snapshot.get().cloned().unwrap_or_else(current)
+    }
+
+    /// Keeps the current state readable through this handle while its rows are deleted.
+    pub(super) fn freeze(&self) {
+        let _ = self.final_snapshot.set(self.take_snapshot());
+    }
+
+    /// Confirms the leadership, then returns a state with every write acknowledged before the call.
+    pub async fn take_linearizable_snapshot(&self) -> Result<ShardSnapshot> {
+        let (reply, receiver) = oneshot::channel();
+        let _ = self.inbox.send(Input::Read(self.id, reply));
+        receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))
+    }
+
+    /// Commits and applies a command of a data shard. After `NotLeader` it had no effect. After
+    /// `OutcomeUnknown`, or if the future is dropped, it may still be applied.
+    pub async fn propose(&self, command: &Command) -> Result<Outcome> {
+        assert_ne!(self.id, ShardId::CONTROL, "the control group takes no shard commands");
+        self.propose_encoded(codec::encode(command)).await
+    }
+
+    /// As [`Shard::propose`], for the control group.
+    pub async fn propose_control(&self, command: &tiermem_control::Command) -> Result<()> {
+        assert_eq!(self.id, ShardId::CONTROL, "a data shard takes no control commands");
+        self.propose_encoded(codec::encode(command)).await.map(drop)
+    }
+
+    async fn propose_encoded(&self, data: Vec<u8>) -> Result<Outcome> {
+        let (reply, receiver) = oneshot::channel();
+        let _ = self.inbox.send(Input::Propose(self.id, data.into(), reply));
+        receiver.await.unwrap_or_else(|_| {
+            let message = format!("shard {} lost its leader or quorum during the write", self.id);
+            Err(Error::new(ErrorKind::OutcomeUnknown, message))
+        })
+    }
+}

@@ -1,0 +1,232 @@
+//! The entry point for client requests and peer messages.
+
+use std::sync::{Arc, OnceLock};
+
+use futures::future::BoxFuture;
+use tiermem_config::Config;
+use tiermem_control::ClusterMap;
+use tiermem_proto::{Error, Result, ShardId, api};
+use tiermem_storage::StorageError;
+
+use crate::node::Node;
+use crate::peer::{
+    Genesis, MemberRequest, PeerRequest, PeerResponse, RaftBatch, Request, Response,
+};
+use crate::raft_host::Input;
+use crate::{CommitUpload, DataStream, Environment, NodeOptions, cluster, data, status};
+
+/// One boot of a node. It answers `Unavailable` until it belongs to a cluster, and `NotLeader`
+/// for the shards that it does not lead. Dropping the future of any call is safe.
+pub struct NodeService {
+    pub(crate) options: NodeOptions,
+    pub(crate) environment: Environment,
+    pub(crate) node: OnceLock<Arc<Node>>,
+    pub(crate) genesis: OnceLock<Genesis>,
+    /// Serializes the ways to become a member.
+    pub(crate) admission: tokio::sync::Mutex<()>,
+}
+
+impl NodeService {
+    /// Resumes the stored membership, or waits for `init` and asks the seeds for their cluster.
+    pub async fn start(
+        options: NodeOptions,
+        environment: Environment,
+    ) -> Result<Arc<Self>, StorageError> {
+        let service = Arc::new(Self {
+            options,
+            environment,
+            node: OnceLock::new(),
+            genesis: OnceLock::new(),
+            admission: tokio::sync::Mutex::default(),
+        });
+        service.resume_or_join().await?;
+        Ok(service)
+    }
+
+    pub(crate) fn get_node(&self) -> Result<&Arc<Node>> {
+        self.node.get().ok_or_else(|| {
+            Error::unavailable(format!(
+                "node {:?} belongs to no cluster yet; run `tiermem init`, or start it with --join",
+                self.options.info.name
+            ))
+        })
+    }
+
+    /// The configuration of this node.
+    pub fn config(&self) -> &Config {
+        &self.options.config
+    }
+
+    /// The newest cluster map that this node has seen, with the lost nodes that it knows of.
+    pub fn get_map(&self) -> Result<ClusterMap> {
+        Ok(self.get_node()?.cluster.get_map_with_lost_nodes())
+    }
+
+    /// Serves `Memory.Commit`.
+    pub async fn commit(&self, request: &api::CommitRequest) -> Result<api::CommitResponse> {
+        self.begin_commit(request)?.finish().await
+    }
+
+    /// Starts to serve `Memory.CommitStream`. It fails at once if this node does not lead.
+    pub fn begin_commit(&self, header: &api::CommitRequest) -> Result<CommitUpload> {
+        CommitUpload::begin(self.get_node()?.clone(), header)
+    }
+
+    /// Serves `Memory.Read`.
+    pub async fn read(&self, request: &api::ReadRequest) -> Result<api::ReadResponse> {
+        data::read_inline(self.get_node()?, request).await
+    }
+
+    /// Serves `Memory.ReadStream`. The stream is present if the response is `streamed`.
+    pub async fn read_stream(
+        &self,
+        request: &api::ReadRequest,
+    ) -> Result<(api::ReadResponse, Option<DataStream>)> {
+        data::read_stream(self.get_node()?, request).await
+    }
+
+    /// Serves `Memory.Stat`.
+    pub async fn stat(&self, request: &api::StatRequest) -> Result<api::StatResponse> {
+        data::stat(self.get_node()?, request).await
+    }
+
+    /// Serves `Memory.Move`.
+    pub async fn move_group(&self, request: &api::MoveRequest) -> Result<api::MoveResponse> {
+        data::move_group(self.get_node()?, request).await
+    }
+
+    /// Serves `Memory.ListGroups`.
+    pub async fn list_groups(&self, request: &api::ListGroupsRequest) -> Result<api::NamePage> {
+        data::list_groups(self.get_node()?, request).await
+    }
+
+    /// Serves `Memory.ListNamespaces` for the one shard `shard_id`.
+    pub async fn list_namespaces(
+        &self,
+        shard_id: u32,
+        request: &api::ListNamespacesRequest,
+    ) -> Result<api::NamePage> {
+        data::list_namespaces(self.get_node()?, ShardId(shard_id), request).await
+    }
+
+    /// Serves `Memory.DeleteNamespace`.
+    pub async fn delete_namespace(
+        &self,
+        request: &api::DeleteNamespaceRequest,
+    ) -> Result<api::DeleteNamespaceResponse> {
+        data::delete_namespace(self.get_node()?, request).await
+    }
+
+    /// Serves `Memory.GetRouting`.
+    pub fn get_routing(&self) -> Result<api::Routing> {
+        Ok(status::describe_routing(self.get_node()?))
+    }
+
+    /// Serves `Admin.GetNodeStatus`, except for `cpu_time_us`.
+    pub fn get_node_status(&self) -> api::NodeStatus {
+        status::describe_node(self)
+    }
+
+    /// Serves `Admin.SetTimeScale`.
+    pub async fn set_time_scale(&self, scale: f64) -> Result<()> {
+        cluster::set_time_scale(self.get_node()?, scale).await
+    }
+
+    /// Serves `Admin.DeclareLost`.
+    pub async fn declare_lost(&self, request: &api::DeclareLostRequest) -> Result<()> {
+        cluster::declare_lost(self.get_node()?, &request.names, request.accept_data_loss).await
+    }
+
+    /// Serves `Admin.Drain`.
+    pub async fn drain(&self, name: &str) -> Result<()> {
+        cluster::drain(self.get_node()?, name).await
+    }
+
+    /// Hands Raft messages to the replicas. It does not block.
+    pub fn receive_raft(&self, batch: RaftBatch) {
+        if let Some(node) = self.node.get()
+            && (batch.cluster_id, batch.to) == (node.cluster.cluster_id, node.id)
+        {
+            node.record_contact(batch.from, batch.available_bytes);
+            let _ = node.inbox.send(Input::Messages(batch.from, batch.messages));
+        }
+    }
+
+    /// Serves a call of another node.
+    pub async fn handle_peer_request(&self, request: PeerRequest) -> Result<PeerResponse> {
+        let response = match request.0 {
+            Request::Describe => Response::Description(Box::new(self.describe())),
+            Request::Bootstrap(genesis) => {
+                self.bootstrap(genesis).await.map(|()| Response::Done)?
+            }
+            Request::Join(info) => {
+                let command = tiermem_control::Command::Register(info);
+                Response::Map(cluster::submit(self.get_node()?, command).await?)
+            }
+            Request::Member { cluster_id, to, request } => {
+                let node = self.get_node()?;
+                if (cluster_id, to) != (node.cluster.cluster_id, node.id) {
+                    return Err(Error::unavailable(format!(
+                        "{} is not node {to} of cluster {cluster_id}",
+                        node.info.peer_address
+                    )));
+                }
+                node.handle_member_request(request).await?
+            }
+        };
+        Ok(PeerResponse(response))
+    }
+}
+
+impl Node {
+    /// Boxed, because serving a call can make further calls.
+    pub(crate) fn handle_member_request(
+        self: &Arc<Self>,
+        request: MemberRequest,
+    ) -> BoxFuture<'_, Result<Response>> {
+        Box::pin(async move {
+            Ok(match request {
+                MemberRequest::Heartbeat { from, info, map_version } => {
+                    Response::Heartbeat(cluster::answer_heartbeat(self, from, info, map_version))
+                }
+                MemberRequest::Control(command) => {
+                    self.get_led_shard(ShardId::CONTROL)?.propose_control(&command).await?;
+                    Response::Map(ClusterMap::clone(&self.get_map()))
+                }
+                MemberRequest::AdoptMap(map) => {
+                    self.cluster.adopt_map(map);
+                    Response::Done
+                }
+                MemberRequest::DeclareLost(lost) => {
+                    self.cluster.add_lost_nodes(lost).await?;
+                    Response::Done
+                }
+                MemberRequest::Propose(shard, command) => {
+                    Response::Outcome(self.get_led_shard(shard)?.propose(&command).await?)
+                }
+                MemberRequest::Evacuate { shard, file, groups } => {
+                    self.get_led_shard(shard)?.get_leadership()?.evacuate(file, groups);
+                    Response::Done
+                }
+                MemberRequest::WritePayloads { writes, priority } => {
+                    Response::Locations(self.segments.write(writes, priority).await?)
+                }
+                MemberRequest::CopyPayloads { payloads, priority } => {
+                    Response::Locations(self.store_copies(payloads, priority).await?)
+                }
+                MemberRequest::ReadPayloads { reads, priority } => {
+                    let reads = (reads.iter())
+                        .map(|(segment, extents)| self.segments.read(*segment, extents, priority));
+                    Response::Payloads(futures::future::join_all(reads).await)
+                }
+                MemberRequest::Hold(segments) => {
+                    self.segments.hold(&segments);
+                    Response::Done
+                }
+                MemberRequest::FetchSnapshot { shard, session, cursor } => {
+                    Response::SnapshotChunk(self.serve_snapshot_chunk(shard, session, cursor)?)
+                }
+            })
+        })
+    }
+}

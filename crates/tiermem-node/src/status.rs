@@ -1,0 +1,126 @@
+//! Describes a node to clients and operators.
+
+use tiermem_consensus::Standing;
+use tiermem_control::NodeState;
+use tiermem_proto::{NodeId, ShardId, api};
+use tiermem_shard::query;
+
+use crate::NodeService;
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+/// The name of `state` in `api::NodeStatus`.
+pub(crate) fn name_state(state: NodeState) -> &'static str {
+    match state {
+        NodeState::Up => "up",
+        NodeState::Down => "down",
+        NodeState::Draining => "draining",
+        NodeState::Lost { .. } => "lost",
+    }
+}
+
+fn convert_ids(nodes: impl IntoIterator<Item = NodeId>) -> Vec<u32> {
+    nodes.into_iter().map(|node| node.0).collect()
+}
+
+pub(crate) fn describe_routing(node: &Node) -> api::Routing {
+    let map = node.get_map();
+    let nodes = map.nodes.iter().map(|(id, record)| api::routing::Node {
+        node_id: id.0,
+        name: record.info.name.clone(),
+        endpoint: record.info.endpoint.clone(),
+    });
+    let shards = map.data_shards().map(|(id, shard)| api::routing::Shard {
+        shard_id: id.0,
+        start_key: shard.range.start.clone(),
+        end_key: shard.range.end.clone(),
+        replica_ids: convert_ids(shard.replicas.iter().copied()),
+        leader_id: node.get_shard(id).and_then(|shard| shard.get_leader()).unwrap_or_default().0,
+    });
+    api::Routing {
+        map_version: map.version,
+        cluster_time_us: node.get_unix_time_us(),
+        nodes: nodes.collect(),
+        shards: shards.collect(),
+    }
+}
+
+pub(crate) fn describe_node(service: &NodeService) -> api::NodeStatus {
+    let (info, config) = (&service.options.info, &service.options.config);
+    let mut status = api::NodeStatus {
+        name: info.name.clone(),
+        endpoint: info.endpoint.clone(),
+        peer_address: info.peer_address.clone(),
+        zone: info.zone.clone(),
+        reachable: true,
+        boot_id: service.options.boot.to_string(),
+        dram_capacity_bytes: config.dram.capacity.as_u64(),
+        nvme_capacity_bytes: config.nvme.capacity.as_u64(),
+        index_bytes: service.environment.index.disk_bytes(),
+        log_bytes: service.environment.log.disk_bytes(),
+        ..api::NodeStatus::default()
+    };
+    let Some(node) = service.node.get() else { return status };
+    let mut migrations = node.migration_counters.get_status(node);
+    for shard in node.list_shards() {
+        if let Ok(leadership) = shard.get_leadership() {
+            migrations.pending += leadership.count_pending_migrations();
+        }
+        status.replicas.push(describe_replica(node, &shard));
+    }
+    status.node_id = node.id.0;
+    status.cluster_id = node.cluster.cluster_id.to_string();
+    status.dram_bytes = node.dram.used_bytes();
+    status.nvme_bytes = node.segments.used_bytes();
+    status.archive_traffic = Some(node.packs.get_traffic());
+    status.migrations = Some(migrations);
+    let is_empty = status.nvme_bytes == 0 && status.replicas.iter().all(|r| r.applied_index == 0);
+    let state = node.get_map().nodes.get(&node.id).map_or(NodeState::Up, |record| record.state);
+    status.state = match state {
+        NodeState::Draining if is_empty => "drained",
+        _ => name_state(state),
+    }
+    .to_owned();
+    status
+}
+
+fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
+    let view = shard.get_view();
+    let membership = &view.applied.membership;
+    let mut status = api::ReplicaStatus {
+        shard_id: shard.id.0,
+        leader_id: view.leader.unwrap_or_default().0,
+        term: view.term,
+        active: view.standing == Standing::Active,
+        applied_index: view.applied.index,
+        first_log_index: view.first_log_index,
+        voter_ids: convert_ids(membership.voters.iter().copied()),
+        learner_ids: convert_ids(membership.learners()),
+        ..api::ReplicaStatus::default()
+    };
+    if view.leader != Some(node.id) {
+        return status;
+    }
+    status.active_voter_count = view.active_voter_count as u32;
+    if shard.id == ShardId::CONTROL {
+        return status;
+    }
+    let snapshot = shard.take_snapshot();
+    let Ok(record) = node.check_index(query::get_shard(&snapshot.rows)) else { return status };
+    let members = snapshot.applied.membership.members.iter();
+    let unchecked_count = members
+        .filter(|(id, member)| {
+            member.boot.is_none() || record.checked_boots.get(id) != member.boot.as_ref()
+        })
+        .count();
+    // A leader that has not started its engine yet does not know what awaits repair.
+    let repair_count = shard.get_leadership().map_or(1, |engine| engine.count_pending_repairs());
+    status.pending_repair_count =
+        unchecked_count as u64 + repair_count.max(record.damaged_file_count);
+    status.group_count = record.group_count;
+    status.fresh_bytes = record.usage.fresh_bytes;
+    status.warm_bytes = record.usage.warm_bytes;
+    status.cold_bytes = record.usage.cold_bytes;
+    status.pack_bytes = record.pack_bytes;
+    status
+}
