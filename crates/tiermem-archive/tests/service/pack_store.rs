@@ -1,0 +1,196 @@
+//! The pack store against the service, under each fault.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use tempfile::TempDir;
+use tiermem_archive::{Faults, Latency};
+use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::{BootId, Epoch, GroupKey, PackId, PayloadId, ShardId};
+use tiermem_storage::pack::{self, PackBuilder, PackStore};
+use tiermem_storage::{Extent, Payload, Result, StorageError, scheduler::Priority};
+
+use crate::fixture::{Service, generate_data, wait_until};
+
+const SHARD: ShardId = ShardId(3);
+const BOOT: BootId = BootId([7; 16]);
+
+struct TestPack {
+    id: PackId,
+    payloads: Vec<Bytes>,
+}
+
+impl TestPack {
+    fn new(ordinal: u32, payload_count: usize, payload_size: usize) -> Self {
+        let generate_payload = |index| generate_data(payload_size, index + ordinal as usize);
+        Self {
+            id: PackId { shard: SHARD, epoch: Epoch(1), boot: BOOT, ordinal },
+            payloads: (0..payload_count).map(generate_payload).collect(),
+        }
+    }
+
+    async fn upload(&self, packs: &PackStore) -> Result<u64> {
+        let mut builder = PackBuilder::default();
+        for (sequence, data) in (0..).zip(self.payloads.clone()) {
+            let id = PayloadId { boot: BOOT, sequence };
+            let payload = Payload { id, checksum: compute_checksum(&data), data };
+            builder.add(&GroupKey::new("tenant", "namespace", "group"), payload)?;
+        }
+        packs.upload(self.id, builder).await
+    }
+
+    async fn verify(&self, packs: &PackStore) -> Result<()> {
+        let describe = |(index, data): (usize, &Bytes)| Extent {
+            offset: (index * data.len()) as u64,
+            size: data.len() as u32,
+            checksum: compute_checksum(data),
+        };
+        let extents: Vec<_> = self.payloads.iter().enumerate().map(describe).collect();
+        assert!(packs.read(self.id, &extents, Priority::Foreground).await? == self.payloads);
+        let directory = packs.read_directory(self.id).await?;
+        assert!(directory.iter().map(|entry| entry.extent).eq(extents));
+        Ok(())
+    }
+}
+
+fn connect_packs(service: &Service, url: &str) -> PackStore {
+    PackStore::new(pack::connect(url, Some(&service.endpoint)).unwrap(), BOOT)
+}
+
+async fn start_service() -> (Service, PackStore) {
+    let service = Service::start().await;
+    let packs = connect_packs(&service, "s3://tiermem/some/prefix");
+    (service, packs)
+}
+
+#[track_caller]
+fn assert_unavailable<T: std::fmt::Debug>(result: Result<T>, expected_text: &str) {
+    let is_expected = matches!(&result, Err(StorageError::Unavailable(text))
+        if text.contains("archive") && text.contains(expected_text));
+    assert!(is_expected, "expected {expected_text:?}: {result:?}");
+}
+
+#[tokio::test]
+async fn intermittent_faults_are_invisible_to_the_caller() {
+    let base = Faults { seed: Some(1), ..Faults::default() };
+    let late_write_delay = Duration::from_millis(20);
+    let latency = Some(Latency { min: Duration::from_millis(5), p99: Duration::from_millis(400) });
+    let cases = [
+        ("503", Faults { unavailable_probability: 0.15, ..base.clone() }),
+        ("hang", Faults { hang_probability: 0.1, ..base.clone() }),
+        ("short body", Faults { short_body_probability: 0.2, ..base.clone() }),
+        ("late write", Faults { late_write_probability: 0.2, late_write_delay, ..base.clone() }),
+        ("latency", Faults { latency, ..base }),
+    ];
+    let run_case = async |(case_name, faults): (&str, Faults)| {
+        let (service, packs) = start_service().await;
+        service.set_faults(faults.clone()).await;
+        for ordinal in 0..12 {
+            let pack = TestPack::new(ordinal, 5, 20_000);
+            let size = pack.upload(&packs).await.expect(case_name);
+            pack.verify(&packs).await.expect(case_name);
+            assert!(packs.list_packs(SHARD).await.expect(case_name).contains(&(pack.id, size)));
+            packs.delete(pack.id).await.expect(case_name);
+        }
+        let fault_count = service.get_stats().await.injected_faults;
+        assert_eq!(fault_count > 0, faults.latency.is_none(), "case: {case_name}");
+    };
+    futures::future::join_all(cases.map(run_case)).await;
+}
+
+#[tokio::test]
+async fn outage_is_unavailable_and_loses_nothing() {
+    let hang_duration = Duration::from_secs(3600);
+    let cases = [
+        (Faults { unavailable_probability: 1.0, ..Faults::default() }, "503"),
+        (Faults { hang_probability: 1.0, hang_duration, ..Faults::default() }, "no response"),
+    ];
+    let run_case = async |(faults, expected_text): (Faults, &str)| {
+        let (service, packs) = start_service().await;
+        let (stored, new) = (TestPack::new(0, 9, 1 << 20), TestPack::new(1, 4, 1 << 20));
+        stored.upload(&packs).await.unwrap();
+        service.set_faults(faults).await;
+        tokio::join!(
+            async { assert_unavailable(stored.verify(&packs).await, expected_text) },
+            async { assert_unavailable(new.upload(&packs).await, expected_text) },
+            async { assert_unavailable(packs.list_packs(SHARD).await, expected_text) },
+            async { assert_unavailable(packs.delete(new.id).await, expected_text) },
+        );
+        service.set_faults(Faults::default()).await;
+        stored.verify(&packs).await.unwrap();
+        assert_eq!(packs.get_latency_p99(), None);
+    };
+    futures::future::join_all(cases.map(run_case)).await;
+}
+
+#[tokio::test]
+async fn permanently_short_body_is_unavailable_and_not_corrupt() {
+    let (service, packs) = start_service().await;
+    let pack = TestPack::new(0, 2, 100_000);
+    pack.upload(&packs).await.unwrap();
+    service.set_faults(Faults { short_body_probability: 1.0, ..Faults::default() }).await;
+    assert_unavailable(pack.verify(&packs).await, "GET");
+    assert!(packs.get_traffic().downloaded_bytes > 0);
+}
+
+#[tokio::test]
+async fn writes_complete_after_the_client_has_failed() {
+    let (service, packs) = start_service().await;
+    let (deleted, uploaded) = (TestPack::new(0, 1, 10), TestPack::new(1, 1, 10));
+    deleted.upload(&packs).await.unwrap();
+    let late_write_delay = Duration::from_secs(4);
+    let faults = Faults { late_write_probability: 1.0, late_write_delay, ..Faults::default() };
+    service.set_faults(faults).await;
+    tokio::join!(async { assert_unavailable(uploaded.upload(&packs).await, "PUT") }, async {
+        assert_unavailable(packs.delete(deleted.id).await, "DELETE")
+    },);
+    wait_until("late PUT", async || uploaded.verify(&packs).await.is_ok()).await;
+    let is_deleted =
+        async || matches!(deleted.verify(&packs).await, Err(StorageError::NotFound(_)));
+    wait_until("late DELETE", is_deleted).await;
+}
+
+#[tokio::test]
+async fn full_archive_refuses_uploads_until_space_is_freed() {
+    let set_capacity =
+        |config: &mut tiermem_config::EmulatorConfig| config.capacity = ByteSize::mib(20);
+    let service = Service::start_in(TempDir::new().unwrap(), set_capacity).await;
+    let packs = connect_packs(&service, "s3://tiermem");
+    let (first, second) = (TestPack::new(0, 8, 1 << 20), TestPack::new(1, 16, 1 << 20));
+    let assert_full = async || {
+        let result = second.upload(&packs).await;
+        let is_full =
+            matches!(&result, Err(StorageError::Full(text)) if text.contains("archive tier"));
+        assert!(is_full, "{result:?}");
+    };
+    first.upload(&packs).await.unwrap();
+    assert_full().await;
+    service.set_faults(Faults { full: true, ..Faults::default() }).await;
+    first.verify(&packs).await.unwrap();
+    packs.delete(first.id).await.unwrap();
+    assert_full().await;
+    service.set_faults(Faults::default()).await;
+    second.upload(&packs).await.unwrap();
+    second.verify(&packs).await.unwrap();
+}
+
+#[tokio::test]
+async fn missing_bucket_is_not_reported_as_a_lost_pack() {
+    let service = Service::start().await;
+    let (packs, pack) = (connect_packs(&service, "s3://absent"), TestPack::new(0, 1, 10));
+    assert_unavailable(pack.upload(&packs).await, "bucket does not exist");
+    assert_unavailable(pack.verify(&packs).await, "bucket does not exist");
+    assert_unavailable(packs.delete(pack.id).await, "bucket does not exist");
+    assert_unavailable(packs.list_packs(SHARD).await, "bucket does not exist");
+}
+
+#[tokio::test]
+async fn closed_port_is_unavailable() {
+    // A bound socket that does not listen keeps other processes off the port.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let endpoint = format!("http://{}", socket.local_addr().unwrap());
+    let packs = PackStore::new(pack::connect("s3://tiermem", Some(&endpoint)).unwrap(), BOOT);
+    assert_unavailable(TestPack::new(0, 1, 10).upload(&packs).await, "Connection refused");
+}
