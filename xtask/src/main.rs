@@ -1,0 +1,150 @@
+//! Development tasks: `cargo xtask test` and `cargo xtask lint`.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+/// Development tasks. They need Python 3.10 or newer, and install their Python tools in
+/// python/.venv.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Run every test: Rust, then Python.
+    Test,
+    /// Run only the Python tests.
+    TestPython {
+        /// Passed to pytest.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        pytest_arguments: Vec<String>,
+    },
+    /// Run rustfmt, clippy, ruff and mypy without changing any source file.
+    Lint,
+}
+
+fn main() -> Result<()> {
+    match Task::parse() {
+        Task::Test => {
+            run_command(create_cargo_command().args(["test", "--workspace", "--no-fail-fast"]))?;
+            test_python(&[])
+        }
+        Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
+        Task::Lint => {
+            lint_rust()?;
+            lint_python()
+        }
+    }
+}
+
+fn test_python(pytest_arguments: &[String]) -> Result<()> {
+    create_virtual_environment()?;
+    // The development profile shares its artifacts with the Rust tests.
+    run_command(
+        create_python_command("pip")
+            .args(["install", "--quiet", ".[dev]"])
+            .env("MATURIN_PEP517_ARGS", "--profile dev"),
+    )?;
+    // Unlike `python -m pytest`, the script imports the installed package and not its source.
+    run_command(
+        create_python_command("pytest")
+            .args(pytest_arguments)
+            .env("TIERMEM_BINARY", build_binary()?),
+    )
+}
+
+fn lint_rust() -> Result<()> {
+    run_command(create_cargo_command().args(["fmt", "--all", "--check"]))?;
+    let arguments = ["clippy", "--workspace", "--all-targets", "--", "-D", "warnings"];
+    run_command(create_cargo_command().args(arguments))
+}
+
+/// Needs only the source: the extension module is not built.
+fn lint_python() -> Result<()> {
+    create_virtual_environment()?;
+    let requirements = read_development_requirements()?;
+    run_command(create_python_command("pip").args(["install", "--quiet"]).args(requirements))?;
+    let whole_repository = ["--config", "pyproject.toml", ".."];
+    run_command(create_python_command("ruff").arg("check").args(whole_repository))?;
+    run_command(create_python_command("ruff").args(["format", "--check"]).args(whole_repository))?;
+    run_command(create_python_command("mypy").arg("tiermem"))
+}
+
+/// Builds `tiermem` and returns the path that Cargo reports for it.
+fn build_binary() -> Result<PathBuf> {
+    let output = create_cargo_command()
+        .args(["build", "--workspace", "--bin", "tiermem"])
+        .arg("--message-format=json-render-diagnostics")
+        .stderr(Stdio::inherit())
+        .output()
+        .context("cannot start cargo build")?;
+    ensure!(output.status.success(), "cargo build failed with {}", output.status);
+    serde_json::Deserializer::from_slice(&output.stdout)
+        .into_iter::<serde_json::Value>()
+        .find_map(|message| Some(message.ok()?["executable"].as_str()?.into()))
+        .context("cargo build reported no executable")
+}
+
+/// Reads the `dev` extra of the Python package.
+fn read_development_requirements() -> Result<Vec<String>> {
+    let path = get_python_directory().join("pyproject.toml");
+    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+    let manifest: toml::Value = toml::from_str(&text)?;
+    let requirements = ["project", "optional-dependencies", "dev"]
+        .into_iter()
+        .try_fold(&manifest, |table, key| table.get(key))
+        .with_context(|| format!("{path:?} has no project.optional-dependencies.dev"))?;
+    Ok(requirements.clone().try_into()?)
+}
+
+fn create_virtual_environment() -> Result<()> {
+    let directory = get_python_directory().join(".venv");
+    if directory.join("bin/pip").exists() {
+        return Ok(());
+    }
+    run_command(Command::new("python3").args(["-m", "venv"]).arg(directory))
+        .context("Python 3.10 or newer is needed, with its venv module (Debian: python3-venv)")
+}
+
+fn get_repository_root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is inside the repository")
+}
+
+fn get_python_directory() -> PathBuf {
+    get_repository_root().join("python")
+}
+
+fn create_cargo_command() -> Command {
+    let mut command = create_command(env!("CARGO"));
+    command.current_dir(get_repository_root());
+    command
+}
+
+/// Runs a program of the virtual environment in `python/`.
+fn create_python_command(program: &str) -> Command {
+    let mut command = create_command(get_python_directory().join(".venv/bin").join(program));
+    command.current_dir(get_python_directory());
+    command
+}
+
+/// Removes the variables that `cargo run` sets for xtask. Build scripts that track them, such as
+/// ring's, would otherwise run again whenever a plain `cargo build` and a task alternate.
+fn create_command(program: impl AsRef<Path>) -> Command {
+    let mut command = Command::new(program.as_ref());
+    for (name, _) in std::env::vars_os() {
+        let text = name.to_string_lossy();
+        if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
+            command.env_remove(&name);
+        }
+    }
+    command
+}
+
+fn run_command(command: &mut Command) -> Result<()> {
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    let description = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    eprintln!("$ {description}");
+    let status = command.status().with_context(|| format!("cannot start `{description}`"))?;
+    ensure!(status.success(), "`{description}` failed with {status}");
+    Ok(())
+}
