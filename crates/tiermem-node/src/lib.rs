@@ -21,6 +21,7 @@ mod migration;
 mod node;
 pub mod peer;
 mod raft_host;
+pub mod server;
 mod service;
 mod status;
 

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::StorageError;
 
@@ -12,6 +13,24 @@ pub(crate) fn catch_panic<T>(operation: impl FnOnce() -> T) -> Result<T, String>
         let message = payload.downcast_ref::<String>().map(String::as_str);
         message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("panic").to_owned()
     })
+}
+
+/// The calls of [`catch_recovery_panic`] in progress. Recovery uses a thread pool, so a
+/// thread-local flag would not do.
+static RECOVERY_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// As [`catch_panic`], for the recovery of files that may be corrupt.
+pub(crate) fn catch_recovery_panic<T>(operation: impl FnOnce() -> T) -> Result<T, String> {
+    RECOVERY_COUNT.fetch_add(1, Ordering::SeqCst);
+    let result = catch_panic(operation);
+    RECOVERY_COUNT.fetch_sub(1, Ordering::SeqCst);
+    result
+}
+
+/// Whether an index or a log is being opened, which turns a panic into `Corrupt`. A panic hook
+/// that ends the process must let such a panic unwind.
+pub fn is_recovering_metadata() -> bool {
+    RECOVERY_COUNT.load(Ordering::SeqCst) > 0
 }
 
 /// Classifies an I/O error of `subject`, whose files must all exist and be complete.

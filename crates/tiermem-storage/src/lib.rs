@@ -17,5 +17,6 @@ pub mod segment;
 mod tasks;
 
 pub use error::{Result, StorageError};
+pub use failure::is_recovering_metadata;
 pub use payload::{DirectoryEntry, Extent, Payload};
 pub use tasks::Tasks;

@@ -52,6 +52,11 @@ impl Tasks {
         self.failure.get().cloned()
     }
 
+    /// Whether the tasks have been stopped.
+    pub fn is_stopped(&self) -> bool {
+        self.token.is_cancelled()
+    }
+
     /// Waits until the node stops, and returns the error that stopped it.
     pub async fn wait_until_stopped(&self) -> Option<StorageError> {
         self.token.cancelled().await;

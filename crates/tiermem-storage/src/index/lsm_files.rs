@@ -9,7 +9,7 @@ use lsm_tree::config::PinningPolicy;
 use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Error, SequenceNumberCounter, Tree};
 
-use crate::failure::{catch_panic, classify_io_error};
+use crate::failure::{catch_recovery_panic, classify_io_error};
 use crate::{Result, StorageError, Tasks};
 
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
@@ -56,7 +56,7 @@ pub(super) fn open_tree(directory: &Path) -> Result<Tree> {
             .filter_block_pinning_policy(PinningPolicy::all(true))
             .open()
     };
-    let tree = catch_panic(open).map_err(|message| {
+    let tree = catch_recovery_panic(open).map_err(|message| {
         StorageError::Corrupt(format!("index {} is corrupt: {message}", directory.display()))
     })?;
     match tree.map_err(|error| classify_error(directory, error))? {

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs, read_record};
 use super::{LogStore, LogWrite, StoredLog};
-use crate::failure::catch_panic;
+use crate::failure::{catch_panic, catch_recovery_panic};
 use crate::{Result, StorageError};
 
 /// The size of one log file. Eight files start a purge, after which files are reused.
@@ -54,7 +54,7 @@ struct Health {
 impl Health {
     /// Runs a read of the files. The engine panics on some inconsistent ones.
     fn run_read<T>(&self, operation: impl FnOnce() -> raft_engine::Result<T>) -> Result<T> {
-        catch_panic(operation)
+        catch_recovery_panic(operation)
             .unwrap_or_else(|message| Err(raft_engine::Error::Corruption(message)))
             .map_err(|error| classify_error(&self.directory, error))
     }

@@ -1,0 +1,137 @@
+//! The `Admin` service.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
+use tiermem_control::{NodeRecord, NodeState};
+use tiermem_proto::api::admin_client::AdminClient;
+use tiermem_proto::api::admin_server::Admin;
+use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
+use tiermem_proto::{Error, NodeId};
+use tonic::{Request, Response, Status};
+
+use super::grpc::{Effect, Gateway, run_until_stopped};
+use super::options::derive_peer_address;
+use super::status::summarize_cluster;
+use crate::NodeService;
+use crate::status::name_state;
+
+/// A node that takes longer to report its status counts as unreachable.
+const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Admin for Gateway {
+    async fn init(&self, request: Request<api::InitRequest>) -> Reply<api::InitResponse> {
+        let (service, request) = (self.get_service()?, request.into_inner());
+        let addresses = request.endpoints.iter().map(|endpoint| derive_peer_address(endpoint));
+        let addresses: Vec<_> =
+            addresses.collect::<Result<_, _>>().map_err(Error::invalid_argument)?;
+        let init = service.init(&addresses, request.shard_count);
+        let cluster_id = run_until_stopped(&service, Effect::Possible, init).await?;
+        Ok(Response::new(api::InitResponse { cluster_id }))
+    }
+
+    async fn get_status(&self, _: Request<GetStatusRequest>) -> Reply<ClusterStatus> {
+        Ok(Response::new(collect_cluster_status(&*self.get_service()?).await))
+    }
+
+    async fn get_node_status(&self, _: Request<GetStatusRequest>) -> Reply<NodeStatus> {
+        Ok(Response::new(describe_process(&*self.get_service()?)))
+    }
+
+    async fn set_time_scale(
+        &self,
+        request: Request<api::SetTimeScaleRequest>,
+    ) -> Reply<api::SetTimeScaleResponse> {
+        let service = self.get_service()?;
+        let call = service.set_time_scale(request.get_ref().time_scale);
+        run_until_stopped(&service, Effect::Possible, call).await?;
+        Ok(Response::new(api::SetTimeScaleResponse {}))
+    }
+
+    async fn declare_lost(
+        &self,
+        request: Request<api::DeclareLostRequest>,
+    ) -> Reply<api::DeclareLostResponse> {
+        let service = self.get_service()?;
+        run_until_stopped(&service, Effect::Possible, service.declare_lost(request.get_ref()))
+            .await?;
+        Ok(Response::new(api::DeclareLostResponse {}))
+    }
+
+    async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
+        let service = self.get_service()?;
+        run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))
+            .await?;
+        Ok(Response::new(api::DrainResponse {}))
+    }
+}
+
+fn describe_process(service: &NodeService) -> NodeStatus {
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    NodeStatus { cpu_time_us: cpu_time.as_micros() as u64, ..service.get_node_status() }
+}
+
+async fn collect_cluster_status(service: &NodeService) -> ClusterStatus {
+    let (local, prices) = (describe_process(service), &service.config().prices);
+    let Ok(map) = service.get_map() else {
+        return summarize_cluster(vec![local], &BTreeMap::new(), prices);
+    };
+    let (local, cluster_id) = (&local, &map.cluster_id.to_string());
+    let nodes = map.nodes.iter().map(|(id, record)| async move {
+        let reported = match record.state {
+            _ if id.0 == local.node_id => Some(local.clone()),
+            NodeState::Lost { .. } => None,
+            _ => fetch_node_status(&record.info.endpoint).await,
+        };
+        merge_node_status(*id, record, cluster_id, reported)
+    });
+    let shards = (map.shards.iter())
+        .map(|(id, shard)| (id.0, shard.replicas.iter().map(|node| node.0).collect()))
+        .collect();
+    ClusterStatus {
+        cluster_id: cluster_id.clone(),
+        time_scale: map.clock.scale,
+        ..summarize_cluster(join_all(nodes).await, &shards, prices)
+    }
+}
+
+/// Makes one attempt on a new connection, so a stopped node costs no timeout.
+async fn fetch_node_status(endpoint: &str) -> Option<NodeStatus> {
+    let fetch = async {
+        let mut client = AdminClient::connect(format!("http://{endpoint}")).await.ok()?;
+        Some(client.get_node_status(GetStatusRequest {}).await.ok()?.into_inner())
+    };
+    tokio::time::timeout(NODE_STATUS_TIMEOUT, fetch).await.ok().flatten()
+}
+
+/// Combines the registry entry of a node with what its endpoint has reported.
+fn merge_node_status(
+    id: NodeId,
+    record: &NodeRecord,
+    cluster_id: &str,
+    reported: Option<NodeStatus>,
+) -> NodeStatus {
+    // Another node may have taken over the endpoint. One that is rejoining has no cluster ID yet.
+    let is_same_node = |status: &NodeStatus| {
+        status.name == record.info.name && ["", cluster_id].contains(&status.cluster_id.as_str())
+    };
+    let reported = reported.filter(is_same_node).unwrap_or_default();
+    let state = match record.state {
+        NodeState::Draining if reported.state == "drained" => "drained",
+        state => name_state(state),
+    };
+    NodeStatus {
+        name: record.info.name.clone(),
+        node_id: id.0,
+        endpoint: record.info.endpoint.clone(),
+        peer_address: record.info.peer_address.clone(),
+        zone: record.info.zone.clone(),
+        state: state.to_owned(),
+        ..reported
+    }
+}

@@ -1,0 +1,246 @@
+//! The data directory of a node.
+//!
+//! ```text
+//! lock         locked while a process uses the directory
+//! identity     the format version and the node name
+//! peers        the last known peer addresses, which are additional seeds
+//! segments/    the NVMe tier
+//! index/ log/  the metadata, which peers can restore
+//! quarantine/  the latest corrupt index and log, for diagnosis; safe to delete
+//! ```
+//!
+//! Invariant: the index and the log are discarded together, even across a crash.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use super::ServerError;
+
+const FORMAT_VERSION: &str = "1";
+const LOCK_FILE: &str = "lock";
+const IDENTITY_FILE: &str = "identity";
+const PEERS_FILE: &str = "peers";
+const SEGMENTS: &str = "segments";
+const INDEX: &str = "index";
+const LOG: &str = "log";
+const QUARANTINE: &str = "quarantine";
+/// Exists while the index and the log are being moved. It then becomes [`QUARANTINE`].
+const NEW_QUARANTINE: &str = "quarantine.new";
+
+/// A data directory that this process has locked.
+#[derive(Debug)]
+pub(super) struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Creates or opens the directory of the node `node_name`.
+    pub fn open(path: &Path, node_name: &str) -> Result<Self, ServerError> {
+        let map_error = |cause| ServerError::DirectoryIo { directory: path.into(), cause };
+        fs::create_dir_all(path).map_err(map_error)?;
+        let mut options = File::options();
+        let lock =
+            options.append(true).create(true).open(path.join(LOCK_FILE)).map_err(map_error)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => ServerError::DirectoryInUse(path.into()),
+            TryLockError::Error(cause) => map_error(cause),
+        })?;
+        let directory = Self { path: std::path::absolute(path).map_err(map_error)?, _lock: lock };
+        if let Some(problem) = directory.check_identity(node_name).map_err(map_error)? {
+            return Err(ServerError::DirectoryMismatch { directory: path.into(), problem });
+        }
+        directory.prepare_subdirectories().map_err(map_error)?;
+        Ok(directory)
+    }
+
+    /// The directory of the NVMe tier.
+    pub fn get_segments_path(&self) -> PathBuf {
+        self.path.join(SEGMENTS)
+    }
+
+    /// The directory of the index.
+    pub fn get_index_path(&self) -> PathBuf {
+        self.path.join(INDEX)
+    }
+
+    /// The directory of the Raft log.
+    pub fn get_log_path(&self) -> PathBuf {
+        self.path.join(LOG)
+    }
+
+    /// Reads the stored peer addresses. They are only hints, so an unreadable file has none.
+    pub fn read_peer_addresses(&self) -> Vec<String> {
+        let content = fs::read_to_string(self.path.join(PEERS_FILE)).unwrap_or_default();
+        content.lines().map(str::to_owned).collect()
+    }
+
+    /// Replaces the stored peer addresses.
+    pub fn write_peer_addresses(&self, addresses: &[String]) -> io::Result<()> {
+        self.replace_file(PEERS_FILE, &addresses.join("\n"))
+    }
+
+    /// Replaces the index and the log, which must be closed, with empty directories. Returns the
+    /// directory that now holds them in place of those of any earlier call.
+    pub fn quarantine_metadata(&self) -> Result<PathBuf, ServerError> {
+        let quarantine = || {
+            fs::create_dir_all(self.path.join(NEW_QUARANTINE))?;
+            sync_directory(&self.path)?;
+            self.prepare_subdirectories()
+        };
+        quarantine()
+            .map_err(|cause| ServerError::DirectoryIo { directory: self.path.clone(), cause })?;
+        Ok(self.path.join(QUARANTINE))
+    }
+
+    /// Returns why the directory is not that of `node_name`. It claims an unused directory.
+    fn check_identity(&self, node_name: &str) -> io::Result<Option<String>> {
+        let identity = match fs::read(self.path.join(IDENTITY_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return self.claim(node_name),
+            result => result?,
+        };
+        let identity = String::from_utf8_lossy(&identity);
+        let get_field = |key| identity.lines().find_map(|line| line.strip_prefix(key));
+        Ok(match (get_field("format_version="), get_field("node_name=")) {
+            (Some(FORMAT_VERSION), Some(name)) if name == node_name => None,
+            (Some(FORMAT_VERSION), Some(name)) => {
+                Some(format!("belongs to node {name:?}, but the node name is {node_name:?}"))
+            }
+            (Some(version), _) if version != FORMAT_VERSION => Some(format!(
+                "has format version {version}, but this program supports version {FORMAT_VERSION}"
+            )),
+            _ => Some(format!(
+                "has a damaged file `{IDENTITY_FILE}`; if it is the directory of node \
+                 {node_name:?}, restore its content {:?}",
+                format_identity(node_name)
+            )),
+        })
+    }
+
+    fn claim(&self, node_name: &str) -> io::Result<Option<String>> {
+        // The engines delete files that they do not know.
+        let names = [SEGMENTS, INDEX, LOG, QUARANTINE, NEW_QUARANTINE];
+        if let Some(name) = names.into_iter().find(|name| self.has_files(name)) {
+            return Ok(Some(format!(
+                "has files in `{name}`, but no file `{IDENTITY_FILE}`; use an empty directory"
+            )));
+        }
+        self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
+        self.path.parent().map_or(Ok(()), sync_directory)?;
+        Ok(None)
+    }
+
+    fn replace_file(&self, name: &str, content: &str) -> io::Result<()> {
+        let temporary_path = self.path.join(format!("{name}.new"));
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(content.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(temporary_path, self.path.join(name))?;
+        sync_directory(&self.path)
+    }
+
+    /// Completes a quarantine that has begun, and creates the missing subdirectories.
+    fn prepare_subdirectories(&self) -> io::Result<()> {
+        let new_quarantine = self.path.join(NEW_QUARANTINE);
+        if new_quarantine.try_exists()? {
+            for name in [LOG, INDEX] {
+                ignore_not_found(fs::rename(self.path.join(name), new_quarantine.join(name)))?;
+            }
+            ignore_not_found(fs::remove_dir_all(self.path.join(QUARANTINE)))?;
+            sync_directory(&self.path)?;
+            fs::rename(new_quarantine, self.path.join(QUARANTINE))?;
+            sync_directory(&self.path)?;
+        }
+        for name in [SEGMENTS, INDEX, LOG] {
+            fs::create_dir_all(self.path.join(name))?;
+        }
+        sync_directory(&self.path)
+    }
+
+    /// Whether exactly one of the index and the log is empty, so that they do not belong together.
+    pub fn has_partial_metadata(&self) -> bool {
+        self.has_files(INDEX) != self.has_files(LOG)
+    }
+
+    fn has_files(&self, subdirectory: &str) -> bool {
+        fs::read_dir(self.path.join(subdirectory)).is_ok_and(|mut files| files.next().is_some())
+    }
+}
+
+fn format_identity(node_name: &str) -> String {
+    format!("format_version={FORMAT_VERSION}\nnode_name={node_name}\n")
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn open_refuses_directories_of_others() {
+        let cases = [
+            (IDENTITY_FILE, "format_version=1\nnode_name=b\n", "belongs to node \"b\""),
+            (IDENTITY_FILE, "format_version=2\n", "has format version 2"),
+            (IDENTITY_FILE, "", "damaged file `identity`"),
+            ("log/messages", "text", "has files in `log`"),
+        ];
+        for (file_name, content, expected) in cases {
+            let root = tempfile::tempdir().unwrap();
+            fs::create_dir(root.path().join(LOG)).unwrap();
+            fs::write(root.path().join(file_name), content).unwrap();
+            let error = DataDirectory::open(root.path(), "a").unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+            assert_eq!(fs::read_to_string(root.path().join(file_name)).unwrap(), content);
+        }
+    }
+
+    #[test]
+    fn lock_excludes_a_second_user_until_it_is_dropped() {
+        let root = tempfile::tempdir().unwrap();
+        let first = DataDirectory::open(root.path(), "a").unwrap();
+        assert!(matches!(
+            DataDirectory::open(root.path(), "a"),
+            Err(ServerError::DirectoryInUse(_))
+        ));
+        drop(first);
+        DataDirectory::open(root.path(), "a").unwrap();
+    }
+
+    #[test]
+    fn quarantine_keeps_segments_and_only_the_latest_metadata() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), "a").unwrap();
+        for file_name in ["first", "second"] {
+            for name in [SEGMENTS, INDEX, LOG] {
+                fs::write(root.path().join(name).join(file_name), "").unwrap();
+            }
+            directory.quarantine_metadata().unwrap();
+        }
+        let count_files = |name| fs::read_dir(root.path().join(name)).unwrap().count();
+        let names = [SEGMENTS, INDEX, LOG, "quarantine/index", "quarantine/log"];
+        assert_eq!(names.map(count_files), [2, 0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn open_completes_an_interrupted_quarantine() {
+        let root = tempfile::tempdir().unwrap();
+        drop(DataDirectory::open(root.path(), "a").unwrap());
+        fs::write(root.path().join("index/table"), "").unwrap();
+        fs::create_dir(root.path().join(NEW_QUARANTINE)).unwrap();
+        fs::rename(root.path().join(LOG), root.path().join(NEW_QUARANTINE).join(LOG)).unwrap();
+        DataDirectory::open(root.path(), "a").unwrap();
+        assert!(root.path().join("quarantine/index/table").exists());
+        assert!(!root.path().join("index/table").exists());
+    }
+}

@@ -1,0 +1,57 @@
+//! The peer transport: one-way messages and multiplexed calls over TCP.
+//!
+//! - Each [`Lane`] to a peer has its own connection, so bulk data never delays a heartbeat.
+//! - A message or request is delivered at most once. One connection delivers them in order.
+//! - Queues are bounded in bytes: a message that does not fit is dropped, and a call waits.
+//! - Both ends send pings while idle, and close a connection that has been silent for 1.5 s.
+
+mod connection;
+mod inbound;
+mod outbound;
+#[cfg(test)]
+mod tests;
+
+pub(super) use inbound::serve_peers;
+pub(super) use outbound::Transport;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The types that peers exchange.
+pub(super) trait Protocol: Send + Sync + 'static {
+    /// Changes with the encoding of any of the types. Peers must have the same version.
+    const VERSION: u32;
+    /// Has no response.
+    type Message: Serialize + DeserializeOwned + Send;
+    /// Starts a call.
+    type Request: Serialize + DeserializeOwned + Send;
+    /// Ends a call.
+    type Response: Serialize + DeserializeOwned + Send;
+}
+
+/// The receiving side of a node.
+pub(super) trait Handler<P: Protocol>: Send + Sync + 'static {
+    /// Handles a message without blocking.
+    fn handle_message(&self, message: P::Message);
+
+    /// Handles a request. It runs to completion even if the caller has gone.
+    fn handle_request(&self, request: P::Request) -> impl Future<Output = P::Response> + Send;
+}
+
+/// The class of traffic that one connection carries.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Lane {
+    /// Raft messages.
+    Raft,
+    /// Calls for which a client waits.
+    Foreground,
+    /// Migrations, repairs and snapshots.
+    Background,
+}
+
+/// A call without a response. The peer may have handled the request.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("peer {address}: {reason}")]
+pub(super) struct TransportError {
+    address: String,
+    reason: String,
+}

@@ -1,0 +1,206 @@
+//! The connections that this node opens. One task owns each, and connects when it has work.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tiermem_storage::Tasks;
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::connection::{
+    CallerFrame, HANDSHAKE_TIMEOUT, ResponseFrame, encode_frame, exchange_handshake, run_connection,
+};
+use super::{Lane, Protocol, TransportError};
+
+/// The unsent bytes of one connection. A larger frame is queued alone.
+const QUEUE_BYTES: usize = 32 << 20;
+/// For this long after a failed attempt to connect, calls fail at once.
+const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
+/// A connection without traffic for one or two such periods is closed, which ends its pings.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, String>>;
+
+/// The sending side of a node.
+pub(in crate::server) struct Transport<P: Protocol> {
+    local_name: Arc<str>,
+    tasks: Tasks,
+    next_call_id: AtomicU64,
+    /// For each lane, by peer address.
+    links: [RwLock<HashMap<String, Link<P>>>; 3],
+}
+
+/// The queue of one connection.
+struct Link<P: Protocol> {
+    queue: mpsc::UnboundedSender<Outgoing<P>>,
+    free_bytes: Arc<Semaphore>,
+}
+
+impl<P: Protocol> Clone for Link<P> {
+    fn clone(&self) -> Self {
+        Self { queue: self.queue.clone(), free_bytes: self.free_bytes.clone() }
+    }
+}
+
+struct Outgoing<P: Protocol> {
+    frame: Bytes,
+    call: Option<(u64, Reply<P>)>,
+    _queue_space: OwnedSemaphorePermit,
+}
+
+impl<P: Protocol> Outgoing<P> {
+    fn fail(self, reason: &io::Error) {
+        if let Some((_, reply)) = self.call {
+            let _ = reply.send(Err(reason.to_string()));
+        }
+    }
+}
+
+impl<P: Protocol> Transport<P> {
+    /// Creates a transport whose connections end when `tasks` stops.
+    pub fn new(local_name: &str, tasks: &Tasks) -> Self {
+        Self {
+            local_name: local_name.into(),
+            tasks: tasks.clone(),
+            next_call_id: AtomicU64::new(0),
+            links: Default::default(),
+        }
+    }
+
+    /// Queues `message`. It is lost if the queue is full or the connection fails.
+    pub fn send(&self, address: &str, lane: Lane, message: &P::Message) {
+        let frame = match encode_frame(&CallerFrame::<_, ()>::Message(message)) {
+            Ok(frame) => frame,
+            Err(reason) => return tracing::error!(address, reason, "dropped a peer message"),
+        };
+        let link = self.get_link(address, lane);
+        if let Ok(space) = link.free_bytes.try_acquire_many_owned(compute_queue_cost(&frame)) {
+            let _ = link.queue.send(Outgoing { frame, call: None, _queue_space: space });
+        }
+    }
+
+    /// Sends `request` and waits for the response, or for the failure of the connection.
+    pub async fn call(
+        &self,
+        address: &str,
+        lane: Lane,
+        request: P::Request,
+    ) -> Result<P::Response, TransportError> {
+        let make_error = |reason| TransportError { address: address.to_owned(), reason };
+        let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
+        let frame = encode_frame(&CallerFrame::<(), _>::Request { call_id, request })
+            .map_err(make_error)?;
+        let link = self.get_link(address, lane);
+        let (reply, response) = oneshot::channel();
+        let space = link.free_bytes.acquire_many_owned(compute_queue_cost(&frame)).await;
+        let space = space.expect("the semaphore is never closed");
+        let _ =
+            link.queue.send(Outgoing { frame, call: Some((call_id, reply)), _queue_space: space });
+        response.await.unwrap_or_else(|_| Err("this node is stopping".into())).map_err(make_error)
+    }
+
+    fn get_link(&self, address: &str, lane: Lane) -> Link<P> {
+        let links = &self.links[lane as usize];
+        if let Some(link) = links.read().get(address) {
+            return link.clone();
+        }
+        let start_link = || {
+            let (queue, receiver) = mpsc::unbounded_channel();
+            self.tasks.spawn(run_link(address.to_owned(), self.local_name.clone(), receiver));
+            Link { queue, free_bytes: Arc::new(Semaphore::new(QUEUE_BYTES)) }
+        };
+        links.write().entry(address.to_owned()).or_insert_with(start_link).clone()
+    }
+}
+
+fn compute_queue_cost(frame: &Bytes) -> u32 {
+    /// Covers the allocation and the queue entry of a small frame.
+    const OVERHEAD_BYTES: usize = 256;
+    (frame.len() + OVERHEAD_BYTES).min(QUEUE_BYTES) as u32
+}
+
+async fn run_link<P: Protocol>(
+    address: String,
+    local_name: Arc<str>,
+    mut queue: mpsc::UnboundedReceiver<Outgoing<P>>,
+) {
+    let mut has_reported_mismatch = false;
+    while let Some(first) = queue.recv().await {
+        let connect = async {
+            let mut stream = TcpStream::connect(&address).await?;
+            exchange_handshake(&mut stream, P::VERSION, &local_name).await?;
+            io::Result::Ok(stream)
+        };
+        match timeout(HANDSHAKE_TIMEOUT, connect)
+            .await
+            .unwrap_or_else(|elapsed| Err(elapsed.into()))
+        {
+            Ok(stream) => {
+                let error = run_calls(stream, first, &mut queue).await;
+                tracing::debug!(address, %error, "a peer connection ended");
+            }
+            Err(error) => {
+                if error.kind() == io::ErrorKind::InvalidData && !has_reported_mismatch {
+                    has_reported_mismatch = true;
+                    tracing::error!(address, %error, "cannot connect to a peer");
+                }
+                let error = io::Error::new(error.kind(), format!("cannot connect: {error}"));
+                first.fail(&error);
+                let deadline = Instant::now() + RECONNECT_BACKOFF;
+                while let Ok(Some(outgoing)) = timeout_at(deadline, queue.recv()).await {
+                    outgoing.fail(&error);
+                }
+            }
+        }
+    }
+}
+
+/// Runs one connection, and fails the calls that it has not answered.
+async fn run_calls<P: Protocol>(
+    stream: TcpStream,
+    first: Outgoing<P>,
+    queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
+) -> io::Error {
+    let pending = Mutex::new(HashMap::<u64, Reply<P>>::new());
+    let was_used = AtomicBool::new(false);
+    let prepare_frame = |outgoing: Outgoing<P>| {
+        was_used.store(true, Ordering::Relaxed);
+        if let Some((call_id, reply)) = outgoing.call {
+            if reply.is_closed() {
+                return None;
+            }
+            pending.lock().insert(call_id, reply);
+        }
+        Some(outgoing.frame)
+    };
+    let handle_frame = |frame: ResponseFrame<P::Response>| {
+        if let Some(reply) = pending.lock().remove(&frame.call_id) {
+            let _ = reply.send(frame.result);
+        }
+    };
+    let wait_until_idle = async {
+        loop {
+            sleep(IDLE_TIMEOUT).await;
+            let mut pending = pending.lock();
+            pending.retain(|_, reply| !reply.is_closed());
+            if pending.is_empty() && !was_used.swap(false, Ordering::Relaxed) {
+                return io::Error::other("the connection is idle");
+            }
+        }
+    };
+    let error = tokio::select! {
+        biased;
+        error = wait_until_idle => error,
+        error = run_connection(stream, Some(first), queue, prepare_frame, handle_frame) => error,
+    };
+    for (_, reply) in pending.into_inner() {
+        let _ = reply.send(Err(error.to_string()));
+    }
+    error
+}
