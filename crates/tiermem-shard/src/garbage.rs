@@ -173,6 +173,7 @@ impl Writer<'_> {
     pub fn collect_garbage(&mut self, request_floor_us: u64) -> Result<()> {
         self.shard.request_floor_us = self.shard.request_floor_us.max(request_floor_us);
         self.collect_requests()?;
+        self.advance_due_cursor()?;
         self.row_budget = COLLECTION_ROW_BUDGET;
         while self.row_budget > 0 && self.collector.queue_head < self.collector.queue_tail {
             let sequence = self.collector.queue_head;

@@ -87,6 +87,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             for schedule in schedules {
                 writer.update_group(&schedule.group, |record| record.schedule(&schedule))?;
             }
+            writer.advance_due_cursor()?;
         }
         Command::CloseAttempts(epochs) => {
             for epoch in epochs {

@@ -68,7 +68,10 @@ impl Writer<'_> {
             self.register_pack(*pack, *size)?;
         }
         let groups = relocate.groups.iter();
-        groups.map(|relocation| self.relocate_group(relocate.epoch, relocation)).collect()
+        let results = groups.map(|relocation| self.relocate_group(relocate.epoch, relocation));
+        let results = results.collect::<Result<_>>()?;
+        self.advance_due_cursor()?;
+        Ok(results)
     }
 
     /// Checks all changes of a group before it makes the first.

@@ -108,7 +108,7 @@ pub fn list_due_groups(
     let collector = get_shard_row(index)?.collector;
     let after = after.map(|(due_time, group)| keys::encode_due_time(*due_time, group));
     let end = Key::new(Table::DueTimes).with_integer(now.0).into_prefix_range().end;
-    let range = RowRange::of_table(Table::DueTimes).starting_after(after).ending_before(end);
+    let range = collector.select_due_times().starting_after(after).ending_before(end);
     let groups = range.scan(index).map(|row| {
         let (key, value) = row?;
         let mut reader = KeyReader::new(&key);

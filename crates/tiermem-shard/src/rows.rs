@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tiermem_proto::{GroupKey, codec};
+use tiermem_proto::{AgingTime, GroupKey, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
 
 use crate::keys::{self, Key, RowRange, Table};
@@ -31,6 +31,8 @@ pub(crate) struct Collector {
     pub deleted_namespace_count: u64,
     /// No request result has a lower issue time.
     pub request_cursor_us: u64,
+    /// No entry of the due-time index has a lower time.
+    pub due_cursor: AgingTime,
 }
 
 /// A namespace with at least one live group in this shard.
@@ -185,6 +187,12 @@ impl Collector {
             return Ok(false);
         }
         is_namespace_deleted(index, group, created_version)
+    }
+
+    /// The entries of the due-time index.
+    pub fn select_due_times(&self) -> RowRange {
+        let start = Key::new(Table::DueTimes).with_integer(self.due_cursor.0);
+        RowRange::of_table(Table::DueTimes).starting_at(start)
     }
 
     /// The request results that are stored, but below `floor_us`.

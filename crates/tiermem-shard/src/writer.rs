@@ -12,7 +12,7 @@ use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Transaction, WriteBatch};
 
 use crate::files::CachedFile;
-use crate::keys::{self, Key, Table};
+use crate::keys::{self, Key, KeyReader, Table};
 use crate::rows::{self, Collector, FORMAT_VERSION, ShardRow};
 use crate::{GroupRecord, ShardRecord};
 
@@ -94,6 +94,7 @@ impl<'a> Writer<'a> {
             self.delete_due_time(group, indexed_time);
             if due_time != AgingTime::NEVER {
                 self.put(&keys::encode_due_time(due_time, group), &record.created_version);
+                self.collector.due_cursor = self.collector.due_cursor.min(due_time);
             }
         }
         self.put(&keys::encode_group(Table::Groups, group), record);
@@ -103,6 +104,16 @@ impl<'a> Writer<'a> {
         if indexed_time != AgingTime::NEVER {
             self.delete(&keys::encode_due_time(indexed_time, group));
         }
+    }
+
+    /// Moves the cursor of the due-time index past the tombstones at its start.
+    pub fn advance_due_cursor(&mut self) -> Result<()> {
+        let rows = self.read_rows(&self.collector.select_due_times(), 1)?;
+        self.collector.due_cursor = match rows.first() {
+            Some((key, _)) => AgingTime(KeyReader::new(key).read_integer()?),
+            None => AgingTime::NEVER,
+        };
+        Ok(())
     }
 
     /// Changes a live group. An absent one is skipped.

@@ -1,0 +1,8 @@
+//! Tests of the state machine through its public interface.
+
+mod commits;
+mod files;
+mod fixture;
+mod garbage;
+mod migrations;
+mod model;
