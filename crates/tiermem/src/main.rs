@@ -1,3 +1,159 @@
-//! Tiered long-term memory for AI agents.
+//! Tiered long-term memory for AI agents: the servers and their command line.
 
-fn main() {}
+mod address;
+mod admin;
+mod connection;
+mod data;
+mod demo;
+mod output;
+mod server;
+mod signal;
+mod status;
+mod up;
+
+use std::io::{self, IsTerminal};
+use std::num::NonZero;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The worker threads of every command that is not a server.
+const CLIENT_WORKER_THREADS: usize = 2;
+
+/// Tiered long-term memory for AI agents.
+#[derive(Parser)]
+#[command(name = "tiermem", version, after_help = address::HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show memory sinking through the tiers on a temporary cluster (about a minute)
+    Demo,
+    /// Start or reopen a local cluster and stay in the foreground
+    Up(up::UpArguments),
+    /// Create a cluster from five or more running nodes
+    Init(admin::InitArguments),
+    /// Run and manage nodes
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Run the bundled archive service
+    #[command(subcommand)]
+    Archive(ArchiveCommand),
+    /// Print health, bytes per tier, migration backlog and monthly cost
+    Status(status::StatusArguments),
+    /// Store a file or standard input as an object
+    Put(data::PutArguments),
+    /// Write an object to standard output or a file
+    Get(data::GetArguments),
+    /// Append records to a trace
+    Append(data::AppendArguments),
+    /// Print the newest records of a trace
+    Tail(data::TailArguments),
+    /// List namespaces, the groups of a namespace or the objects of a group
+    Ls(data::ListArguments),
+    /// Delete an object, a group or a namespace
+    Rm(data::RemoveArguments),
+    /// Describe a group or an object without touching it
+    Stat(data::StatArguments),
+    /// Move a group to a tier, where it stays until its next touch
+    Move(data::MoveArguments),
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    /// Run one node in the foreground
+    Run(server::NodeArguments),
+    /// List the nodes of the cluster
+    List(status::StatusArguments),
+    /// Move all replicas and payloads off a node, and wait until it holds nothing
+    Drain(admin::DrainArguments),
+    /// Declare that nodes never return, so that their shards continue without them
+    DeclareLost(admin::DeclareLostArguments),
+}
+
+#[derive(Subcommand)]
+enum ArchiveCommand {
+    /// Run the S3-compatible archive service in the foreground
+    Run(server::ArchiveArguments),
+}
+
+impl Command {
+    fn get_server_arguments(&self) -> Option<&server::ServerArguments> {
+        match self {
+            Self::Node(NodeCommand::Run(arguments)) => Some(&arguments.server),
+            Self::Archive(ArchiveCommand::Run(arguments)) => Some(&arguments.server),
+            _ => None,
+        }
+    }
+
+    async fn run(self) -> Result<()> {
+        match self {
+            Self::Demo => demo::run_demo().await,
+            Self::Up(arguments) => arguments.run().await,
+            Self::Init(arguments) => arguments.run().await,
+            Self::Node(NodeCommand::Run(arguments)) => arguments.run().await,
+            Self::Node(NodeCommand::List(arguments)) => arguments.print_nodes().await,
+            Self::Node(NodeCommand::Drain(arguments)) => arguments.run().await,
+            Self::Node(NodeCommand::DeclareLost(arguments)) => arguments.run().await,
+            Self::Archive(ArchiveCommand::Run(arguments)) => arguments.run().await,
+            Self::Status(arguments) => arguments.print_cluster().await,
+            Self::Put(arguments) => arguments.run().await,
+            Self::Get(arguments) => arguments.run().await,
+            Self::Append(arguments) => arguments.run().await,
+            Self::Tail(arguments) => arguments.run().await,
+            Self::Ls(arguments) => arguments.run().await,
+            Self::Rm(arguments) => arguments.run().await,
+            Self::Stat(arguments) => arguments.run().await,
+            Self::Move(arguments) => arguments.run().await,
+        }
+    }
+}
+
+fn install_logger(default_level: LevelFilter) {
+    let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+}
+
+fn run_command(command: Command) -> Result<()> {
+    let server = command.get_server_arguments();
+    install_logger(if server.is_some() { LevelFilter::INFO } else { LevelFilter::WARN });
+    let worker_threads = match server {
+        Some(server) => server.get_worker_threads(),
+        None => NonZero::new(CLIENT_WORKER_THREADS).expect("the constant is positive"),
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_threads.get())
+        .enable_all()
+        .build()
+        .context("cannot start the runtime")?;
+    let result = runtime.block_on(command.run());
+    // Dropping the runtime would wait for a pending read of standard input.
+    runtime.shutdown_background();
+    result
+}
+
+fn main() -> ExitCode {
+    match run_command(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
+        Err(error) => {
+            output::print_diagnostic(format_args!("error: {}", output::format_error(&error)));
+            let signal = error.downcast_ref::<signal::Interrupted>();
+            signal.map_or(ExitCode::FAILURE, signal::Interrupted::get_exit_code)
+        }
+    }
+}

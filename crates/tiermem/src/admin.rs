@@ -1,0 +1,104 @@
+//! `init`, `node drain` and `node declare-lost`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use tiermem_client::api::{DeclareLostRequest, DrainRequest, InitRequest};
+use tiermem_launcher::MIN_NODE_COUNT;
+
+use crate::connection::Connection;
+use crate::output::{format_bytes, print_diagnostic, print_line};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The arguments of `init`.
+#[derive(Args)]
+pub struct InitArguments {
+    /// Number of shards [default: two for each node]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    shards: Option<u32>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl InitArguments {
+    /// Creates the cluster and prints its ID.
+    pub async fn run(self) -> Result<()> {
+        let client = self.connection.create_client()?;
+        let endpoints = self.connection.endpoints.split(',').map(str::trim);
+        let endpoints: Vec<_> = endpoints.filter(|e| !e.is_empty()).map(String::from).collect();
+        ensure!(
+            endpoints.len() >= MIN_NODE_COUNT,
+            "--endpoints lists {} nodes, but a cluster needs at least {MIN_NODE_COUNT}",
+            endpoints.len()
+        );
+        let request = InitRequest { endpoints, shard_count: self.shards.unwrap_or(0) };
+        print_line(client.init(request).await?.cluster_id)
+    }
+}
+
+/// The arguments of `node drain`.
+#[derive(Args)]
+pub struct DrainArguments {
+    /// Name of the node
+    name: String,
+    /// Return once the drain has started
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl DrainArguments {
+    /// Starts the drain and reports its progress until the node holds nothing.
+    pub async fn run(self) -> Result<()> {
+        let (client, name) = (self.connection.create_client()?, &self.name);
+        client.drain(DrainRequest { name: name.clone() }).await?;
+        if self.no_wait {
+            return Ok(());
+        }
+        let mut previous_progress = String::new();
+        loop {
+            let status = client.get_status().await;
+            let status = status.context("cannot follow the drain, which continues")?;
+            let node = status.nodes.iter().find(|node| &node.name == name);
+            let node = node.with_context(|| format!("the cluster has no node {name:?}"))?;
+            match node.state.as_str() {
+                "drained" => return print_line(format_args!("{name:?} is drained")),
+                "lost" => bail!("node {name:?} was declared lost during the drain"),
+                _ => {}
+            }
+            let (replica_count, size) = (node.replicas.len(), format_bytes(node.nvme_bytes));
+            let progress = format!("{name:?} holds {replica_count} replicas and {size}");
+            if progress != previous_progress {
+                print_diagnostic(&progress);
+                previous_progress = progress;
+            }
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// The arguments of `node declare-lost`.
+#[derive(Args)]
+pub struct DeclareLostArguments {
+    /// Names of the nodes
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// Continue even if more than two members of a shard are then lost or empty
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl DeclareLostArguments {
+    /// Declares the nodes lost.
+    pub async fn run(self) -> Result<()> {
+        let Self { names, accept_data_loss, connection } = self;
+        let request = DeclareLostRequest { names, accept_data_loss };
+        connection.create_client()?.declare_lost(request).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+//! The options that all client commands share.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use tiermem_client::{Client, ClientOptions};
+
+/// How to reach the cluster.
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// Endpoints of any nodes of the cluster
+    #[arg(
+        long,
+        env = "TIERMEM_ENDPOINTS",
+        default_value = "127.0.0.1:7400",
+        value_name = "HOST:PORT,..."
+    )]
+    pub endpoints: String,
+    /// Limit for each call, retries included, such as 500ms or 2m; a plain number means seconds
+    #[arg(long, default_value = "10s", value_parser = parse_timeout, value_name = "DURATION")]
+    pub timeout: Duration,
+}
+
+impl Connection {
+    /// Creates a client, which connects at its first call.
+    pub fn create_client(&self) -> Result<Client> {
+        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
+        Ok(Client::new(&self.endpoints, options)?)
+    }
+}
+
+fn parse_timeout(text: &str) -> Result<Duration> {
+    let timeout = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
+        Err(_) => humantime::parse_duration(text)?,
+    };
+    ensure!(!timeout.is_zero(), "the timeout must be positive");
+    Ok(timeout)
+}

@@ -1,0 +1,9 @@
+//! The commands that read and write data.
+
+mod group;
+mod object;
+mod trace;
+
+pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments};
+pub use object::{GetArguments, PutArguments};
+pub use trace::{AppendArguments, TailArguments};

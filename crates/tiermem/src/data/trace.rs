@@ -1,0 +1,199 @@
+//! `append` and `tail`.
+
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::TryStreamExt;
+use tiermem_client::api::trace_read::Start;
+use tiermem_client::api::{ObjectRead, ReadRequest, TraceRead};
+use tiermem_client::limits::{MAX_OPERATION_COUNT, MAX_RECORD_BYTES};
+use tiermem_client::{Client, Group, Kind};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio_util::io::StreamReader;
+
+use crate::address::Address;
+use crate::connection::Connection;
+use crate::output::{escape_text, print_line, write_stdout};
+
+/// Lines of standard input are committed once they reach this size.
+const BATCH_BYTES: usize = 1 << 20;
+const PAGE_RECORD_COUNT: u64 = 1000;
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The arguments of `append`.
+#[derive(Args)]
+pub struct AppendArguments {
+    /// Trace to extend; it is created if it is absent
+    #[arg(value_name = "NAMESPACE/GROUP/TRACE")]
+    address: Address,
+    /// Records to append in one commit [default: each line of standard input]
+    #[arg(value_name = "RECORD")]
+    records: Vec<String>,
+    /// Append all of standard input as one record
+    #[arg(long, conflicts_with = "records")]
+    whole: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl AppendArguments {
+    /// Appends the records and prints the offset of the first.
+    pub async fn run(self) -> Result<()> {
+        let (group, name) = self.address.resolve_object(&self.connection.create_client()?)?;
+        if !self.records.is_empty() {
+            return print_line(
+                group.commit().append(name, self.records).await?.first_offsets[name],
+            );
+        }
+        let mut input = BufReader::with_capacity(BATCH_BYTES, tokio::io::stdin());
+        if self.whole {
+            let mut record = Vec::new();
+            let read = input.take(MAX_RECORD_BYTES + 1).read_to_end(&mut record).await;
+            read.context("cannot read standard input")?;
+            check_record(&record)?;
+            return print_line(group.commit().append(name, [record]).await?.first_offsets[name]);
+        }
+        let (mut first_offset, mut line_count) = (None, 0);
+        loop {
+            let describe_failure = || format!("stopped after appending {line_count} lines");
+            let lines = read_batch(&mut input).await.with_context(describe_failure)?;
+            let batch_length = lines.len();
+            if batch_length == 0 {
+                return first_offset.map_or(Ok(()), print_line);
+            }
+            let result = group.commit().append(name, lines).await.with_context(describe_failure)?;
+            first_offset.get_or_insert(result.first_offsets[name]);
+            line_count += batch_length;
+        }
+    }
+}
+
+fn check_record(record: &[u8]) -> Result<()> {
+    ensure!(
+        record.len() as u64 <= MAX_RECORD_BYTES,
+        "a record has at least {} bytes, which exceeds the limit of {MAX_RECORD_BYTES}",
+        record.len()
+    );
+    Ok(())
+}
+
+/// Returns the next line without its `\n`, or `None` at the end of `input`.
+async fn read_line(input: impl AsyncBufRead + Unpin) -> Result<Option<Vec<u8>>> {
+    let mut line = Vec::new();
+    let read = input.take(MAX_RECORD_BYTES + 1).read_until(b'\n', &mut line).await;
+    if read.context("cannot read standard input")? == 0 {
+        return Ok(None);
+    }
+    line.pop_if(|byte| *byte == b'\n');
+    check_record(&line)?;
+    Ok(Some(line))
+}
+
+/// Waits for one line, and adds those that are already buffered.
+async fn read_batch(input: &mut BufReader<tokio::io::Stdin>) -> Result<Vec<Vec<u8>>> {
+    let mut lines = Vec::new();
+    while let Some(line) = read_line(&mut *input).await? {
+        lines.push(line);
+        if !input.buffer().contains(&b'\n') || lines.len() as u64 == MAX_OPERATION_COUNT {
+            break;
+        }
+    }
+    Ok(lines)
+}
+
+/// The arguments of `tail`.
+#[derive(Args)]
+pub struct TailArguments {
+    /// Trace to read
+    #[arg(value_name = "NAMESPACE/GROUP/TRACE")]
+    address: Address,
+    /// Number of records
+    #[arg(short = 'n', long, default_value_t = 10)]
+    count: u64,
+    /// Print all records from this offset instead; 0 prints the whole trace
+    #[arg(long, value_name = "OFFSET", conflicts_with = "count")]
+    from: Option<u64>,
+    /// Keep printing records as they are appended
+    #[arg(short, long)]
+    follow: bool,
+    /// Leave the idle time and the tier of the group unchanged
+    #[arg(long)]
+    no_touch: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl TailArguments {
+    /// Prints each record on a line, oldest first.
+    pub async fn run(self) -> Result<()> {
+        let client = self.connection.create_client()?;
+        let (group, name) = self.address.resolve_object(&client)?;
+        let length = self.get_length(&group, name).await?;
+        let mut offset = self.from.unwrap_or(length.saturating_sub(self.count));
+        let mut end_offset = length;
+        loop {
+            while offset < end_offset {
+                let limit = PAGE_RECORD_COUNT.min(end_offset - offset);
+                let (start, name) = (Some(Start::Offset(offset)), name.to_owned());
+                self.print_page(&client, &group, TraceRead { name, start, limit: Some(limit) })
+                    .await?;
+                offset += limit;
+            }
+            if !self.follow {
+                return Ok(());
+            }
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+            let length = self.get_length(&group, name).await?;
+            ensure!(length >= end_offset, "the trace '{}' was replaced", self.address);
+            end_offset = length;
+        }
+    }
+
+    async fn get_length(&self, group: &Group, name: &str) -> Result<u64> {
+        let selection = ObjectRead { name: name.into(), metadata_only: true, ..Default::default() };
+        let snapshot = group.read().object_with(selection).no_touch().await?;
+        let object = snapshot.objects.get(name).ok_or_else(|| self.address.report_absent())?;
+        ensure!(
+            object.kind() == Kind::Trace,
+            "'{}' is not a trace; use `tiermem get`",
+            self.address
+        );
+        Ok(object.trace_length)
+    }
+
+    /// Holds at most one streamed record in memory.
+    async fn print_page(&self, client: &Client, group: &Group, page: TraceRead) -> Result<()> {
+        let expected_count = page.limit;
+        let request = ReadRequest {
+            namespace: group.namespace().to_owned(),
+            group: group.name().to_owned(),
+            traces: vec![page],
+            no_touch: self.no_touch,
+            ..ReadRequest::default()
+        };
+        let (mut header, data) = client.read_stream(request).await?;
+        let trace = header.traces.pop().ok_or_else(|| self.address.report_absent())?;
+        let is_complete = Some(trace.record_sizes.len() as u64) == expected_count;
+        ensure!(is_complete, "the trace '{}' was replaced", self.address);
+        if !header.streamed {
+            return trace.records.iter().try_for_each(|record| print_record(record));
+        }
+        let mut data = StreamReader::new(data.map_err(io::Error::other));
+        for size in trace.record_sizes {
+            let mut record = vec![0; size as usize];
+            data.read_exact(&mut record).await?;
+            print_record(&record)?;
+        }
+        Ok(())
+    }
+}
+
+fn print_record(record: &[u8]) -> Result<()> {
+    if io::stdout().is_terminal() {
+        print_line(escape_text(&String::from_utf8_lossy(record)))
+    } else {
+        write_stdout(&[record, b"\n"].concat())
+    }
+}

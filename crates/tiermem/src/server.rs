@@ -1,0 +1,203 @@
+//! `node run` and `archive run`.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tiermem_archive::{ArchiveOptions, ArchiveServer, DEFAULT_BUCKET};
+use tiermem_config::{ArchiveConfig, Config};
+use tiermem_launcher::SUPERVISED_VARIABLE;
+use tiermem_node::server::{NodeServer, ServerOptions};
+
+use crate::output::print_line;
+use crate::signal::listen_for_signals;
+
+const DEFAULT_ARCHIVE_ADDRESS: &str = "127.0.0.1:7403";
+const MAX_DEFAULT_WORKER_THREADS: NonZero<usize> = NonZero::new(8).unwrap();
+
+/// The arguments that both servers take.
+#[derive(Args)]
+pub struct ServerArguments {
+    /// Directory for all state of this process
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Configuration file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Allow listening beyond loopback, although there is no authentication or encryption
+    #[arg(long)]
+    insecure_allow_remote: bool,
+    /// Worker threads [default: one for each CPU, at most 8]
+    #[arg(long, value_name = "COUNT")]
+    worker_threads: Option<NonZero<usize>>,
+}
+
+impl ServerArguments {
+    /// The size of the Tokio runtime.
+    pub fn get_worker_threads(&self) -> NonZero<usize> {
+        let cpu_count = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+        self.worker_threads.unwrap_or(cpu_count.min(MAX_DEFAULT_WORKER_THREADS))
+    }
+
+    /// Checks `listen_address`, sets up the process, and returns the configuration.
+    fn prepare_process(&self, listen_address: SocketAddr) -> Result<Config> {
+        ensure!(
+            is_loopback(listen_address) || self.insecure_allow_remote,
+            "--listen is {listen_address}, which is not a loopback address. tiermem has no \
+             authentication or encryption; on a trusted network, pass --insecure-allow-remote"
+        );
+        let config = self.config.as_ref().map(Config::load).transpose()?.unwrap_or_default();
+        raise_file_limit();
+        exit_on_panic();
+        if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
+            exit_with_launcher();
+        }
+        Ok(config)
+    }
+}
+
+/// The arguments of `node run`.
+#[derive(Args)]
+pub struct NodeArguments {
+    /// Name of the node, unique in the cluster
+    #[arg(long)]
+    name: String,
+    /// Address of the gRPC API; the next port accepts connections from other nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    #[arg(value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// Endpoints through which a node with an empty directory joins or rejoins a cluster
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    join: Vec<String>,
+    /// Address of the bundled archive service, unless archive.url is set [default: 127.0.0.1:7403]
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    archive: Option<SocketAddr>,
+    /// Failure domain, such as a rack; replicas are spread over zones
+    #[arg(long)]
+    zone: Option<String>,
+    /// Host at which clients and other nodes reach this node [default: that of --listen]
+    #[arg(long, value_name = "HOST")]
+    advertise_host: Option<String>,
+    /// Address at which other nodes reach the peer port, such as that of a proxy
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_peer_address: Option<String>,
+    #[command(flatten)]
+    pub server: ServerArguments,
+}
+
+impl NodeArguments {
+    /// Runs the node until SIGINT or SIGTERM.
+    pub async fn run(self) -> Result<()> {
+        let mut config = self.server.prepare_process(self.listen)?;
+        self.select_archive(&mut config.archive)?;
+        let node = NodeServer::bind(ServerOptions {
+            name: self.name,
+            zone: self.zone.unwrap_or_default(),
+            data_directory: self.server.data_dir,
+            listen_address: self.listen,
+            advertise_host: self.advertise_host,
+            advertise_peer_address: self.advertise_peer_address,
+            seed_endpoints: self.join,
+            config,
+        })
+        .await?;
+        Ok(node.serve(announce_readiness(self.listen)?).await?)
+    }
+
+    /// Points `config` at the bundled service, unless it names a bucket.
+    fn select_archive(&self, config: &mut ArchiveConfig) -> Result<()> {
+        let address = match (&config.url, &config.endpoint, self.archive) {
+            (Some(_), _, None) => return Ok(()),
+            (Some(url), _, Some(address)) => {
+                bail!("--archive is {address}, but archive.url is {url:?}; set only one of them")
+            }
+            (None, Some(endpoint), _) => {
+                bail!("archive.endpoint is {endpoint:?}, but archive.url is not set")
+            }
+            (None, None, Some(address)) => address.to_string(),
+            (None, None, None) if is_loopback(self.listen) => DEFAULT_ARCHIVE_ADDRESS.to_owned(),
+            (None, None, None) => bail!(
+                "--listen is {}, so pass --archive or set archive.url: all nodes must share one \
+                 archive",
+                self.listen
+            ),
+        };
+        config.url = Some(format!("s3://{DEFAULT_BUCKET}"));
+        config.endpoint = Some(format!("http://{address}"));
+        Ok(())
+    }
+}
+
+/// The arguments of `archive run`.
+#[derive(Args)]
+pub struct ArchiveArguments {
+    /// Address of the S3 API
+    #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_ARCHIVE_ADDRESS)]
+    #[arg(value_parser = resolve_address)]
+    listen: SocketAddr,
+    #[command(flatten)]
+    pub server: ServerArguments,
+}
+
+impl ArchiveArguments {
+    /// Runs the archive service until SIGINT or SIGTERM.
+    pub async fn run(self) -> Result<()> {
+        let config = self.server.prepare_process(self.listen)?;
+        let archive = ArchiveServer::bind(ArchiveOptions {
+            data_directory: self.server.data_dir,
+            listen_address: self.listen,
+            emulator: config.archive.emulator,
+        })
+        .await?;
+        let shutdown = announce_readiness(archive.local_address())?;
+        archive.serve(shutdown).await;
+        Ok(())
+    }
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let addresses = text.to_socket_addrs().context("expected HOST:PORT")?;
+    addresses.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
+}
+
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
+/// Prints the line for which the launcher waits, and returns the shutdown request.
+fn announce_readiness(address: SocketAddr) -> Result<impl Future<Output = ()> + Send + 'static> {
+    let interrupted = listen_for_signals()?;
+    // A server keeps running without a reader of its standard output.
+    let _ = print_line(format_args!("listening on {address}"));
+    Ok(async { tracing::info!("stopping: {}", interrupted.await) })
+}
+
+/// Segments, index tables and connections can exceed the usual soft limit of 1,024 descriptors.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, ?maximum, "cannot raise the limit of open files");
+    }
+}
+
+/// A panic is a violated invariant. The cluster tolerates a crashed server, but not one that
+/// keeps running without one of its tasks.
+fn exit_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        std::process::exit(101);
+    }));
+}
+
+fn exit_with_launcher() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        tracing::warn!("stopping: the launcher has exited");
+        std::process::exit(1);
+    });
+}

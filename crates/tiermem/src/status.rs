@@ -1,0 +1,162 @@
+//! `status` and `node list`.
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::{Value, json};
+use tiermem_client::api::{
+    ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
+    TierStatus,
+};
+
+use crate::connection::Connection;
+use crate::output::{
+    escape_text, format_bytes, format_dollars, format_tier, print_json, print_line, print_table,
+};
+
+/// Builds a JSON object from the named fields of `$message`, followed by explicit entries.
+macro_rules! describe_fields {
+    ($message:expr; $($field:ident),* $(; $($key:literal: $value:expr),*)?) => {
+        json!({ $(stringify!($field): $message.$field,)* $($($key: $value,)*)? })
+    };
+}
+
+/// The arguments of `status` and `node list`.
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl StatusArguments {
+    /// Prints the status of the cluster. An unhealthy cluster is not an error.
+    pub async fn print_cluster(self) -> Result<()> {
+        let status = self.connection.create_client()?.get_status().await?;
+        if self.json { print_json(&describe_cluster(&status)) } else { print_summary(&status) }
+    }
+
+    /// Prints one row for each node.
+    pub async fn print_nodes(self) -> Result<()> {
+        let nodes = self.connection.create_client()?.get_status().await?.nodes;
+        if self.json {
+            return print_json(&nodes.iter().map(describe_node).collect());
+        }
+        let header = ["NAME", "STATE", "ENDPOINT", "ZONE", "REPLICAS", "LEADERS", "DRAM", "NVME"];
+        print_table([header.map(String::from)].into_iter().chain(nodes.iter().map(format_node)))
+    }
+}
+
+/// The tiers with their names, fastest first.
+pub fn list_tiers(status: &ClusterStatus) -> [(&'static str, TierStatus); 3] {
+    [("dram", status.dram), ("nvme", status.nvme), ("archive", status.archive)]
+        .map(|(name, tier)| (name, tier.unwrap_or_default()))
+}
+
+/// The monthly cost of all tiers, in US dollars.
+pub fn sum_monthly_cost(status: &ClusterStatus) -> f64 {
+    list_tiers(status).iter().map(|(_, tier)| tier.monthly_cost).sum()
+}
+
+/// Prints the bytes and the cost of each tier, and the cost of three NVMe copies.
+pub fn print_costs(status: &ClusterStatus) -> Result<()> {
+    let format_row =
+        |name: &str, bytes, cost| [name.to_owned(), format_bytes(bytes), format_dollars(cost)];
+    let tiers = list_tiers(status);
+    let total_bytes = tiers.iter().map(|(_, tier)| tier.physical_bytes).sum();
+    let live_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
+    let mut rows = vec![["TIER", "PHYSICAL", "MONTHLY COST"].map(String::from)];
+    rows.extend(tiers.map(|(name, tier)| format_row(name, tier.physical_bytes, tier.monthly_cost)));
+    rows.push(format_row("total", total_bytes, sum_monthly_cost(status)));
+    rows.push(format_row("as three NVMe copies", 3 * live_bytes, status.three_copy_monthly_cost));
+    print_table(rows)
+}
+
+fn print_summary(status: &ClusterStatus) -> Result<()> {
+    let MigrationStatus { pending, completed, abandoned, .. } =
+        status.migrations.clone().unwrap_or_default();
+    let reachable_count = status.nodes.iter().filter(|node| node.reachable).count();
+    let [fresh, warm, cold] =
+        [status.fresh_bytes, status.warm_bytes, status.cold_bytes].map(format_bytes);
+    let rows = [
+        ("cluster", status.cluster_id.clone()),
+        ("health", if status.healthy { "healthy" } else { "not healthy" }.into()),
+        ("nodes", format!("{reachable_count} of {} reachable", status.nodes.len())),
+        ("groups", status.group_count.to_string()),
+        ("payloads", format!("{fresh} fresh, {warm} warm, {cold} cold")),
+        ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
+        ("time scale", status.time_scale.to_string()),
+    ];
+    print_table(rows.map(|(name, value)| [name.into(), value]))?;
+    for problem in &status.problems {
+        print_line(format_args!("problem: {}", escape_text(problem)))?;
+    }
+    print_line("")?;
+    print_costs(status)
+}
+
+fn format_node(node: &NodeStatus) -> [String; 8] {
+    let if_reachable = |text: String| if node.reachable { text } else { "-".into() };
+    let format_usage = |used, capacity| {
+        if_reachable(format!("{} / {}", format_bytes(used), format_bytes(capacity)))
+    };
+    let leaders = node.replicas.iter().filter(|replica| replica.leader_id == node.node_id);
+    [
+        node.name.clone(),
+        if node.reachable { node.state.clone() } else { format!("{} (unreachable)", node.state) },
+        node.endpoint.clone(),
+        if node.zone.is_empty() { "-".into() } else { node.zone.clone() },
+        if_reachable(node.replicas.len().to_string()),
+        if_reachable(leaders.count().to_string()),
+        format_usage(node.dram_bytes, node.dram_capacity_bytes),
+        format_usage(node.nvme_bytes, node.nvme_capacity_bytes),
+    ]
+}
+
+fn describe_cluster(status: &ClusterStatus) -> Value {
+    let tiers = list_tiers(status)
+        .map(|(name, tier)| (name, describe_fields!(tier; physical_bytes, monthly_cost)));
+    describe_fields!(status;
+        healthy, problems, cluster_id, group_count, fresh_bytes, warm_bytes, cold_bytes,
+        three_copy_monthly_cost, time_scale;
+        "monthly_cost": sum_monthly_cost(status),
+        "tiers": Value::from_iter(tiers),
+        "migrations": describe_migrations(status.migrations.clone().unwrap_or_default()),
+        "archive_traffic": describe_traffic(status.archive_traffic.unwrap_or_default()),
+        "nodes": Value::from_iter(status.nodes.iter().map(describe_node))
+    )
+}
+
+fn describe_node(node: &NodeStatus) -> Value {
+    describe_fields!(node;
+        name, node_id, endpoint, peer_address, zone, state, reachable, boot_id, dram_bytes,
+        dram_capacity_bytes, nvme_bytes, nvme_capacity_bytes, index_bytes, log_bytes, cpu_time_us;
+        "migrations": describe_migrations(node.migrations.clone().unwrap_or_default()),
+        "archive_traffic": describe_traffic(node.archive_traffic.unwrap_or_default()),
+        "replicas": Value::from_iter(node.replicas.iter().map(describe_replica))
+    )
+}
+
+fn describe_replica(replica: &ReplicaStatus) -> Value {
+    describe_fields!(replica;
+        shard_id, leader_id, term, active, applied_index, first_log_index, voter_ids, learner_ids,
+        active_voter_count, pending_repair_count, group_count, fresh_bytes, warm_bytes, cold_bytes,
+        pack_bytes
+    )
+}
+
+fn describe_migrations(migrations: MigrationStatus) -> Value {
+    let describe_flow = |flow: &MigrationFlow| {
+        let (source, target) = (format_tier(flow.source()), format_tier(flow.target()));
+        describe_fields!(flow; bytes; "source": source, "target": target)
+    };
+    let flows = Value::from_iter(migrations.flows.iter().map(describe_flow));
+    describe_fields!(migrations; pending, completed, abandoned; "flows": flows)
+}
+
+fn describe_traffic(traffic: ArchiveTraffic) -> Value {
+    describe_fields!(traffic;
+        get_requests, put_requests, delete_requests, list_requests, downloaded_bytes, uploaded_bytes
+    )
+}

@@ -1,0 +1,93 @@
+//! `up`: a local cluster in the foreground.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use tiermem_config::Config;
+use tiermem_launcher::{ClusterOptions, LaunchError, LocalCluster};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::print_diagnostic;
+use crate::signal::listen_for_signals;
+
+const DEFAULT_BASE_PORT: u16 = 7400;
+/// How often `up` reports why the cluster is not yet healthy.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The arguments of `up`.
+#[derive(Args)]
+pub struct UpArguments {
+    /// Number of nodes [default: 5, or that of the reopened cluster]
+    #[arg(long, value_name = "COUNT")]
+    nodes: Option<usize>,
+    /// Directory for all data and logs
+    #[arg(long, value_name = "DIR", default_value = "tiermem-data")]
+    data_dir: PathBuf,
+    /// First port; each node uses four [default: 7400, or that of the reopened cluster]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// Configuration file [default: the configuration of the previous run]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Worker threads of each node [default: its share of the CPUs, from 2 to 4]
+    #[arg(long, value_name = "COUNT")]
+    worker_threads: Option<std::num::NonZero<usize>>,
+}
+
+/// Returns the options of a temporary cluster that runs this executable.
+pub fn create_cluster_options() -> Result<ClusterOptions> {
+    Ok(ClusterOptions::new(std::env::current_exe().context("cannot find this executable")?))
+}
+
+impl UpArguments {
+    /// Runs the cluster until SIGINT or SIGTERM.
+    pub async fn run(self) -> Result<()> {
+        let interrupted = listen_for_signals()?;
+        let mut cluster = LocalCluster::prepare(ClusterOptions {
+            node_count: self.nodes,
+            data_directory: Some(self.data_dir),
+            base_port: self.base_port,
+            default_base_port: Some(DEFAULT_BASE_PORT),
+            config: self.config.map(Config::load).transpose()?,
+            worker_threads: self.worker_threads.map(usize::from),
+            ..create_cluster_options()?
+        })?;
+        let result = tokio::select! {
+            result = supervise_cluster(&mut cluster) => result,
+            _ = interrupted => Ok(()),
+        };
+        cluster.stop().await;
+        result
+    }
+}
+
+/// Returns only if the cluster fails to start.
+async fn supervise_cluster(cluster: &mut LocalCluster) -> Result<()> {
+    let mut child_exits = signal(SignalKind::child()).context("cannot handle SIGCHLD")?;
+    cluster.launch().await?;
+    while let Err(error) = cluster.wait_until_healthy_within(REPORT_INTERVAL).await {
+        match error {
+            LaunchError::Timeout { detail, .. } => {
+                print_diagnostic(format_args!("waiting for a healthy cluster: {detail}"));
+            }
+            error => return Err(error.into()),
+        }
+    }
+    cluster.write_manifest()?;
+    print_diagnostic(format_args!(
+        "{} nodes are healthy; data and logs are in {}\n\
+         export TIERMEM_ENDPOINTS={}\n\
+         Press Ctrl-C to stop.",
+        cluster.nodes().len(),
+        cluster.data_directory().display(),
+        cluster.endpoints().join(","),
+    ));
+    while child_exits.recv().await.is_some() {
+        while let Err(error) = cluster.check_alive() {
+            print_diagnostic(format_args!("{error}\nIts command in cluster.json restarts it."));
+        }
+    }
+    Ok(())
+}

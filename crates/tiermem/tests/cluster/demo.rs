@@ -1,0 +1,38 @@
+//! `tiermem demo`.
+
+use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::support::command::{create_command, expect_success, run_command, stop_child};
+use crate::support::{acquire_cluster_permit, assert_contains};
+
+#[tokio::test]
+async fn demo_shows_every_tier_and_cleans_up() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(&["demo"]);
+    command.env("TMPDIR", directory.path());
+    let output = String::from_utf8(expect_success(run_command(command, b"").await)).unwrap();
+    let expected_parts = [
+        "dram    (3 NVMe copies)",
+        "nvme    (1 NVMe copy + archive)",
+        "month-old files: median",
+        "Three NVMe copies cost",
+        "with the conversation in archive",
+        "with the conversation in dram",
+        "conversations are intact",
+    ];
+    assert_contains(&output, &expected_parts);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn interrupted_demo_cleans_up() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut demo = create_command(&["demo"]).env("TMPDIR", directory.path()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().expect("the demo starts").contains("Importing") {}
+    assert_eq!(stop_child(&mut demo, Signal::INT).await.code(), Some(130));
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}

@@ -1,0 +1,12 @@
+//! Tests of the `tiermem` binary on real processes.
+
+mod capacity;
+mod command_line;
+mod demo;
+mod errors;
+mod failures;
+mod grpc;
+mod migration;
+mod servers;
+mod support;
+mod up;

@@ -1,0 +1,49 @@
+//! A cluster that is assembled from `archive run`, `node run` and `init`.
+
+use rustix::process::Signal;
+
+use crate::support::command::{
+    CommandLine, create_command, expect_failure, run_command, start_server, stop_child,
+};
+use crate::support::{PortRange, acquire_cluster_permit};
+
+#[tokio::test]
+async fn init_creates_cluster_from_separate_servers() {
+    let _permit = acquire_cluster_permit().await;
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(6));
+    let archive_address = ports.format_address(3);
+    let create_server = |arguments: &[&str], data_directory: &str, address: &str| {
+        let mut command = create_command(arguments);
+        command.args(["--data-dir", data_directory, "--listen", address, "--worker-threads=2"]);
+        command.current_dir(&directory);
+        command
+    };
+    let create_node = |name: &str, address: &str| {
+        create_server(
+            &["node", "run", "--name", name, "--archive", &archive_address],
+            name,
+            address,
+        )
+    };
+    let archive = create_server(&["archive", "run"], "archive", &archive_address);
+    let mut servers = vec![start_server(archive).await];
+    let endpoints: Vec<_> = (0..5).map(|index| ports.format_address(4 * index)).collect();
+    for (name, endpoint) in ["a", "b", "c", "d", "e"].into_iter().zip(&endpoints) {
+        servers.push(start_server(create_node(name, endpoint)).await);
+    }
+    let duplicate = create_node("a", &ports.format_address(20));
+    expect_failure(run_command(duplicate, b"").await, &["in use"]);
+
+    let too_few = CommandLine { endpoints: endpoints[..4].join(",") };
+    expect_failure(too_few.run(&["init"], b"").await, &["4 nodes", "at least 5"]);
+    let cli = CommandLine { endpoints: endpoints.join(",") };
+    let cluster_id = cli.get_text(&["init", "--shards=3"]).await;
+    cli.get_text(&["put", "bela/trip/state", "--value=Lisbon"]).await;
+    cli.get_text(&["move", "bela/trip", "archive"]).await;
+    expect_failure(cli.run(&["init"], b"").await, &["already"]);
+    assert_eq!(cli.get_json(&["status"]).await["cluster_id"], cluster_id.trim());
+    assert_eq!(cli.get_text(&["get", "bela/trip/state"]).await, "Lisbon");
+    for server in servers.iter_mut().rev() {
+        assert!(stop_child(server, Signal::TERM).await.success());
+    }
+}
