@@ -1,0 +1,139 @@
+//! The cluster under test: a local one that the benchmark starts, or an external one.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tiermem_client::{Client, ClientOptions};
+use tiermem_config::Config;
+use tiermem_launcher::{ClusterOptions, LocalCluster};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::affinity::{self, CpuAssignment, MAX_GENERATOR_THREAD_COUNT};
+use crate::host::Hardware;
+
+const LOCAL_OPTIONS: [&str; 4] = ["config", "data_dir", "server_cpus", "tiermem_binary"];
+
+/// The options that select the cluster.
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterArguments {
+    /// Use a running cluster instead of starting one
+    #[arg(long, value_name = "HOST:PORT,...", conflicts_with_all = LOCAL_OPTIONS)]
+    endpoints: Option<String>,
+    /// The TOML configuration of the servers
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// A new or empty directory for the servers, kept after the run [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// CPUs that all servers share; the generator uses the others; 0 disables pinning
+    /// [default: 8 if at least 12 are available, otherwise 0]
+    #[arg(long, value_name = "COUNT")]
+    server_cpus: Option<usize>,
+    /// The server executable [default: `tiermem` beside this program]
+    #[arg(long, value_name = "FILE")]
+    tiermem_binary: Option<PathBuf>,
+}
+
+/// A running cluster.
+pub struct Cluster {
+    pub client: Client,
+    /// `None` with `--endpoints`.
+    pub local: Option<LocalCluster>,
+    pub hardware: Hardware,
+}
+
+impl ClusterArguments {
+    /// Runs `benchmark` on the generator's CPUs, with a client whose calls end after `timeout`.
+    pub fn run_with_cluster<T>(
+        &self,
+        timeout: Duration,
+        benchmark: impl AsyncFnOnce(&Cluster) -> Result<T>,
+    ) -> Result<T> {
+        let server_cpu_count = if self.endpoints.is_some() { Some(0) } else { self.server_cpus };
+        let cpus = affinity::assign_cpus(&affinity::list_allowed_cpus()?, server_cpu_count)?;
+        affinity::pin_current_thread(&cpus.generator_cpus)?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(cpus.generator_cpus.len().min(MAX_GENERATOR_THREAD_COUNT))
+            .enable_all()
+            .build()?;
+        runtime.block_on(async {
+            let mut cluster = run_until_signal(self.open_cluster(&cpus, timeout)).await?;
+            let result = benchmark(&cluster).await;
+            if let Some(Err(error)) = cluster.local.as_mut().map(LocalCluster::check_alive) {
+                eprintln!("warning: {error}");
+            }
+            result
+        })
+    }
+
+    async fn open_cluster(&self, cpus: &CpuAssignment, timeout: Duration) -> Result<Cluster> {
+        let (endpoints, local) = match &self.endpoints {
+            Some(endpoints) => (endpoints.clone(), None),
+            None => {
+                let local = LocalCluster::start(self.create_options(cpus)?).await?;
+                (local.endpoints().join(","), Some(local))
+            }
+        };
+        // The default timeout reports a wrong endpoint sooner than a long `timeout` would.
+        let client = Client::new(&endpoints, ClientOptions::default())?;
+        client.get_routing().await.context("cannot reach the cluster")?;
+        let hardware = Hardware::detect(cpus, local.as_ref().map(LocalCluster::data_directory));
+        Ok(Cluster { client: client.with_timeout(timeout), local, hardware })
+    }
+
+    fn create_options(&self, cpus: &CpuAssignment) -> Result<ClusterOptions> {
+        let config = self.config.as_ref().map(Config::load).transpose()?;
+        let binary = match &self.tiermem_binary {
+            Some(binary) => binary.clone(),
+            None => std::env::current_exe()?.with_file_name("tiermem"),
+        };
+        ensure!(
+            binary.is_file(),
+            "the server executable {} does not exist; build it with `cargo build --release`, or \
+             pass --tiermem-binary",
+            binary.display()
+        );
+        if let Some(directory) = &self.data_dir {
+            let has_entries =
+                directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+            ensure!(!has_entries, "--data-dir {} is not empty", directory.display());
+        }
+        let is_pinned = cpus.server_cpus != cpus.generator_cpus;
+        Ok(ClusterOptions {
+            config,
+            data_directory: self.data_dir.clone(),
+            cpus: if is_pinned { cpus.server_cpus.clone() } else { Vec::new() },
+            ..ClusterOptions::new(binary)
+        })
+    }
+}
+
+/// Fails on SIGINT or SIGTERM, so that the caller can clean up.
+pub async fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = future => result,
+        _ = interrupts.recv() => bail!("interrupted by SIGINT"),
+        _ = terminations.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+/// Parses a positive duration of at most a year, such as `90s` or `2m`. A number means seconds.
+pub fn parse_positive_duration(text: &str) -> Result<Duration> {
+    let duration = parse_duration(text)?;
+    ensure!(!duration.is_zero(), "the duration must be positive");
+    Ok(duration)
+}
+
+/// Parses a duration of at most a year, such as `90s` or `2m`. A number means seconds.
+pub fn parse_duration(text: &str) -> Result<Duration> {
+    let duration = match text.parse::<f64>() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
+        Err(_) => humantime::parse_duration(text)?,
+    };
+    ensure!(duration.as_secs() <= 365 * 86_400, "the duration exceeds the limit of 365 days");
+    Ok(duration)
+}

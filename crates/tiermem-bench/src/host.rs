@@ -1,0 +1,98 @@
+//! The hardware and the resource usage of this machine, from `/proc` and `/sys`.
+//! A value is `None` where the kernel does not provide it.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytesize::ByteSize;
+use serde::Serialize;
+
+use crate::affinity::CpuAssignment;
+
+/// `/sys/dev/block/*/stat` counts in this unit on every device.
+const SECTOR_BYTES: u64 = 512;
+
+/// The machine of the load generator, and of the servers unless `--endpoints` is given.
+#[derive(Clone, Debug, Serialize)]
+pub struct Hardware {
+    cpu_model: Option<String>,
+    memory_bytes: Option<u64>,
+    kernel: Option<String>,
+    /// The block device of the data directory.
+    disk: Option<String>,
+    /// `None` with `--endpoints`.
+    server_cpus: Option<Vec<usize>>,
+    generator_cpus: Vec<usize>,
+}
+
+impl Hardware {
+    /// Describes this machine. `data_directory` is that of a local cluster.
+    pub fn detect(cpus: &CpuAssignment, data_directory: Option<&Path>) -> Self {
+        let memory_kib = read_field("/proc/meminfo", "MemTotal")
+            .and_then(|value| value.trim_end_matches(" kB").parse::<u64>().ok());
+        let device = data_directory.and_then(find_block_device);
+        Self {
+            cpu_model: read_field("/proc/cpuinfo", "model name"),
+            memory_bytes: memory_kib.map(|kib| kib * 1024),
+            kernel: fs::read_to_string("/proc/sys/kernel/osrelease").ok().map(|s| s.trim().into()),
+            disk: device.and_then(|path| Some(path.file_name()?.to_string_lossy().into_owned())),
+            server_cpus: data_directory.map(|_| cpus.server_cpus.clone()),
+            generator_cpus: cpus.generator_cpus.clone(),
+        }
+    }
+}
+
+impl std::fmt::Display for Hardware {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let generator_count = self.generator_cpus.len();
+        let cpus = match &self.server_cpus {
+            None => format!("{generator_count} generator CPUs, external servers"),
+            Some(cpus) if *cpus == self.generator_cpus => {
+                format!("{generator_count} CPUs shared by the servers and the generator")
+            }
+            Some(cpus) => format!("{} server CPUs, {generator_count} generator CPUs", cpus.len()),
+        };
+        let parts = [
+            self.cpu_model.clone(),
+            Some(cpus),
+            self.memory_bytes.map(|bytes| format!("{} of memory", ByteSize(bytes))),
+            self.disk.as_ref().map(|disk| format!("disk {disk}")),
+            self.kernel.as_ref().map(|kernel| format!("Linux {kernel}")),
+        ];
+        formatter.write_str(&parts.into_iter().flatten().collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// Reads the user and system CPU time of all threads of a process.
+pub fn read_cpu_time_us(pid: u32) -> Option<u64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The command name may contain spaces. `utime` and `stime` are the 12th and 13th fields after it.
+    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let tick_count = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;
+    Some(tick_count * 1_000_000 / rustix::param::clock_ticks_per_second())
+}
+
+/// Reads the bytes that a process has caused to be written to storage.
+pub fn read_process_written_bytes(pid: u32) -> Option<u64> {
+    read_field(&format!("/proc/{pid}/io"), "write_bytes")?.parse().ok()
+}
+
+/// Reads the bytes that all processes and the file system have written to the device of `path`.
+pub fn read_device_written_bytes(path: &Path) -> Option<u64> {
+    let stat = fs::read_to_string(find_block_device(path)?.join("stat")).ok()?;
+    Some(stat.split_whitespace().nth(6)?.parse::<u64>().ok()? * SECTOR_BYTES)
+}
+
+fn find_block_device(path: &Path) -> Option<PathBuf> {
+    let device = fs::metadata(path).ok()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok()
+}
+
+/// Reads the first value of `key` in a file of `key: value` lines.
+fn read_field(path: &str, key: &str) -> Option<String> {
+    let text = fs::read_to_string(path).ok()?;
+    let mut fields = text.lines().filter_map(|line| line.split_once(':'));
+    fields.find(|(name, _)| name.trim() == key).map(|(_, value)| value.trim().to_owned())
+}

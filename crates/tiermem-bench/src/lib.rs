@@ -1,0 +1,56 @@
+//! The implementation of the `tiermem-bench` command; see `docs/benchmarks.md`.
+//!
+//! It is a library so that tests in the `tiermem` package, for which Cargo builds the server
+//! binary, can run it. Every command verifies every answer and fails on a wrong one.
+
+mod affinity;
+mod cluster;
+mod counters;
+mod failures;
+mod host;
+mod latency;
+mod payload;
+mod replay;
+mod schedule;
+mod tasks;
+mod turn;
+
+use std::io::Write;
+
+use anyhow::Result;
+use clap::Parser;
+use serde::Serialize;
+
+/// Benchmarks and trace replay for tiermem.
+#[derive(Debug, Parser)]
+#[command(name = "tiermem-bench", version)]
+pub enum Command {
+    /// Measure the throughput and latency of agent turns
+    Turn(turn::TurnArguments),
+    /// Replay and verify an operation trace
+    Replay(replay::ReplayArguments),
+}
+
+impl Command {
+    /// Runs the command, and writes its report to `output` and its progress to stderr.
+    /// It may change the CPU affinity of the calling thread.
+    pub fn run(self, output: &mut dyn Write) -> Result<()> {
+        match self {
+            Self::Turn(arguments) => turn::run_benchmark(&arguments, output),
+            Self::Replay(arguments) => replay::run_replay(&arguments, output),
+        }
+    }
+}
+
+fn write_report(
+    output: &mut dyn Write,
+    report: &(impl Serialize + std::fmt::Display),
+    is_json: bool,
+) -> Result<()> {
+    if is_json {
+        writeln!(output, "{}", serde_json::to_string_pretty(report)?)?;
+    } else {
+        write!(output, "{report}")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! `tiermem-bench turn`: the throughput and latency of agent turns, each a recall and a commit.
+
+mod content;
+mod generator;
+mod report;
+mod store;
+#[cfg(test)]
+mod tests;
+mod tiermem_store;
+mod usage;
+mod verifier;
+mod workload;
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use crate::cluster::{self, Cluster, ClusterArguments, run_until_signal};
+use generator::{Load, generate_load};
+use report::TurnReport;
+use store::Store;
+use tiermem_store::TiermemStore;
+use workload::Workload;
+
+/// The options of `turn`.
+#[derive(Debug, clap::Args)]
+pub struct TurnArguments {
+    /// Closed loop: the number of clients that each run one turn at a time
+    #[arg(long, value_name = "COUNT", default_value = "128")]
+    concurrency: NonZeroUsize,
+    /// Open loop: the mean number of turns that start each second
+    #[arg(long, conflicts_with = "concurrency", value_parser = parse_rate)]
+    rate: Option<f64>,
+    /// The length of the measurement
+    #[arg(long, default_value = "15s", value_parser = cluster::parse_positive_duration)]
+    duration: Duration,
+    /// The time under load before the measurement
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = cluster::parse_duration)]
+    warmup: Duration,
+    /// The number of groups; each is preloaded with 150 KiB
+    #[arg(long, value_name = "COUNT", default_value = "20000")]
+    groups: NonZeroUsize,
+    /// The seed of the payloads and the traffic [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The limit for one recall or commit, retries included
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = cluster::parse_positive_duration)]
+    timeout: Duration,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+fn parse_rate(text: &str) -> Result<f64> {
+    let rate = text.parse()?;
+    ensure!((0.01..=1e7).contains(&rate), "the rate must be between 0.01 and 10,000,000");
+    Ok(rate)
+}
+
+/// Runs the benchmark. Fails after the report if an answer was wrong or no turn completed.
+pub fn run_benchmark(arguments: &TurnArguments, output: &mut dyn Write) -> Result<()> {
+    // 53 bits survive JSON parsers that use floating point.
+    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
+    let group_count = arguments.groups.get();
+    arguments.cluster.run_with_cluster(arguments.timeout, async |cluster| {
+        let store = TiermemStore::new(&cluster.client, group_count);
+        let workload = Workload::new(store, seed, group_count)?;
+        let run = run_workload(arguments, seed, cluster, &workload, output);
+        let result = run_until_signal(run).await;
+        if cluster.local.is_none()
+            && let Err(error) = run_until_signal(workload.delete_groups()).await
+        {
+            eprintln!("warning: cannot delete the namespaces \"bench-*\" of this run: {error:#}");
+        }
+        result
+    })
+}
+
+async fn run_workload(
+    arguments: &TurnArguments,
+    seed: u64,
+    cluster: &Cluster,
+    workload: &Arc<Workload<impl Store>>,
+    output: &mut dyn Write,
+) -> Result<()> {
+    let TurnArguments { groups, warmup, duration, .. } = *arguments;
+    let load = match arguments.rate {
+        Some(rate) => Load::OpenLoop { rate },
+        None => Load::ClosedLoop { concurrency: arguments.concurrency.get() },
+    };
+    eprintln!("preloading {groups} groups with seed {seed}");
+    workload.preload_groups().await?;
+
+    eprintln!("warming up for {warmup:?}, then measuring for {duration:?}");
+    let start_time = Instant::now() + warmup;
+    let window = start_time..start_time + duration;
+    let (measurements, usage) = tokio::join!(
+        generate_load(workload.clone(), load, seed, window.clone()),
+        usage::measure_usage(cluster, window)
+    );
+    let measurements = measurements?;
+
+    eprintln!("verifying all groups");
+    let verification = workload.verify_groups().await;
+    let turn_count = measurements.completed_turn_count;
+    let divide_by_turns =
+        |total: Option<u64>| Some(total.filter(|_| turn_count > 0)? as f64 / turn_count as f64);
+    let report = TurnReport {
+        seed,
+        group_count: groups.get(),
+        load,
+        warmup_s: warmup.as_secs_f64(),
+        duration_s: duration.as_secs_f64(),
+        turn_count,
+        turns_per_second: turn_count as f64 / duration.as_secs_f64(),
+        unsent_turn_count: measurements.unsent_turn_count,
+        recall: measurements.recall.compute_summary(),
+        commit: measurements.commit.compute_summary(),
+        turn: measurements.turn.compute_summary(),
+        errors: workload.errors.get_count(),
+        wrong_answers: workload.wrong_answers.get_count(),
+        server_cpu_us_per_turn: divide_by_turns(usage.server_cpu_time_us),
+        generator_cpu_us_per_turn: divide_by_turns(usage.generator_cpu_time_us),
+        disk_bytes_per_turn: divide_by_turns(usage.server_written_bytes),
+        device_bytes_per_turn: divide_by_turns(usage.device_written_bytes),
+        hardware: cluster.hardware.clone(),
+    };
+    crate::write_report(output, &report, arguments.json)?;
+    ensure!(report.wrong_answers == 0, "{} answers were wrong", report.wrong_answers);
+    ensure!(turn_count > 0, "no turn completed in the measurement window of {duration:?}");
+    verification
+}

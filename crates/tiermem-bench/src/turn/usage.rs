@@ -1,0 +1,59 @@
+//! The resources that the servers and the generator consume in the measurement window.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use tiermem_launcher::LocalCluster;
+use tokio::time::sleep_until;
+
+use crate::cluster::Cluster;
+use crate::counters::{CPU_TIME_KEY, CounterTracker};
+use crate::host;
+
+/// Counter values or their differences; `None` where a counter cannot be read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub server_cpu_time_us: Option<u64>,
+    pub server_written_bytes: Option<u64>,
+    pub device_written_bytes: Option<u64>,
+    pub generator_cpu_time_us: Option<u64>,
+}
+
+/// Waits for the end of `window` and returns the usage within it.
+pub async fn measure_usage(cluster: &Cluster, window: Range<Instant>) -> Usage {
+    let mut tracker = None;
+    sleep_until(window.start.into()).await;
+    let start = read_usage(cluster, &mut tracker).await;
+    sleep_until(window.end.into()).await;
+    let end = read_usage(cluster, &mut tracker).await;
+    let subtract = |get: fn(Usage) -> Option<u64>| get(end)?.checked_sub(get(start)?);
+    Usage {
+        server_cpu_time_us: subtract(|usage| usage.server_cpu_time_us),
+        server_written_bytes: subtract(|usage| usage.server_written_bytes),
+        device_written_bytes: subtract(|usage| usage.device_written_bytes),
+        generator_cpu_time_us: subtract(|usage| usage.generator_cpu_time_us),
+    }
+}
+
+async fn read_usage(cluster: &Cluster, tracker: &mut Option<CounterTracker>) -> Usage {
+    let generator_cpu_time_us = host::read_cpu_time_us(std::process::id());
+    match &cluster.local {
+        Some(local) => Usage {
+            server_cpu_time_us: sum_processes(local, host::read_cpu_time_us),
+            server_written_bytes: sum_processes(local, host::read_process_written_bytes),
+            device_written_bytes: host::read_device_written_bytes(local.data_directory()),
+            generator_cpu_time_us,
+        },
+        None => {
+            let server_cpu_time_us = cluster.client.get_status().await.ok().map(|status| {
+                let tracker = tracker.get_or_insert_with(|| CounterTracker::new(&status));
+                tracker.update_totals(&status)[CPU_TIME_KEY]
+            });
+            Usage { server_cpu_time_us, generator_cpu_time_us, ..Usage::default() }
+        }
+    }
+}
+
+fn sum_processes(local: &LocalCluster, read_counter: fn(u32) -> Option<u64>) -> Option<u64> {
+    local.nodes().iter().chain(local.archive()).map(|process| read_counter(process.pid()?)).sum()
+}
