@@ -1,6 +1,7 @@
 //! The pack store against the service, under each fault.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use bytesize::ByteSize;
@@ -193,4 +194,62 @@ async fn closed_port_is_unavailable() {
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
     let packs = PackStore::new(pack::connect("s3://tiermem", Some(&endpoint)).unwrap(), BOOT);
     assert_unavailable(TestPack::new(0, 1, 10).upload(&packs).await, "Connection refused");
+}
+
+/// Prints the figures of `journal/archive-requests.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement; run it with --ignored --nocapture"]
+async fn measure_read_latency() {
+    const READER_COUNT: u64 = 32;
+    const READS_PER_READER: usize = 60;
+    let use_defaults = |config: &mut _| *config = tiermem_config::EmulatorConfig::default();
+    let service = Service::start_in(TempDir::new().unwrap(), use_defaults).await;
+    let pack = TestPack::new(0, READER_COUNT as usize, 4096);
+    let large_pack = TestPack::new(1, 16, 1 << 20);
+    pack.upload(&connect_packs(&service, "s3://tiermem")).await.unwrap();
+    for (case_name, priority, hang_probability, uploader_count) in [
+        ("idle", Priority::Foreground, 0.0, 0),
+        ("3% hangs, not hedged", Priority::Scrub, 0.03, 0),
+        ("3% hangs, hedged", Priority::Foreground, 0.03, 0),
+        ("8 concurrent uploads", Priority::Foreground, 0.0, 8),
+    ] {
+        service.set_faults(Faults { hang_probability, ..Faults::default() }).await;
+        let packs = Arc::new(connect_packs(&service, "s3://tiermem"));
+        let mut uploaders = tokio::task::JoinSet::new();
+        for ordinal in 1..=uploader_count {
+            let id = PackId { ordinal, ..pack.id };
+            let (packs, pack) =
+                (packs.clone(), TestPack { id, payloads: large_pack.payloads.clone() });
+            uploaders.spawn(async move {
+                loop {
+                    pack.upload(&packs).await.unwrap();
+                    packs.delete(id).await.unwrap();
+                }
+            });
+        }
+        let (start_time, start_stats) = (Instant::now(), service.get_stats().await);
+        let run_reader = async |index: u64| {
+            let checksum = compute_checksum(&pack.payloads[index as usize]);
+            let extents = [Extent { offset: index * 4096, size: 4096, checksum }];
+            let mut latencies = Vec::new();
+            for _ in 0..READS_PER_READER {
+                let start_time = Instant::now();
+                packs.read(pack.id, &extents, priority).await.unwrap();
+                latencies.push(start_time.elapsed());
+            }
+            latencies
+        };
+        let mut latencies =
+            futures::future::join_all((0..READER_COUNT).map(run_reader)).await.concat();
+        latencies.sort_unstable();
+        let [min, p50, p99] =
+            [0, 50, 99].map(|percent| latencies[latencies.len() * percent / 100].as_millis());
+        let stats = service.get_stats().await;
+        println!(
+            "{case_name}: min {min}, p50 {p50}, p99 {p99} ms, {:.3} GETs/read, {:.0} MB/s",
+            (stats.get_requests - start_stats.get_requests) as f64 / latencies.len() as f64,
+            (stats.uploaded_bytes - start_stats.uploaded_bytes) as f64
+                / start_time.elapsed().as_micros() as f64
+        );
+    }
 }
