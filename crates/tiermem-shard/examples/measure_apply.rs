@@ -3,10 +3,12 @@
 //! `cargo run --release -p tiermem-shard --example measure_apply`
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use lsm_tree::config::CompressionPolicy;
+use lsm_tree::{AbstractTree, CompressionType, Config, SequenceNumberCounter};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::time::{ClockId, clock_gettime};
 use tiermem_proto::{
@@ -27,17 +29,25 @@ const GROUP_COUNT: usize = 20_000;
 const COMMIT_COUNT: usize = 100_000;
 const PAYLOAD_BYTES: u32 = 2000;
 
-/// Counts the reads that reach the index.
-struct CountingIndex<'a>(&'a dyn IndexRead, &'a AtomicU64);
+#[derive(Default)]
+struct ReadMeter {
+    count: AtomicU64,
+    elapsed_ns: AtomicU64,
+}
 
-impl IndexRead for CountingIndex<'_> {
+/// Measures the point reads that reach the index. The common commit makes no scan.
+struct MeteredIndex<'a>(&'a dyn IndexRead, &'a ReadMeter);
+
+impl IndexRead for MeteredIndex<'_> {
     fn get(&self, key: &[u8]) -> tiermem_storage::Result<Option<Bytes>> {
-        self.1.fetch_add(1, Ordering::Relaxed);
-        self.0.get(key)
+        let start = Instant::now();
+        let value = self.0.get(key);
+        self.1.count.fetch_add(1, Ordering::Relaxed);
+        self.1.elapsed_ns.fetch_add(start.elapsed().as_nanos() as u64, Ordering::Relaxed);
+        value
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
-        self.1.fetch_add(1, Ordering::Relaxed);
         self.0.scan(start, end, direction)
     }
 }
@@ -117,13 +127,14 @@ impl Shard {
     /// Applies `commands` in transactions of `batch_size`, and describes the mean cost of one.
     fn measure_commands(&self, commands: Vec<Command>, batch_size: usize) -> Result<String> {
         let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-        let (count, read_count, mut write_count) = (commands.len() as f64, AtomicU64::new(0), 0);
+        let (count, reads) = (commands.len() as f64, ReadMeter::default());
+        let (mut write_count, mut write_time) = (0, Duration::ZERO);
         let mut commands = commands.into_iter();
         let start = read_clock()?;
         while commands.len() > 0 {
             let snapshot = self.index.snapshot();
-            let counting_index = CountingIndex(&*snapshot, &read_count);
-            let mut transaction = Transaction::new(&counting_index);
+            let metered_index = MeteredIndex(&*snapshot, &reads);
+            let mut transaction = Transaction::new(&metered_index);
             for command in commands.by_ref().take(batch_size) {
                 let outcome = apply(&mut transaction, &self.membership, command)?;
                 let is_applied =
@@ -132,19 +143,22 @@ impl Shard {
             }
             let batch = transaction.into_batch();
             write_count += batch.len();
+            let write_start = Instant::now();
             self.index.write(batch);
+            write_time += write_start.elapsed();
         }
         Ok(format!(
-            "{:.1} us of CPU, {:.1} index reads, {:.1} index writes",
+            "{:.1} us of CPU; {:.1} point reads in {:.1} us; {:.1} writes in {:.1} us",
             (read_clock()? - start).as_secs_f64() * 1e6 / count,
-            read_count.into_inner() as f64 / count,
+            reads.count.into_inner() as f64 / count,
+            reads.elapsed_ns.into_inner() as f64 / 1e3 / count,
             write_count as f64 / count,
+            write_time.as_secs_f64() * 1e6 / count,
         ))
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
     for (group_count, batch_size) in [(100, 1), (100, 16), (GROUP_COUNT, 1), (GROUP_COUNT, 16)] {
         let mut shard = Shard::create()?;
         let mut create_commits = |group_indexes: Vec<usize>| -> Vec<_> {
@@ -172,17 +186,23 @@ async fn main() -> Result<()> {
     let cost = shard.measure_commands(vec![collect; entry_count / 4096 + 1], 1)?;
     println!("CollectGarbage of 4096 request results: {cost}");
 
-    // A copy of the live rows has the size that compaction converges to.
+    // One compressed table of the live rows has the size that compaction converges to.
     let snapshot = shard.index.snapshot();
     let rows = snapshot.scan(&[0], &[0xFF], Direction::Forward).collect::<Result<Vec<_>, _>>()?;
     let row_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-    let copy = Shard::create()?;
-    copy.index.write(rows.into_iter().map(|(key, value)| (key, Some(value))).collect());
-    copy.index.flush().await?;
+    let directory = tempfile::tempdir()?;
+    let tree =
+        Config::new(&directory, SequenceNumberCounter::default(), SequenceNumberCounter::default())
+            .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+            .open()?;
+    for (key, value) in rows {
+        tree.insert(key, value, 0);
+    }
+    tree.flush_active_memtable(0)?;
     println!(
         "object with three local copies: {} bytes of rows, {} bytes of disk",
         row_bytes / entry_count,
-        copy.index.disk_bytes() / entry_count as u64
+        tree.disk_space() / entry_count as u64
     );
     Ok(())
 }

@@ -6,3 +6,4 @@ mod fixture;
 mod garbage;
 mod migrations;
 mod model;
+mod random_commands;

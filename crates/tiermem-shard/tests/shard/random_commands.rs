@@ -1,0 +1,373 @@
+//! Compares the shard with the model under random commands, any of which may be applied late
+//! or repeatedly. After each step, the invariants hold and no released file has a reference.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::trace_read::Start;
+use proptest::prelude::{any, proptest};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::fixture::*;
+use crate::model::{Group, compute_commit, compute_page, compute_read};
+
+const NAMESPACES: [&str; 2] = ["n", "n\0"];
+const GROUPS: [&str; 3] = ["a", "a\0", "b"];
+const NAMES: [&str; 5] = ["a", "a\0", "ab", "b", "é"];
+const BOUNDS: [&str; 6] = ["", "", "", "a", "ab", "b"];
+
+struct Simulation {
+    random: StdRng,
+    shard: Shard,
+    groups: BTreeMap<GroupKey, Group>,
+    results: BTreeMap<RequestKey, WriteOutcome>,
+    proposals: Vec<Command>,
+    /// Proposals that have not been applied yet.
+    delayed: Vec<Command>,
+    released_files: BTreeSet<FileId>,
+    /// The current boot of each node, and the sequence number of its open segment.
+    holders: BTreeMap<u32, (u8, u64)>,
+    payload_count: u64,
+}
+
+impl Simulation {
+    fn choose_name(&mut self, names: &[&str]) -> String {
+        (*names.choose(&mut self.random).unwrap()).to_owned()
+    }
+
+    fn choose_group(&mut self) -> GroupKey {
+        create_key(&self.choose_name(&NAMESPACES), &self.choose_name(&GROUPS))
+    }
+
+    fn choose_length(&mut self) -> Option<u64> {
+        *[None, None, Some(0), Some(1), Some(4), Some(u64::MAX)].choose(&mut self.random).unwrap()
+    }
+
+    fn choose_segments(&mut self, count: usize) -> Vec<Location> {
+        // Short segments often lose all references, which lets a release overtake a delayed command.
+        for (_, sequence) in self.holders.values_mut() {
+            *sequence += u64::from(self.random.random_bool(0.3));
+        }
+        let holders = self.holders.iter().choose_multiple(&mut self.random, count).into_iter();
+        holders.map(|(node, (boot, sequence))| locate_in_segment(*node, *boot, *sequence)).collect()
+    }
+
+    /// Some lists exceed the budget of an inline deletion.
+    fn create_payloads(&mut self) -> Vec<NewPayload> {
+        let count = if self.random.random_bool(0.1) { 130 } else { self.random.random_range(0..3) };
+        let locations = self.choose_segments(3);
+        let create = |_| {
+            self.payload_count += 1;
+            let size = self.random.random_range(1..5);
+            NewPayload { locations: locations.clone(), ..create_payload(self.payload_count, size) }
+        };
+        (0..count).map(create).collect()
+    }
+
+    fn create_operation(&mut self) -> Operation {
+        let name = self.choose_name(&NAMES);
+        let payloads = self.create_payloads();
+        let is_trace_name = name.len() == 1;
+        match self.random.random_range(0..20) {
+            0 => {
+                let [prefix, start, end] = [(); 3].map(|()| self.choose_name(&BOUNDS));
+                Operation::DeleteRange { prefix, start, end }
+            }
+            1 | 2 => Operation::Delete { name },
+            choice if is_trace_name == (choice == 3) => Operation::Put {
+                metadata: [(name.clone(), self.payload_count.to_string())].into(),
+                name,
+                kind: ObjectKind::Blob,
+                if_absent: self.random.random_bool(0.3),
+                payloads,
+            },
+            _ => {
+                let mut remaining: u32 = payloads.iter().map(|payload| payload.size).sum();
+                let mut record_sizes = Vec::new();
+                while remaining > 0 || self.random.random_bool(0.3) {
+                    record_sizes.push(self.random.random_range(0..=remaining.min(6)));
+                    remaining -= record_sizes.last().unwrap();
+                }
+                Operation::Append { name, record_sizes, payloads }
+            }
+        }
+    }
+
+    fn create_commit(&mut self) -> Command {
+        let (group, name) = (self.choose_group(), self.choose_name(&NAMES));
+        let version = self.groups.get(&group).map_or(0, |group| group.version);
+        let conditions = match self.random.random_range(0..12) {
+            0 => vec![Condition::GroupVersion(version)],
+            1 => vec![Condition::ObjectVersion(name, version)],
+            2 => vec![Condition::TraceLength(name, self.random.random_range(0..2))],
+            _ => Vec::new(),
+        };
+        let mut operations =
+            Vec::from_iter(self.random.random_bool(0.05).then_some(Operation::DeleteGroup));
+        operations.extend((0..self.random.random_range(0..5)).map(|_| self.create_operation()));
+        let due_time = AgingTime(self.random.random_range(0..1000));
+        Command::Commit(Commit {
+            conditions,
+            due_time,
+            ..self.shard.build_commit(&group, operations)
+        })
+    }
+
+    fn create_relocation(&mut self) -> Command {
+        let group = self.choose_group();
+        let epoch = self.shard.begin_migration(&group);
+        let count = self.random.random_range(0..4);
+        let mut added = self.choose_segments(count);
+        added.extend(self.random.random_bool(0.5).then(|| locate_in_pack(epoch)));
+        let mut relocate = self.shard.build_relocation(epoch, &group, &added, &[]);
+        let removed_mask: u8 = self.random.random();
+        let payloads = self.shard.list_payloads(&group);
+        for (change, (_, payload)) in relocate.groups[0].changes.iter_mut().zip(payloads) {
+            change.removed = payload.locations;
+            change
+                .removed
+                .retain(|copy| removed_mask >> copy.holder().unwrap_or_default().0 & 1 == 1);
+        }
+        let due_time = AgingTime(self.random.random_range(0..1000));
+        let schedule = Schedule {
+            observed_version: self.groups.get(&group).map_or(0, |group| group.version),
+            group,
+            observed_access_time: AgingTime(100),
+            due_time: AgingTime::NEVER,
+            due_time_if_changed: due_time,
+            history: Default::default(),
+        };
+        let tier = *[DurableTier::Nvme, DurableTier::Archive].choose(&mut self.random).unwrap();
+        relocate.groups[0].cutover = Some(Cutover { tier, hold_time: None, schedule });
+        Command::Relocate(relocate)
+    }
+
+    /// Creates a command, or changes the membership and returns an earlier command.
+    fn create_command(&mut self) -> Command {
+        let node = self.random.random_range(1..=5);
+        let (boot, sequence) = self.holders[&node];
+        let files = query::list_files(&*self.shard.snapshot(), None, usize::MAX).unwrap();
+        assert!(files.is_sorted_by_key(|(file, _)| *file));
+        match self.random.random_range(0..40) {
+            0 => {
+                let namespace = self.choose_name(&NAMESPACES);
+                self.shard.build_namespace_deletion(&namespace)
+            }
+            1 => {
+                let request_floor_us = self.shard.create_request().issue_time_us.saturating_sub(20);
+                Command::CollectGarbage { request_floor_us }
+            }
+            2..=7 => self.create_relocation(),
+            8 => {
+                Command::CloseAttempts(self.shard.get_record().open_attempts.into_iter().collect())
+            }
+            9 => {
+                let packs =
+                    files.iter().filter_map(|&(file, _)| Location { file, offset: 0 }.pack());
+                Command::ForgetPacks(packs.collect())
+            }
+            10 => Command::MarkDamaged(
+                files.choose(&mut self.random).map(|row| row.0).into_iter().collect(),
+            ),
+            11 => Command::FinishSegmentCheck {
+                node: NodeId(node),
+                boot: BootId([boot; 16]),
+                damaged: Vec::new(),
+            },
+            12 => {
+                let due_time = AgingTime(self.random.random_range(0..1000));
+                Command::Touch(vec![Touch { group: self.choose_group(), time: due_time, due_time }])
+            }
+            13..=17 => {
+                self.holders.insert(node, (boot, sequence + 1));
+                let candidates: Vec<_> = (1..=boot)
+                    .flat_map(|boot| {
+                        (0..=sequence).map(move |sequence| locate_in_segment(node, boot, sequence))
+                    })
+                    .collect();
+                build_release(
+                    node,
+                    boot,
+                    sequence + 1,
+                    &[self.random.random_range(0..4)],
+                    &candidates,
+                )
+            }
+            18..=23 if !self.proposals.is_empty() => {
+                match self.random.random_range(0..12) {
+                    0 => self.shard.remove_member(node),
+                    1 => self.shard.rejoin(node, self.random.random_range(1..=boot)),
+                    2 | 3 => {
+                        self.holders.insert(node, (boot + 1, 0));
+                        self.shard.rejoin(node, boot + 1);
+                    }
+                    _ => self
+                        .holders
+                        .iter()
+                        .for_each(|(node, (boot, _))| self.shard.rejoin(*node, *boot)),
+                }
+                let delayed = self.random.random_bool(0.5).then(|| self.delayed.pop()).flatten();
+                delayed.unwrap_or_else(|| self.proposals.choose(&mut self.random).unwrap().clone())
+            }
+            _ => self.create_commit(),
+        }
+    }
+
+    fn apply_command(&mut self, command: Command) {
+        let before = self.shard.get_record();
+        let degraded_count = self.shard.audit().degraded_payload_count;
+        match (&command, self.shard.apply_unverified(command.clone())) {
+            (
+                Command::Commit(Commit { request, .. }) | Command::DeleteNamespace { request, .. },
+                Outcome::Write(outcome),
+            ) => {
+                if request.issue_time_us < before.request_floor_us {
+                    assert_eq!(expect_refusal(outcome).kind(), ErrorKind::RequestExpired);
+                } else if let Some(expected) = self.results.get(request) {
+                    assert_eq!(&outcome, expected);
+                } else {
+                    self.check_write(&command, &outcome, before.counter + 1);
+                    match outcome {
+                        WriteOutcome::Applied { receipt, .. } => {
+                            self.results.insert(*request, WriteOutcome::Duplicate(receipt))
+                        }
+                        WriteOutcome::StaleLocations(_) => None,
+                        outcome => self.results.insert(*request, outcome),
+                    };
+                }
+            }
+            (_, Outcome::Released { segments, .. }) => {
+                self.released_files.extend(segments.into_iter().map(FileId::Segment));
+            }
+            _ => {}
+        }
+        let new_degraded_count = self.shard.audit().degraded_payload_count;
+        assert!(new_degraded_count <= degraded_count || matches!(command, Command::MarkDamaged(_)));
+        let record = self.shard.get_record();
+        for (file, row) in query::list_files(&*self.shard.snapshot(), None, usize::MAX).unwrap() {
+            assert!(row.live_bytes == 0 || !self.released_files.contains(&file), "{file:?}");
+            if matches!(file, FileId::Pack(pack) if is_pack_released(&record, pack, Some(&row))) {
+                self.released_files.insert(file);
+            }
+        }
+    }
+
+    /// Checks the first execution of a write, and applies it to the model.
+    fn check_write(&mut self, command: &Command, outcome: &WriteOutcome, version: u64) {
+        let commit = match command {
+            Command::Commit(commit) => commit,
+            Command::DeleteNamespace { namespace, .. } => {
+                assert!(matches!(outcome, WriteOutcome::Applied { .. }));
+                return self.groups.retain(|key, _| key.decode_names()[1] != *namespace);
+            }
+            other => panic!("{other:?} is no write"),
+        };
+        match (compute_commit(self.groups.get(&commit.group).cloned(), commit, version), outcome) {
+            (Ok((group, expected)), WriteOutcome::Applied { receipt, .. }) => {
+                assert_eq!(*receipt, expected);
+                self.groups.remove(&commit.group);
+                self.groups.extend(group.map(|group| (commit.group.clone(), group)));
+            }
+            (Ok(_), WriteOutcome::StaleLocations(segments)) => assert!(!segments.is_empty()),
+            (Err(kind), WriteOutcome::Refused(error)) => assert_eq!(error.kind(), kind),
+            (expected, _) => {
+                panic!("{commit:?} yielded {outcome:?}; expected error: {:?}", expected.err())
+            }
+        }
+    }
+
+    fn check_read(&mut self, key: &GroupKey) {
+        let [prefix, start, end, cursor] = [(); 4].map(|()| self.choose_name(&BOUNDS));
+        let position = self.choose_length();
+        let request = api::ReadRequest {
+            objects: vec![api::ObjectRead {
+                name: self.choose_name(&NAMES),
+                offset: self.choose_length().unwrap_or(0),
+                length: self.choose_length(),
+                metadata_only: self.random.random_bool(0.2),
+            }],
+            ranges: vec![
+                api::RangeRead { limit: 100, ..Default::default() },
+                api::RangeRead {
+                    range: Some(api::NameRange { prefix, start, end }),
+                    reverse: self.random.random(),
+                    limit: self.random.random_range(1..4),
+                    cursor,
+                    metadata_only: self.random.random(),
+                },
+            ],
+            traces: vec![api::TraceRead {
+                name: self.choose_name(&["a", "b"]),
+                start: position.map(if self.random.random() { Start::Last } else { Start::Offset }),
+                limit: self.choose_length(),
+            }],
+            ..Default::default()
+        };
+        let expected = compute_read(self.groups.get(key).unwrap_or(&Group::default()), &request);
+        assert_eq!(self.shard.read(key, &request).ok(), expected, "{key:?}: {request:?}");
+    }
+
+    fn check_listings(&mut self, namespace: &str) {
+        let snapshot = self.shard.snapshot();
+        let [prefix, cursor] = [(); 2].map(|()| self.choose_name(&["", "", "a", "n"]));
+        let select = |names: BTreeSet<String>, limit| {
+            let names =
+                names.into_iter().filter(|name| name.starts_with(&prefix) && *name > cursor);
+            let (names, next_cursor) = compute_page(names.collect(), limit);
+            api::NamePage { names, next_cursor }
+        };
+        let keys = || self.groups.keys().map(GroupKey::decode_names);
+        let page = query::list_namespaces(&*snapshot, "t", &prefix, &cursor, 1).unwrap();
+        assert_eq!(page, select(keys().map(|[_, name, _]| name).collect(), 1));
+
+        // A cursor may precede an empty last page while a deleted namespace is being collected.
+        let (mut names, mut next_cursor) = (Vec::new(), Some(cursor.clone()));
+        while let Some(cursor) = next_cursor {
+            let page = query::list_groups(&*snapshot, "t", namespace, &prefix, &cursor, 2).unwrap();
+            assert!(page.names.len() <= 2);
+            names.extend(page.names);
+            next_cursor = Some(page.next_cursor).filter(|cursor| !cursor.is_empty());
+        }
+        let groups = keys().filter(|names| names[1] == namespace).map(|[_, _, name]| name);
+        assert_eq!(names, select(groups.collect(), usize::MAX).names);
+    }
+}
+
+proptest! {
+    #![proptest_config(proptest::test_runner::Config { cases: 48, max_shrink_iters: 0, ..Default::default() })]
+
+    #[test]
+    fn shard_matches_the_model(seed in any::<u64>()) {
+        let mut simulation = Simulation {
+            random: StdRng::seed_from_u64(seed),
+            shard: Shard::new(),
+            groups: BTreeMap::new(),
+            results: BTreeMap::new(),
+            proposals: Vec::new(),
+            delayed: Vec::new(),
+            released_files: BTreeSet::new(),
+            holders: (1..=5).map(|node| (node, (1, 0))).collect(),
+            payload_count: 0,
+        };
+        for _ in 0..200 {
+            let command = simulation.create_command();
+            simulation.proposals.push(command.clone());
+            if simulation.random.random_bool(0.85) {
+                simulation.apply_command(command);
+            } else {
+                simulation.delayed.push(command);
+            }
+            for namespace in NAMESPACES {
+                simulation.check_listings(namespace);
+                GROUPS.iter().for_each(|group| simulation.check_read(&create_key(namespace, group)));
+            }
+        }
+        let Simulation { mut shard, .. } = simulation;
+        for namespace in NAMESPACES {
+            let command = shard.build_namespace_deletion(namespace);
+            shard.apply(command);
+        }
+        shard.collect_garbage();
+        assert_eq!((shard.audit(), shard.get_record().usage), Default::default());
+    }
+}
