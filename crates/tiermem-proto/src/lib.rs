@@ -2,6 +2,7 @@
 
 pub mod codec;
 mod error;
+pub mod fault;
 mod ids;
 mod key;
 pub mod limits;

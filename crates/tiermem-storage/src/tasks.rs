@@ -11,6 +11,9 @@ use crate::StorageError;
 pub struct Tasks {
     token: CancellationToken,
     failure: Arc<OnceLock<StorageError>>,
+    /// The wakers of the tasks that wait for the end of a simulated pause, during one.
+    #[cfg(debug_assertions)]
+    pause: Arc<parking_lot::Mutex<Option<Vec<std::task::Waker>>>>,
 }
 
 impl Tasks {
@@ -22,6 +25,17 @@ impl Tasks {
     /// Wraps `future` so that it is not polled again after the node stops.
     pub fn bind<F: Future>(&self, future: F) -> impl Future<Output = Option<F::Output>> + use<F> {
         let token = self.token.clone();
+        #[cfg(debug_assertions)]
+        let future = {
+            let (pause, mut future) = (self.pause.clone(), Box::pin(future));
+            std::future::poll_fn(move |context| {
+                if let Some(wakers) = &mut *pause.lock() {
+                    wakers.push(context.waker().clone());
+                    return std::task::Poll::Pending;
+                }
+                future.as_mut().poll(context)
+            })
+        };
         async move {
             tokio::select! {
                 biased;
@@ -33,7 +47,18 @@ impl Tasks {
 
     /// Creates a group of tasks that stops with this one, and can also be stopped by itself.
     pub fn create_child(&self) -> Self {
-        Self { token: self.token.child_token(), failure: Arc::default() }
+        Self { token: self.token.child_token(), failure: Arc::default(), ..self.clone() }
+    }
+
+    /// Suspends or resumes all tasks, as SIGSTOP and SIGCONT do. It is for the simulation, and has
+    /// no effect in a build without debug assertions.
+    #[allow(unused_variables)]
+    pub fn set_paused(&self, is_paused: bool) {
+        #[cfg(debug_assertions)]
+        {
+            let wakers = std::mem::replace(&mut *self.pause.lock(), is_paused.then(Vec::new));
+            wakers.into_iter().flatten().for_each(std::task::Waker::wake);
+        }
     }
 
     /// Stops all tasks.

@@ -31,6 +31,7 @@ struct State {
     fails_next_sync: bool,
     /// Numbers inodes and unsynced changes.
     change_count: u64,
+    removal_count: u64,
     inodes: BTreeMap<u64, Inode>,
     names: BTreeMap<FileName, u64>,
     durable_names: BTreeMap<FileName, u64>,
@@ -109,6 +110,7 @@ impl MemoryDisk {
             is_out_of_space: false,
             fails_next_sync: false,
             change_count: 0,
+            removal_count: 0,
             inodes: BTreeMap::new(),
             names: BTreeMap::new(),
             durable_names: BTreeMap::new(),
@@ -162,6 +164,11 @@ impl MemoryDisk {
     /// Makes the next sync of a file or of the directory fail.
     pub fn fail_next_sync(&self) {
         self.state.lock().fails_next_sync = true;
+    }
+
+    /// Counts the files that were deleted or renamed.
+    pub fn count_removals(&self) -> u64 {
+        self.state.lock().removal_count
     }
 
     /// Durably inverts the lowest bit of the byte at `location`. Returns whether it exists.
@@ -257,6 +264,7 @@ impl State {
             assert!(!self.names.contains_key(&name), "{name} already exists");
         }
         self.change_count += 1;
+        self.removal_count += u64::from(removed.is_some());
         let change = NameChange { number: self.change_count, removed, added };
         change.apply(&mut self.names);
         self.unsynced_name_changes.push(change);

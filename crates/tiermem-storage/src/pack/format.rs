@@ -165,7 +165,7 @@ pub(super) fn format_shard_prefix(cluster_id: BootId, shard: ShardId) -> Path {
 }
 
 /// The object name of `pack`.
-pub(super) fn format_pack_path(cluster_id: BootId, pack: PackId) -> Path {
+pub fn format_pack_path(cluster_id: BootId, pack: PackId) -> Path {
     let PackId { shard, epoch, boot, ordinal } = pack;
     let prefix = format_shard_prefix(cluster_id, shard);
     format!("{prefix}/{:020}-{boot}-{ordinal:010}.pack", epoch.0).into()

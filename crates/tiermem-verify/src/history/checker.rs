@@ -1,0 +1,225 @@
+//! Checks a history against the guarantees.
+//!
+//! Linearizability against the model implies every guarantee, given a final read of each group.
+//! The direct checks run first because they name the guarantee and the calls that broke it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use porcupine_rs::Operation;
+
+use super::model::GroupModel;
+use super::{CORRUPT, Call, CommitOutcome, Event, Snapshot, WriteId};
+
+/// A broken guarantee.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The guarantee, such as "P3 trace order".
+    pub guarantee: &'static str,
+    /// The calls that show it.
+    pub evidence: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "violation of {}: {}", self.guarantee, self.evidence)
+    }
+}
+
+impl std::error::Error for Violation {}
+
+fn require(
+    holds: bool,
+    guarantee: &'static str,
+    evidence: impl fmt::Debug,
+) -> Result<(), Violation> {
+    if holds { Ok(()) } else { Err(Violation { guarantee, evidence: format!("{evidence:?}") }) }
+}
+
+/// Checks the events of groups that were absent before the first one. Each group must end with a
+/// read of its whole trace that began after all its other calls.
+pub fn check_history(events: &[Event]) -> Result<(), Violation> {
+    let mut groups: BTreeMap<&str, Vec<&Event>> = BTreeMap::new();
+    for event in events {
+        groups.entry(&event.group).or_default().push(event);
+    }
+    for events in groups.values_mut() {
+        events.sort_by_key(|event| event.end);
+        check_contents(events)?;
+        check_snapshots(events)?;
+        check_recency(events)?;
+        check_final_read(events)?;
+        check_linearizability(events)?;
+    }
+    Ok(())
+}
+
+fn list_reads<'a>(events: &'a [&'a Event]) -> impl Iterator<Item = (&'a Event, &'a Snapshot)> {
+    events.iter().filter_map(|event| match &event.call {
+        Call::Read { snapshot, .. } => Some((*event, snapshot)),
+        Call::Commit(..) => None,
+    })
+}
+
+/// Reads return intact bytes, each record once, and nothing of a refused commit.
+fn check_contents(events: &[&Event]) -> Result<(), Violation> {
+    let mut refused: BTreeMap<WriteId, &Event> = BTreeMap::new();
+    for event in events {
+        if let Call::Commit(commit, CommitOutcome::Refused | CommitOutcome::Conflict) = &event.call
+        {
+            refused.extend(commit.puts.values().chain(&commit.records).map(|id| (*id, *event)));
+        }
+    }
+    for (read, snapshot) in list_reads(events) {
+        for id in snapshot.objects.values().chain(&snapshot.records) {
+            require(*id != CORRUPT, "P1 intact bytes", read)?;
+            require(
+                !refused.contains_key(id),
+                "P5 refusal without effect",
+                (refused.get(id), read),
+            )?;
+        }
+        let distinct_count = snapshot.records.iter().collect::<BTreeSet<_>>().len();
+        require(distinct_count == snapshot.records.len(), "P3 exactly-once appends", read)?;
+    }
+    Ok(())
+}
+
+/// Reads of one version agree with each other, and with the commit that made it.
+fn check_snapshots(events: &[&Event]) -> Result<(), Violation> {
+    let mut first_reads: BTreeMap<u64, (&Event, &Snapshot)> = BTreeMap::new();
+    for (read, snapshot) in list_reads(events) {
+        let (first_read, first) = *first_reads.entry(snapshot.version).or_insert((read, snapshot));
+        require(first.objects == snapshot.objects, "P4 whole-group snapshots", (first_read, read))?;
+    }
+    for event in events {
+        if let Call::Commit(commit, CommitOutcome::Applied { version, .. }) = &event.call
+            && let Some((read, snapshot)) = first_reads.get(version)
+        {
+            let has_puts =
+                commit.puts.iter().all(|(name, id)| snapshot.objects.get(name) == Some(id));
+            require(has_puts, "P4 whole-group snapshots", (event, read))?;
+            let newest = snapshot.records.iter().rev().zip(commit.records.iter().rev());
+            require({ newest }.all(|(read, sent)| read == sent), "P3 trace order", (event, read))?;
+        }
+    }
+    Ok(())
+}
+
+/// A read of an existing group is not older than a version that was known before it began.
+fn check_recency(events: &[&Event]) -> Result<(), Violation> {
+    let get_version = |event: &Event| match &event.call {
+        Call::Read { snapshot, .. } => snapshot.version,
+        Call::Commit(_, CommitOutcome::Applied { version, .. }) => *version,
+        Call::Commit(..) => 0,
+    };
+    let mut newest_so_far: Vec<&Event> = Vec::new();
+    for event in events {
+        let previous = newest_so_far.last().filter(|last| get_version(last) >= get_version(event));
+        newest_so_far.push(previous.unwrap_or(event));
+    }
+    for (read, snapshot) in list_reads(events).filter(|(_, snapshot)| snapshot.version != 0) {
+        let earlier_count = events.partition_point(|event| event.end < read.start);
+        if let Some(newest) = newest_so_far[..earlier_count].last() {
+            require(snapshot.version >= get_version(newest), "P2 no stale reads", (newest, read))?;
+        }
+    }
+    Ok(())
+}
+
+fn check_final_read(events: &[&Event]) -> Result<(), Violation> {
+    let Some((last, earlier)) = events.split_last() else { return Ok(()) };
+    let is_final = matches!(last.call, Call::Read { tail: None, .. })
+        && earlier.last().is_none_or(|previous| previous.end < last.start);
+    require(is_final, "P1 final read of every group", last)
+}
+
+fn check_linearizability(events: &[&Event]) -> Result<(), Violation> {
+    let effective =
+        events.iter().filter(|e| !matches!(e.call, Call::Commit(_, CommitOutcome::Refused)));
+    let operations: Vec<Operation<GroupModel>> = effective
+        .map(|event| Operation {
+            client_id: None,
+            call_time: event.start,
+            return_time: match event.call {
+                Call::Commit(_, CommitOutcome::Unknown) => i64::MAX,
+                _ => event.end,
+            },
+            op: event.call.clone(),
+            metadata: None,
+        })
+        .collect();
+    let evidence = format_args!("group {:?} has no legal order of its calls", events[0].group);
+    require(porcupine_rs::check_operations(&operations), "P1-P4 linearizability", evidence)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::Commit;
+
+    /// Puts and appends `id`.
+    fn commit(id: WriteId, if_version: Option<u64>, outcome: CommitOutcome) -> Call {
+        let puts = BTreeMap::from([(0, id)]);
+        Call::Commit(Commit { if_version, puts, records: vec![id], ..Commit::default() }, outcome)
+    }
+
+    fn applied(version: u64) -> CommitOutcome {
+        CommitOutcome::Applied { version, first_offset: None }
+    }
+
+    fn read(version: u64, object: Option<WriteId>, records: &[WriteId]) -> Call {
+        let objects = object.map(|id| (0, id)).into_iter().collect();
+        let snapshot = Snapshot { version, objects, first_offset: 0, records: records.to_vec() };
+        Call::Read { tail: None, snapshot }
+    }
+
+    #[test]
+    fn checker_names_the_broken_guarantee() {
+        use CommitOutcome::{Conflict, Refused, Unknown};
+        let first = || commit(1, None, applied(5));
+        let cases = [
+            (vec![commit(2, Some(5), applied(7)), read(7, Some(2), &[1, 2])], None),
+            (
+                vec![commit(2, None, Unknown), read(5, Some(1), &[1]), read(9, Some(2), &[1, 2])],
+                None,
+            ),
+            (vec![commit(2, None, Unknown), read(5, Some(1), &[1])], None),
+            (vec![read(5, Some(CORRUPT), &[1])], Some("P1 intact bytes")),
+            (vec![], Some("P1 final read of every group")),
+            (vec![read(0, None, &[])], Some("P1-P4 linearizability")),
+            (
+                vec![commit(2, Some(5), Conflict), read(5, Some(1), &[1])],
+                Some("P1-P4 linearizability"),
+            ),
+            (
+                vec![commit(2, None, applied(7)), read(7, Some(2), &[2])],
+                Some("P1-P4 linearizability"),
+            ),
+            (vec![commit(2, None, applied(7)), read(5, Some(1), &[1])], Some("P2 no stale reads")),
+            (vec![read(5, Some(1), &[1, 1])], Some("P3 exactly-once appends")),
+            (vec![commit(2, None, applied(7)), read(7, Some(2), &[2, 1])], Some("P3 trace order")),
+            (
+                vec![commit(2, None, applied(7)), read(7, Some(1), &[1, 2])],
+                Some("P4 whole-group snapshots"),
+            ),
+            (
+                vec![commit(2, None, Refused), read(7, Some(2), &[1, 2])],
+                Some("P5 refusal without effect"),
+            ),
+        ];
+        for (calls, expected) in cases {
+            let events: Vec<Event> = (0..)
+                .zip(std::iter::once(first()).chain(calls))
+                .map(|(index, call)| Event {
+                    group: "g".into(),
+                    start: 2 * index,
+                    end: 2 * index + 1,
+                    call,
+                })
+                .collect();
+            let violation = check_history(&events).err();
+            assert_eq!(violation.map(|violation| violation.guarantee), expected, "{events:?}");
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Checks the guarantees of tiermem.
+//!
+//! One [`workload`] records what its clients send and receive in a [`history`], whose checker
+//! decides whether the guarantees held. The [`simulation`] runs it against the production node on
+//! simulated devices.
+
+pub mod history;
+pub mod simulation;
+pub mod workload;

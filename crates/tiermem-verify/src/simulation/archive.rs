@@ -1,0 +1,176 @@
+//! An archive in memory that is slow, and may be unreachable, full, or late.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::FutureExt;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tiermem_storage::StorageError;
+
+/// The current faults of the archive.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ArchiveFaults {
+    /// The share of requests that fail, before or after their effect.
+    pub error_rate: f64,
+    /// The share of requests that take effect after 5 to 15 s, even if the caller has given up.
+    pub hang_rate: f64,
+    /// Uploads are refused.
+    pub is_full: bool,
+}
+
+struct Shared {
+    objects: InMemory,
+    faults: Mutex<ArchiveFaults>,
+    random: Mutex<SmallRng>,
+    deletion_count: AtomicU64,
+}
+
+/// The archive that all simulated nodes share.
+#[derive(Clone)]
+pub struct SimulatedArchive(Arc<Shared>);
+
+impl SimulatedArchive {
+    pub(super) fn new(seed: u64) -> Self {
+        Self(Arc::new(Shared {
+            objects: InMemory::new(),
+            faults: Mutex::default(),
+            random: Mutex::new(SmallRng::seed_from_u64(seed)),
+            deletion_count: AtomicU64::new(0),
+        }))
+    }
+
+    /// Replaces the faults.
+    pub fn set_faults(&self, faults: ArchiveFaults) {
+        *self.0.faults.lock() = faults;
+    }
+
+    /// The stored objects, without latency or faults. Its futures are always ready.
+    pub fn objects(&self) -> &InMemory {
+        &self.0.objects
+    }
+
+    /// Lists the stored objects.
+    pub fn list_objects(&self) -> Vec<ObjectMeta> {
+        let listing = self.0.objects.list(None).try_collect().now_or_never();
+        listing.and_then(Result::ok).expect("listing memory neither waits nor fails")
+    }
+
+    pub(super) fn count_deletions(&self) -> u64 {
+        self.0.deletion_count.load(Ordering::Relaxed)
+    }
+
+    /// Runs `effect` after the latency, independently of the caller.
+    async fn perform<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        effect: impl FnOnce(Arc<Shared>) -> F,
+    ) -> Result<T> {
+        let (delay, is_error, has_effect) = {
+            let (faults, mut random) = (*self.0.faults.lock(), self.0.random.lock());
+            let range = if random.random_bool(faults.hang_rate) { 5000..15_000 } else { 100..200 };
+            let is_error = random.random_bool(faults.error_rate);
+            (random.random_range(range), is_error, !is_error || random.random_bool(0.3))
+        };
+        let effect = effect(self.0.clone());
+        let request = tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(delay)).await;
+            let result = if has_effect { Some(effect.await) } else { None };
+            let unavailable = || create_error(StorageError::Unavailable("503".into()));
+            result.filter(|_| !is_error).unwrap_or_else(|| Err(unavailable()))
+        });
+        request.await?
+    }
+}
+
+fn create_error(source: StorageError) -> Error {
+    Error::Generic { store: "simulation", source: source.into() }
+}
+
+fn refuse_unused<T>(operation: &str) -> Result<T> {
+    Err(Error::NotSupported { source: format!("nodes do not use {operation}").into() })
+}
+
+impl fmt::Debug for SimulatedArchive {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SimulatedArchive")
+    }
+}
+
+impl fmt::Display for SimulatedArchive {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for SimulatedArchive {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        data: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        let path = path.clone();
+        self.perform(|shared| async move {
+            if shared.faults.lock().is_full {
+                return Err(create_error(StorageError::Full("507".into())));
+            }
+            shared.objects.put_opts(&path, data, options).await
+        })
+        .await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let path = path.clone();
+        self.perform(|shared| async move { shared.objects.get_opts(&path, options).await }).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let archive = self.clone();
+        let delete = move |path: Path| {
+            let archive = archive.clone();
+            let effect = |shared: Arc<Shared>| async move {
+                shared.deletion_count.fetch_add(1, Ordering::Relaxed);
+                shared.objects.delete(&path).await.map(|()| path)
+            };
+            async move { archive.perform(effect).await }
+        };
+        paths.and_then(delete).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (archive, prefix) = (self.clone(), prefix.cloned());
+        let effect = |shared: Arc<Shared>| async move { Ok(shared.objects.list(prefix.as_ref())) };
+        stream::once(async move { archive.perform(effect).await }).try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        refuse_unused("multipart uploads")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        refuse_unused("listings with a delimiter")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        refuse_unused("copies")
+    }
+}

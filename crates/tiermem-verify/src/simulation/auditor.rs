@@ -1,0 +1,180 @@
+//! Compares the newest applied state of each shard with the disks and the archive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Result, anyhow, ensure};
+use futures::FutureExt;
+use object_store::ObjectStoreExt;
+use tiermem_node::{ShardSnapshot, load_replica_snapshots};
+use tiermem_proto::{BootId, FileId, GroupKey, Location, ShardId, codec};
+use tiermem_shard::{PayloadRecord, list_live_payloads, verify_invariants};
+use tiermem_storage::index::{Direction, Index, IndexRead};
+use tiermem_storage::pack::format_pack_path;
+
+use super::{Cluster, Machine};
+
+/// The copies that the guarantees promise, whatever the product believes.
+const REQUIRED_COPY_COUNT: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Auditor {
+    /// The live payloads at the highest applied index of each shard.
+    newest: BTreeMap<ShardId, (u64, Vec<(GroupKey, PayloadRecord)>)>,
+    /// The term of each applied index that has been seen.
+    terms: BTreeMap<(ShardId, u64), u64>,
+    /// The copies whose bytes have been verified since the last deletion or disk fault.
+    verified: BTreeSet<Location>,
+    /// A fault may have removed or damaged the copies of these boots and files.
+    excused_boots: BTreeSet<BootId>,
+    excused_files: BTreeSet<FileId>,
+    missing_counts: BTreeMap<ShardId, usize>,
+    deletion_count: u64,
+    is_invalid: bool,
+}
+
+impl Auditor {
+    /// Makes the next audit read every copy again.
+    pub fn invalidate(&mut self) {
+        self.is_invalid = true;
+    }
+
+    pub fn excuse_boots(&mut self, boots: &[BootId]) {
+        self.excused_boots.extend(boots);
+        self.invalidate();
+    }
+
+    pub fn excuse_file(&mut self, file: FileId) {
+        self.excused_files.insert(file);
+        self.invalidate();
+    }
+
+    /// Counts the referenced copies that faults have destroyed and repair has not replaced.
+    pub fn count_missing_copies(&self) -> usize {
+        self.missing_counts.values().sum()
+    }
+
+    /// Takes in the replicas that have applied entries, and returns the shards that advanced.
+    fn observe_replicas(&mut self, machines: &[Arc<Machine>]) -> Result<BTreeSet<ShardId>> {
+        let mut advanced = BTreeSet::new();
+        for machine in machines {
+            let index = machine.get_storage().index;
+            if !index.has_changed.swap(false, Ordering::Relaxed) {
+                continue;
+            }
+            for (shard, ShardSnapshot { rows, applied }) in
+                load_replica_snapshots(index.snapshot())?
+            {
+                let term = *self.terms.entry((shard, applied.index)).or_insert(applied.term);
+                ensure!(
+                    term == applied.term,
+                    "shard {shard} applied index {} in the terms {term} and {}",
+                    applied.index,
+                    applied.term
+                );
+                let newest_index = self.newest.get(&shard).map_or(0, |(index, _)| *index);
+                if shard != ShardId::CONTROL && applied.index > newest_index {
+                    let payloads = list_live_payloads(&rows)?.into_iter();
+                    let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
+                    self.newest.insert(shard, (applied.index, payloads));
+                    advanced.insert(shard);
+                }
+            }
+        }
+        Ok(advanced)
+    }
+
+    fn audit(&mut self, cluster: &Cluster) -> Result<()> {
+        let machines = cluster.list_machines();
+        let mut shards = self.observe_replicas(&machines)?;
+        let disk_deletions = machines.iter().map(|m| m.get_storage().disk.count_removals());
+        let deletion_count = cluster.archive.count_deletions() + disk_deletions.sum::<u64>();
+        if std::mem::take(&mut self.is_invalid) || deletion_count != self.deletion_count {
+            self.deletion_count = deletion_count;
+            self.verified.clear();
+            shards.extend(self.newest.keys());
+        }
+        for shard in shards {
+            let mut missing_count = 0;
+            for (group, payload) in &self.newest[&shard].1 {
+                let describe = || format!("{payload:?} of {group:?}");
+                let mut intact_count = 0;
+                for location in &payload.locations {
+                    if self.verified.contains(location)
+                        || is_intact(cluster, &machines, payload, *location)
+                    {
+                        self.verified.insert(*location);
+                        intact_count += 1;
+                        continue;
+                    }
+                    let is_excused = self.excused_files.contains(&location.file)
+                        || location.segment().is_some_and(|s| self.excused_boots.contains(&s.boot));
+                    ensure!(is_excused, "the copy {location:?} is not durable: {}", describe());
+                    missing_count += 1;
+                }
+                ensure!(intact_count > 0, "no copy is left: {}", describe());
+                let holders: BTreeSet<_> = payload.locations.iter().map(Location::holder).collect();
+                let has_copies = holders.contains(&None) || holders.len() >= REQUIRED_COPY_COUNT;
+                ensure!(has_copies, "too few copies: {}", describe());
+            }
+            self.missing_counts.insert(shard, missing_count);
+        }
+        Ok(())
+    }
+}
+
+fn is_intact(
+    cluster: &Cluster,
+    machines: &[Arc<Machine>],
+    payload: &PayloadRecord,
+    location: Location,
+) -> bool {
+    let data = match location.file {
+        FileId::Segment(segment) => (machines.iter())
+            .find(|machine| machine.boot_ids.lock().contains(&segment.boot))
+            .and_then(|machine| machine.get_storage().disk.read_durable(location, payload.size)),
+        FileId::Pack(pack) => {
+            let path = format_pack_path(cluster.get_cluster_id(), pack);
+            let range = location.offset..location.offset + u64::from(payload.size);
+            cluster.archive.objects().get_range(&path, range).now_or_never().and_then(Result::ok)
+        }
+    };
+    data.is_some_and(|data| codec::compute_checksum(&data) == payload.checksum)
+}
+
+impl Cluster {
+    /// Checks that each live payload has its copies, if anything relevant has changed.
+    pub fn audit_step(&self) {
+        let result = self.auditor.lock().audit(self);
+        if let Err(error) = result {
+            self.fail(format!("audit: {error}"));
+        }
+    }
+
+    /// The live payloads at the newest applied index of all shards.
+    pub fn list_live_payloads(&self) -> Vec<(GroupKey, PayloadRecord)> {
+        self.audit_step();
+        self.auditor.lock().newest.values().flat_map(|(_, payloads)| payloads.clone()).collect()
+    }
+
+    /// Checks the derived state of each replica, and that replicas at one index have equal rows.
+    pub fn audit_replicas(&self) -> Result<()> {
+        let mut states = BTreeMap::new();
+        for machine in self.list_machines() {
+            for (shard, snapshot) in load_replica_snapshots(machine.get_storage().index.snapshot())?
+            {
+                if shard != ShardId::CONTROL {
+                    verify_invariants(&snapshot.rows, &snapshot.applied.membership)
+                        .map_err(|error| anyhow!("shard {shard} on {}: {error}", machine.name()))?;
+                }
+                let rows = snapshot.rows.scan(&[], &[0xFF], Direction::Forward);
+                let state = (snapshot.applied.clone(), rows.collect::<Result<Vec<_>, _>>()?);
+                let index = snapshot.applied.index;
+                let first = states.entry((shard, index)).or_insert_with(|| state.clone());
+                ensure!(*first == state, "the replicas of shard {shard} differ at index {index}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! A client in the simulation. Its timeouts are short, so its retries overlap earlier attempts.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rand::Rng;
+use tiermem_node::NodeService;
+use tiermem_proto::{Error, ErrorKind, Result, api};
+use tokio::time::Instant;
+
+use super::Cluster;
+use crate::workload::Store;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Keeps to the machine that answered last, even if that is a deposed leader.
+pub struct SimulatedClient {
+    cluster: Arc<Cluster>,
+    target: AtomicUsize,
+}
+
+impl SimulatedClient {
+    /// Creates a client that starts with the first machine.
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, target: AtomicUsize::new(0) }
+    }
+
+    /// Retries until a final answer or the timeout. Also returns whether any attempt may have had
+    /// an effect without saying so.
+    async fn call<T, F>(
+        &self,
+        handler: impl FnOnce(Arc<NodeService>) -> F + Clone + Send + 'static,
+    ) -> (Result<T>, bool)
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (start, mut timeout, mut is_unknown) = (Instant::now(), FIRST_ATTEMPT_TIMEOUT, false);
+        loop {
+            // The network may deliver a request twice, and the other copy may succeed.
+            is_unknown |= self.cluster.network.lock().duplication_rate > 0.0;
+            let target = self.target.load(Ordering::Relaxed);
+            let attempt = self.cluster.call_node(None, target, handler.clone());
+            let error = match tokio::time::timeout(timeout, attempt).await {
+                Ok(Some(Ok(response))) => return (Ok(response), is_unknown),
+                Ok(Some(Err(error))) => error,
+                Ok(None) => Error::new(ErrorKind::OutcomeUnknown, "the connection failed"),
+                Err(_) => {
+                    timeout = timeout.mul_f64(1.5);
+                    Error::new(ErrorKind::OutcomeUnknown, "the attempt timed out")
+                }
+            };
+            use ErrorKind::{Internal, NotLeader, OutcomeUnknown, Unavailable};
+            is_unknown |= matches!(error.kind(), OutcomeUnknown | Internal);
+            let is_retryable = matches!(error.kind(), OutcomeUnknown | NotLeader | Unavailable);
+            if !is_retryable || start.elapsed() > CALL_TIMEOUT {
+                return (Err(error), is_unknown);
+            }
+            let hinted = error.leader().and_then(|leader| self.cluster.find_machine(leader));
+            let next = hinted.map_or(target + 1, |machine| machine.index);
+            self.target.store(next % self.cluster.list_machines().len(), Ordering::Relaxed);
+            if next == target + 1 || next == target {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Store for SimulatedClient {
+    async fn commit(&self, mut request: api::CommitRequest) -> Result<api::CommitResponse> {
+        let is_retry = request.request_id.is_some();
+        let id = *request.request_id.get_or_insert_with(|| {
+            let (nonce_high, nonce_low) = self.cluster.random.lock().random();
+            api::RequestId { issue_time_us: self.cluster.get_unix_time_us(), nonce_high, nonce_low }
+        });
+        match self.call(|service| async move { service.commit(&request).await }).await {
+            (Err(error), is_unknown) if (is_unknown || is_retry) && !error.detail.recorded => {
+                Err(Error::new(ErrorKind::OutcomeUnknown, error.message).with_request_id(id))
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse> {
+        self.call(|service| async move { service.read(&request).await }).await.0
+    }
+
+    async fn move_group(&self, request: api::MoveRequest) -> Result<()> {
+        self.call(|service| async move { service.move_group(&request).await }).await.0.map(drop)
+    }
+}

@@ -1,0 +1,166 @@
+//! One simulated machine: its devices, and the node that runs on it.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use tiermem_node::{Clock, NodeService};
+use tiermem_proto::BootId;
+use tiermem_storage::disk::MemoryDisk;
+use tiermem_storage::index::{Index, IndexRead, MemoryIndex, WriteBatch};
+use tiermem_storage::log::MemoryLog;
+use tiermem_storage::{Result, StorageError, Tasks};
+use tokio::time::Instant;
+
+const MAX_SYNC_LATENCY: Duration = Duration::from_millis(4);
+const FLUSH_LATENCY: Duration = Duration::from_millis(15);
+/// The Unix time at which every simulation starts.
+pub(super) const START_TIME_US: u64 = 1_800_000_000_000_000;
+
+/// Adds flush latency and ENOSPC to an index, and tells the auditor of changes.
+#[derive(Default)]
+pub(super) struct SimulatedIndex {
+    rows: MemoryIndex,
+    pub has_changed: AtomicBool,
+    pub is_full: AtomicBool,
+}
+
+#[async_trait]
+impl Index for SimulatedIndex {
+    fn snapshot(&self) -> Arc<dyn IndexRead> {
+        self.rows.snapshot()
+    }
+
+    fn write(&self, batch: WriteBatch) {
+        self.rows.write(batch);
+        self.has_changed.store(true, Ordering::Relaxed);
+    }
+
+    async fn flush(&self) -> Result<()> {
+        tokio::time::sleep(FLUSH_LATENCY).await;
+        if self.is_full.load(Ordering::Relaxed) {
+            return Err(StorageError::Full("the index has no space".into()));
+        }
+        self.rows.flush().await
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        0
+    }
+}
+
+/// The storage of a machine.
+#[derive(Clone)]
+pub struct DiskImage {
+    /// The segments.
+    pub disk: Arc<MemoryDisk>,
+    pub(super) log: Arc<MemoryLog>,
+    pub(super) index: Arc<SimulatedIndex>,
+}
+
+impl DiskImage {
+    pub(super) fn create_empty(seed: u64) -> Self {
+        let log = Arc::new(MemoryLog::new(seed, MAX_SYNC_LATENCY));
+        Self { disk: Arc::new(MemoryDisk::new(seed)), log, index: Arc::default() }
+    }
+
+    /// Returns an independent copy with what a power loss would leave.
+    pub(super) fn copy_durable_state(&self, seed: u64) -> Self {
+        let rows = self.index.rows.copy_durable_state();
+        Self {
+            disk: Arc::new(self.disk.copy_durable_state(seed)),
+            log: Arc::new(self.log.copy_durable_state(seed)),
+            index: Arc::new(SimulatedIndex { rows, ..SimulatedIndex::default() }),
+        }
+    }
+
+    /// Makes all writes fail with ENOSPC, or succeed again.
+    pub fn set_full(&self, is_full: bool) {
+        self.disk.set_out_of_space(is_full);
+        self.log.set_full(is_full);
+        self.index.is_full.store(is_full, Ordering::Relaxed);
+    }
+}
+
+/// One run of a node process.
+pub(super) struct Boot {
+    pub id: BootId,
+    pub tasks: Tasks,
+    pub service: OnceLock<Arc<NodeService>>,
+    /// After a power loss, the code that is still on the stack reaches nobody.
+    pub is_powered: AtomicBool,
+}
+
+/// A machine. Its node has the name and the address `node-INDEX`.
+pub struct Machine {
+    /// Its position in the cluster. A founder has the node ID `index + 1`.
+    pub index: usize,
+    pub(super) storage: Mutex<DiskImage>,
+    pub(super) boot: Mutex<Option<Arc<Boot>>>,
+    pub(super) boot_ids: Mutex<Vec<BootId>>,
+    pub(super) is_destroyed: AtomicBool,
+    pub(super) clock: Arc<SimulatedClock>,
+}
+
+impl Machine {
+    pub(super) fn new(index: usize, seed: u64, start: Instant) -> Self {
+        Self {
+            index,
+            storage: Mutex::new(DiskImage::create_empty(seed)),
+            boot: Mutex::default(),
+            boot_ids: Mutex::default(),
+            is_destroyed: AtomicBool::new(false),
+            clock: Arc::new(SimulatedClock { start, skew_us: Mutex::new(0) }),
+        }
+    }
+
+    /// The name and the address of its node.
+    pub fn name(&self) -> String {
+        format!("node-{}", self.index)
+    }
+
+    /// The devices that are in the machine now.
+    pub fn get_storage(&self) -> DiskImage {
+        self.storage.lock().clone()
+    }
+
+    pub(super) fn get_boot(&self) -> Option<Arc<Boot>> {
+        self.boot.lock().clone()
+    }
+
+    /// The running node.
+    pub fn get_service(&self) -> Option<Arc<NodeService>> {
+        self.get_boot()?.service.get().cloned()
+    }
+
+    /// Whether the machine is gone for good.
+    pub fn is_destroyed(&self) -> bool {
+        self.is_destroyed.load(Ordering::Relaxed)
+    }
+
+    /// Suspends or resumes the running node.
+    pub fn set_paused(&self, is_paused: bool) {
+        if let Some(boot) = self.get_boot() {
+            boot.tasks.set_paused(is_paused);
+        }
+    }
+
+    /// Sets the error of the wall clock.
+    pub fn set_clock_skew(&self, skew_us: i64) {
+        *self.clock.skew_us.lock() = skew_us;
+    }
+}
+
+pub(super) struct SimulatedClock {
+    start: Instant,
+    skew_us: Mutex<i64>,
+}
+
+impl Clock for SimulatedClock {
+    fn get_unix_time_us(&self) -> u64 {
+        let time_us = START_TIME_US + self.start.elapsed().as_micros() as u64;
+        time_us.saturating_add_signed(*self.skew_us.lock())
+    }
+}

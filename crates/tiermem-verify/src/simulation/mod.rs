@@ -1,0 +1,64 @@
+//! A deterministic simulation of whole nodes.
+//!
+//! Every node runs its production code, from the request to the segment format, on one thread with
+//! paused time. Only the devices are simulated: the disk, the index, the log, the archive and the
+//! network. All randomness comes from one seed, so a seed replays exactly.
+//!
+//! After every step in which a replica applied an entry or a file was deleted, the auditor checks
+//! that each live payload has its copies.
+
+mod archive;
+mod auditor;
+mod client;
+mod cluster;
+mod machine;
+mod nemesis;
+mod network;
+mod random_run;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+pub use archive::{ArchiveFaults, SimulatedArchive};
+pub use client::SimulatedClient;
+pub use cluster::{Cluster, ClusterOptions};
+pub use machine::{DiskImage, Machine};
+pub use network::NetworkFaults;
+pub use random_run::{RunSummary, run_seed};
+use tiermem_proto::fault;
+
+/// A scenario that takes more simulated time is stuck.
+const TIME_LIMIT: Duration = Duration::from_secs(3600);
+
+/// Starts a cluster, runs `scenario` on it, and fails on the first violation that the auditor
+/// finds, or if a task panics.
+pub fn run_scenario<T>(
+    options: ClusterOptions,
+    scenario: impl AsyncFnOnce(Arc<Cluster>) -> Result<T>,
+) -> Result<T> {
+    ensure!(fault::IS_AVAILABLE, "the simulation needs debug assertions: use --profile simulation");
+    let cluster = Cluster::new(options);
+    let audited = cluster.clone();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .on_thread_park(move || audited.audit_step())
+        .build()?;
+    cluster::observe_panics();
+    let result = runtime.block_on(async {
+        let run = async {
+            cluster.start().await?;
+            scenario(cluster.clone()).await
+        };
+        tokio::select! {
+            biased;
+            failure = cluster.wait_for_failure() => Err(anyhow!(failure)),
+            result = tokio::time::timeout(TIME_LIMIT, run) => result?,
+        }
+    });
+    let failure = cluster.get_failure();
+    fault::set_failpoint_handler(None);
+    runtime.block_on(async { cluster.shut_down() });
+    failure.map_or(result, |failure| Err(anyhow!(failure)))
+}

@@ -1,0 +1,130 @@
+//! A network that delays, loses, duplicates and reorders messages.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rand::Rng;
+use tiermem_node::peer::{PeerRequest, PeerResponse, RaftBatch};
+use tiermem_node::{Network, NodeService};
+use tiermem_proto::{Error, Result};
+use tokio::sync::oneshot;
+
+use super::Cluster;
+use super::machine::Boot;
+
+/// The current faults of the network.
+#[derive(Clone, Debug, Default)]
+pub struct NetworkFaults {
+    /// Messages from the first machine of a pair to the second are lost.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// The share of messages that are lost.
+    pub loss_rate: f64,
+    /// The share of messages that arrive twice.
+    pub duplication_rate: f64,
+    /// The share of messages that take up to 8 s instead of up to 2 ms.
+    pub delay_rate: f64,
+}
+
+/// The two ends of a message. A client is `None`; no cut affects it.
+pub(super) type Route = (Option<usize>, Option<usize>);
+
+impl Cluster {
+    /// Draws the delay of each copy of a message that arrives.
+    fn draw_delays(&self, route: Route) -> Vec<Duration> {
+        let (faults, mut random) = (self.network.lock(), self.random.lock());
+        let is_cut = route.0.zip(route.1).is_some_and(|pair| faults.cuts.contains(&pair));
+        if is_cut || random.random_bool(faults.loss_rate) {
+            return Vec::new();
+        }
+        let copy_count = 1 + usize::from(random.random_bool(faults.duplication_rate));
+        let mut draw = |_| {
+            let max_ms = match random.random_bool(faults.delay_rate) {
+                true => [50, 500, 8000][random.random_range(0..3)],
+                false => 2,
+            };
+            Duration::from_millis(random.random_range(1..=max_ms))
+        };
+        (0..copy_count).map(&mut draw).collect()
+    }
+
+    /// Runs `handler` on the node of machine `to`, once for each copy of the request that arrives.
+    /// It never returns if the request or the answer is lost, and fails if no node is running.
+    pub(super) async fn call_node<T, F>(
+        self: &Arc<Self>,
+        from: Option<usize>,
+        to: usize,
+        handler: impl FnOnce(Arc<NodeService>) -> F + Clone + Send + 'static,
+    ) -> Option<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        let mut sender = Some(sender);
+        for delay in self.draw_delays((from, Some(to))) {
+            let (cluster, handler, sender) = (self.clone(), handler.clone(), sender.take());
+            tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                let result = async {
+                    let boot = cluster.get_machine(to).get_boot()?;
+                    let result = boot.tasks.bind(handler(boot.service.get()?.clone())).await;
+                    result.filter(|_| boot.is_powered.load(Ordering::Relaxed))
+                };
+                let result = result.await;
+                if let (Some(sender), Some(delay)) =
+                    (sender, cluster.draw_delays((Some(to), from)).pop())
+                {
+                    tokio::time::sleep(delay).await;
+                    let _ = sender.send(result);
+                }
+            });
+        }
+        drop(sender);
+        match receiver.await {
+            Ok(result) => result,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+/// The network as one boot sees it.
+pub(super) struct SimulatedNetwork {
+    pub cluster: Weak<Cluster>,
+    pub boot: Weak<Boot>,
+    pub index: usize,
+}
+
+impl SimulatedNetwork {
+    fn connect(&self, address: &str) -> Option<(Arc<Cluster>, usize)> {
+        self.boot.upgrade().filter(|boot| boot.is_powered.load(Ordering::Relaxed))?;
+        Some((self.cluster.upgrade()?, address.strip_prefix("node-")?.parse().ok()?))
+    }
+}
+
+#[async_trait]
+impl Network for SimulatedNetwork {
+    fn send_raft(&self, address: &str, batch: RaftBatch) {
+        let Some((cluster, to)) = self.connect(address) else { return };
+        let delays = cluster.draw_delays((Some(self.index), Some(to)));
+        for (batch, delay) in std::iter::repeat_n(batch, delays.len()).zip(delays) {
+            let machine = cluster.get_machine(to);
+            tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                if let Some(service) = machine.get_service() {
+                    service.receive_raft(batch);
+                }
+            });
+        }
+    }
+
+    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
+        let refused = || Error::unavailable(format!("the connection to {address} failed"));
+        let (cluster, to) = self.connect(address).ok_or_else(refused)?;
+        let handler =
+            |service: Arc<NodeService>| async move { service.handle_peer_request(request).await };
+        cluster.call_node(Some(self.index), to, handler).await.ok_or_else(refused)?
+    }
+}

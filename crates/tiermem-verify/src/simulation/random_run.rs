@@ -1,0 +1,140 @@
+//! One seeded run: a random cluster under the workload and random faults.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tiermem_proto::{Tier, api};
+
+use super::nemesis::Nemesis;
+use super::{Cluster, ClusterOptions, SimulatedClient, run_scenario};
+use crate::history::check_history;
+use crate::workload::{Workload, WorkloadOptions};
+
+const MIN_COMMIT_COUNT: u64 = 200;
+const CLIENT_COUNT: usize = 3;
+const FAULT_DURATION: Duration = Duration::from_secs(15);
+/// After this time without recovery, the operator declares the destroyed machines lost.
+const OPERATOR_DELAY: Duration = Duration::from_secs(20);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What a passing run has covered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunSummary {
+    /// Acknowledged commits.
+    pub commit_count: u64,
+    /// Answered reads.
+    pub read_count: u64,
+    /// Completed explicit moves.
+    pub move_count: u64,
+    /// Injected faults.
+    pub fault_count: u64,
+    /// The simulated duration.
+    pub duration: Duration,
+    /// A hash of the history, which is equal whenever the seed is.
+    pub history_hash: u64,
+}
+
+/// Runs `seed`, with at least 200 commits, a migration and a fault, and checks every guarantee.
+pub fn run_seed(seed: u64) -> Result<RunSummary> {
+    let mut random = SmallRng::seed_from_u64(!seed);
+    let mut options = ClusterOptions::new(seed);
+    let mut choose = |values: &[u64]| *values.choose(&mut random).expect("values is not empty");
+    options.node_count = choose(&[5, 5, 6, 7]) as usize;
+    options.shard_count = choose(&[1, 1, 2]) as u32;
+    options.config.policy.time_scale = choose(&[1, 20_000, 2_000_000]) as f64;
+    options.config.dram.capacity = ByteSize::kib(choose(&[16, 256, 4096]));
+    options.config.nvme.capacity = ByteSize::mib(choose(&[4, 16, 16]));
+    options.config.cluster.log_retention = ByteSize::kib(choose(&[1, 16, 1024]));
+    let workload = Arc::new(Workload::new(WorkloadOptions {
+        prefix: format!("s{}", random.random::<u16>()),
+        group_count: random.random_range(2..12),
+        small_bytes: 600,
+        large_bytes: 80_000,
+        max_pause: Duration::from_millis(200),
+    }));
+    run_scenario(options, async |cluster| run_workload(cluster, workload).await)
+}
+
+async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<RunSummary> {
+    let clients: Vec<_> = (0..CLIENT_COUNT + 2)
+        .map(|index| {
+            let (workload, seed) = (workload.clone(), cluster.draw_seed());
+            let client = SimulatedClient::new(cluster.clone());
+            tokio::spawn(async move {
+                match index {
+                    0 => workload.run_mover(&client, seed).await,
+                    1 => workload.run_reader(&client, seed).await,
+                    _ => workload.run_client(&client, seed).await,
+                }
+            })
+        })
+        .collect();
+    let mut nemesis = Nemesis::new(cluster.clone());
+    nemesis.run(FAULT_DURATION).await;
+    cluster.recover().await?;
+
+    let (counts, client) = (&workload.counts, SimulatedClient::new(cluster.clone()));
+    let deadline = cluster.get_elapsed_time() + RECOVERY_TIMEOUT;
+    while counts.commits.load(Ordering::Relaxed) < MIN_COMMIT_COUNT
+        || counts.moves.load(Ordering::Relaxed) == 0
+    {
+        ensure!(cluster.get_elapsed_time() < deadline, "no progress after the faults: {counts:?}");
+        let _ = workload.move_group(&client, 0, Tier::Archive).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    workload.stop();
+    for client in clients {
+        client.await?;
+    }
+    workload.read_all_groups(&client).await?;
+    let events = workload.recorder.take_events();
+    check_history(&events)?;
+    cluster.audit_replicas()?;
+    let mut hasher = DefaultHasher::new();
+    format!("{events:?}").hash(&mut hasher);
+    Ok(RunSummary {
+        commit_count: counts.commits.load(Ordering::Relaxed),
+        read_count: counts.reads.load(Ordering::Relaxed),
+        move_count: counts.moves.load(Ordering::Relaxed),
+        fault_count: nemesis.fault_count,
+        duration: cluster.get_elapsed_time(),
+        history_hash: hasher.finish(),
+    })
+}
+
+impl Cluster {
+    /// Ends all faults and waits for full redundancy. As an operator would, it restarts a node
+    /// that has stopped, and declares destroyed machines lost if the cluster waits for them.
+    pub async fn recover(self: &Arc<Self>) -> Result<()> {
+        let start = self.get_elapsed_time();
+        loop {
+            self.heal();
+            let result = self.wait_until_healthy(Duration::from_secs(5)).await;
+            let elapsed = self.get_elapsed_time() - start;
+            if result.is_ok() || elapsed > RECOVERY_TIMEOUT {
+                return result;
+            }
+            let machines = self.list_machines();
+            for destroyed in
+                machines.iter().filter(|m| m.is_destroyed() && elapsed > OPERATOR_DELAY)
+            {
+                let request = api::DeclareLostRequest {
+                    names: vec![destroyed.name()],
+                    accept_data_loss: false,
+                };
+                for service in machines.iter().filter_map(|machine| machine.get_service()) {
+                    if service.declare_lost(&request).await.is_ok() {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}

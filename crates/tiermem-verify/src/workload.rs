@@ -1,0 +1,305 @@
+//! Concurrent commits, reads and moves on shared groups, recorded in a history.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api};
+
+use crate::history::{CORRUPT, Call, Commit, CommitOutcome, Recorder, Snapshot, WriteId};
+
+const OBJECT_COUNT: u8 = 4;
+/// Sorts after the objects, whose names are digits.
+const TRACE_NAME: &str = "trace";
+/// The low bits of a write ID hold the size of its bytes.
+const SIZE_BITS: u32 = 24;
+const MIN_SIZE: usize = size_of::<WriteId>();
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A cluster as a client sees it. Each call retries for a limited time.
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Commits. An unknown outcome carries the request ID, which the workload then supplies.
+    async fn commit(&self, request: api::CommitRequest) -> Result<api::CommitResponse>;
+    /// Reads, with all data inline.
+    async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse>;
+    /// Migrates a group.
+    async fn move_group(&self, request: api::MoveRequest) -> Result<()>;
+}
+
+/// The shape of the traffic.
+#[derive(Clone, Debug)]
+pub struct WorkloadOptions {
+    /// Starts every group name, so that runs on one cluster do not meet.
+    pub prefix: String,
+    /// The number of groups. The first ones are hot, and the last ones go cold.
+    pub group_count: usize,
+    /// The usual limit of a value or record in bytes.
+    pub small_bytes: usize,
+    /// The limit of one value in fifty; below 16 MiB.
+    pub large_bytes: usize,
+    /// The longest pause of a client between two calls.
+    pub max_pause: Duration,
+}
+
+/// The counts of a run.
+#[derive(Debug, Default)]
+#[allow(missing_docs)]
+pub struct Counts {
+    pub commits: AtomicU64,
+    pub conflicts: AtomicU64,
+    pub refusals: AtomicU64,
+    pub unknown_outcomes: AtomicU64,
+    pub reads: AtomicU64,
+    pub failed_reads: AtomicU64,
+    pub moves: AtomicU64,
+}
+
+fn increment(counter: &AtomicU64) -> u64 {
+    counter.fetch_add(1, Ordering::Relaxed) + 1
+}
+
+/// The state that all clients of one run share.
+pub struct Workload {
+    options: WorkloadOptions,
+    /// The history.
+    pub recorder: Recorder,
+    /// The counts so far.
+    pub counts: Counts,
+    write_count: AtomicU64,
+    is_stopped: AtomicBool,
+}
+
+/// Derives incompressible bytes that start with `id`.
+fn derive_bytes(id: WriteId) -> Bytes {
+    let mut bytes = vec![0; (id % (1 << SIZE_BITS)) as usize];
+    SmallRng::seed_from_u64(id).fill_bytes(&mut bytes[MIN_SIZE..]);
+    bytes[..MIN_SIZE].copy_from_slice(&id.to_le_bytes());
+    bytes.into()
+}
+
+/// Returns the write that produced exactly `bytes`, or [`CORRUPT`].
+fn identify_bytes(bytes: &[u8]) -> WriteId {
+    let id = bytes.first_chunk().map(|id| WriteId::from_le_bytes(*id));
+    id.filter(|id| id % (1 << SIZE_BITS) == bytes.len() as u64 && derive_bytes(*id) == bytes)
+        .unwrap_or(CORRUPT)
+}
+
+impl Workload {
+    /// Creates a run without clients.
+    pub fn new(options: WorkloadOptions) -> Self {
+        Self {
+            options,
+            recorder: Recorder::default(),
+            counts: Counts::default(),
+            write_count: AtomicU64::new(0),
+            is_stopped: AtomicBool::new(false),
+        }
+    }
+
+    /// The namespace and name of a group. The namespaces spread the groups over the shards.
+    pub fn name_group(&self, group: usize) -> (String, String) {
+        let prefix = &self.options.prefix;
+        (format!("{prefix}-user-{}", group / 2), format!("{prefix}-{group}"))
+    }
+
+    /// Makes all clients return after their current call.
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    /// Allocates the ID of new bytes of `size`, which is at least 8.
+    pub fn allocate_write(&self, size: usize) -> WriteId {
+        increment(&self.write_count) << SIZE_BITS | size as u64
+    }
+
+    fn choose_group(&self, random: &mut SmallRng) -> usize {
+        (random.random::<f64>().powi(3) * self.options.group_count as f64) as usize
+    }
+
+    async fn pause(&self, random: &mut SmallRng) {
+        tokio::time::sleep(random.random_range(Duration::ZERO..=self.options.max_pause)).await;
+    }
+
+    /// Runs one client that commits and reads, until [`Workload::stop`].
+    pub async fn run_client(&self, store: &dyn Store, seed: u64) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut known_versions = BTreeMap::new();
+        while !self.is_stopped() {
+            let group = self.choose_group(&mut random);
+            let version = if random.random_bool(0.6) {
+                let commit = self.generate_commit(&mut random, known_versions.get(&group).copied());
+                match self.commit(store, group, commit).await {
+                    CommitOutcome::Applied { version, .. } => Some(version),
+                    _ => None,
+                }
+            } else {
+                let tail = random.random_bool(0.95).then(|| random.random_range(1..10));
+                let snapshot = self.read(store, group, tail, random.random_bool(0.7)).await;
+                snapshot.ok().map(|snapshot| snapshot.version)
+            };
+            known_versions.extend(version.map(|version| (group, version)));
+            self.pause(&mut random).await;
+        }
+    }
+
+    /// Runs one client that only reads the hottest group, until [`Workload::stop`].
+    pub async fn run_reader(&self, store: &dyn Store, seed: u64) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        while !self.is_stopped() {
+            let _ = self.read(store, 0, Some(2), true).await;
+            self.pause(&mut random).await;
+        }
+    }
+
+    /// Runs one client that moves groups between the tiers, until [`Workload::stop`].
+    pub async fn run_mover(&self, store: &dyn Store, seed: u64) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        while !self.is_stopped() {
+            let tier = [Tier::Dram, Tier::Nvme, Tier::Archive][random.random_range(0..3)];
+            let _ = self.move_group(store, self.choose_group(&mut random), tier).await;
+            for _ in 0..4 {
+                self.pause(&mut random).await;
+            }
+        }
+    }
+
+    fn generate_commit(&self, random: &mut SmallRng, known_version: Option<u64>) -> Commit {
+        let mut commit = Commit {
+            if_version: known_version.filter(|_| random.random_bool(0.2)),
+            deletes_group: random.random_bool(0.02),
+            ..Commit::default()
+        };
+        if commit.deletes_group && random.random() {
+            return commit;
+        }
+        let allocate = |random: &mut SmallRng| {
+            let WorkloadOptions { small_bytes, large_bytes, .. } = self.options;
+            let max_size = if random.random_bool(0.02) { large_bytes } else { small_bytes };
+            self.allocate_write(random.random_range(MIN_SIZE..=max_size))
+        };
+        for name in 0..OBJECT_COUNT {
+            match random.random_range(0..10) {
+                0 => commit.deletes.push(name),
+                1..4 => drop(commit.puts.insert(name, allocate(random))),
+                _ => {}
+            }
+        }
+        let record_count = random.random_range(usize::from(commit.puts.is_empty())..3);
+        commit.records = (0..record_count).map(|_| allocate(random)).collect();
+        commit
+    }
+
+    /// Sends and records one commit. It retries an unknown outcome until [`Workload::stop`].
+    pub async fn commit(&self, store: &dyn Store, group: usize, commit: Commit) -> CommitOutcome {
+        let (namespace, group) = self.name_group(group);
+        let puts = commit.puts.iter().map(|(name, id)| api::Put {
+            name: name.to_string(),
+            kind: [Kind::State, Kind::Vector, Kind::Blob][usize::from(*name) % 3].into(),
+            data: derive_bytes(*id),
+            ..api::Put::default()
+        });
+        let records: Vec<Bytes> = commit.records.iter().map(|id| derive_bytes(*id)).collect();
+        let append =
+            (!records.is_empty()).then(|| api::Append { name: TRACE_NAME.into(), records });
+        let mut request = api::CommitRequest {
+            namespace,
+            group: group.clone(),
+            if_version: commit.if_version,
+            delete_group: commit.deletes_group,
+            deletes: commit.deletes.iter().map(u8::to_string).collect(),
+            puts: puts.collect(),
+            appends: append.into_iter().collect(),
+            ..api::CommitRequest::default()
+        };
+        let start = self.recorder.advance_time();
+        let (outcome, counter) = loop {
+            let error = match store.commit(request.clone()).await {
+                Ok(api::CommitResponse { version, first_offsets, .. }) => {
+                    let first_offset = first_offsets.first().copied();
+                    break (CommitOutcome::Applied { version, first_offset }, &self.counts.commits);
+                }
+                Err(error) => error,
+            };
+            match error.kind() {
+                ErrorKind::Conflict => break (CommitOutcome::Conflict, &self.counts.conflicts),
+                ErrorKind::OutcomeUnknown if self.is_stopped() => {
+                    break (CommitOutcome::Unknown, &self.counts.unknown_outcomes);
+                }
+                ErrorKind::OutcomeUnknown => {
+                    assert!(error.detail.request_id.is_some(), "no request ID in {error:?}");
+                    request.request_id = error.detail.request_id;
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+                _ => break (CommitOutcome::Refused, &self.counts.refusals),
+            }
+        };
+        increment(counter);
+        self.recorder.record(&group, start, Call::Commit(commit, outcome));
+        outcome
+    }
+
+    /// Reads all objects of a group and the newest `tail` records, and records the answer.
+    pub async fn read(
+        &self,
+        store: &dyn Store,
+        group: usize,
+        tail: Option<u64>,
+        is_touch: bool,
+    ) -> Result<Snapshot> {
+        let (namespace, group) = self.name_group(group);
+        let range = api::NameRange { end: TRACE_NAME.into(), ..api::NameRange::default() };
+        let start = tail.map(api::trace_read::Start::Last);
+        let request = api::ReadRequest {
+            namespace,
+            group: group.clone(),
+            ranges: vec![api::RangeRead { range: Some(range), ..api::RangeRead::default() }],
+            traces: vec![api::TraceRead { name: TRACE_NAME.into(), start, limit: None }],
+            no_touch: !is_touch,
+            ..api::ReadRequest::default()
+        };
+        let start = self.recorder.advance_time();
+        let response = store.read(request).await.inspect_err(|_| {
+            increment(&self.counts.failed_reads);
+        })?;
+        let objects = response.ranges.iter().flat_map(|range| &range.objects);
+        let trace = response.traces.into_iter().next().unwrap_or_default();
+        let snapshot = Snapshot {
+            version: response.version,
+            objects: objects
+                .map(|o| (o.name.parse().unwrap_or(u8::MAX), identify_bytes(&o.data)))
+                .collect(),
+            first_offset: trace.first_offset,
+            records: trace.records.iter().map(|record| identify_bytes(record)).collect(),
+        };
+        increment(&self.counts.reads);
+        self.recorder.record(&group, start, Call::Read { tail, snapshot: snapshot.clone() });
+        Ok(snapshot)
+    }
+
+    /// Moves a group. A move changes no answer, so it is not part of the history.
+    pub async fn move_group(&self, store: &dyn Store, group: usize, tier: Tier) -> Result<()> {
+        let (namespace, group) = self.name_group(group);
+        store.move_group(api::MoveRequest { namespace, group, tier: tier.into() }).await?;
+        increment(&self.counts.moves);
+        Ok(())
+    }
+
+    /// Reads every group in full, after all clients have returned.
+    pub async fn read_all_groups(&self, store: &dyn Store) -> Result<()> {
+        for group in 0..self.options.group_count {
+            self.read(store, group, None, false).await.map_err(|error| {
+                Error::new(error.kind(), format!("the final read of group {group} failed: {error}"))
+            })?;
+        }
+        Ok(())
+    }
+}
