@@ -294,6 +294,8 @@ impl Replica {
         metadata.set_conf_state(state.to_conf_state());
         let is_restored = self.raw.raft.restore(snapshot);
         if is_restored {
+            // `advance_apply_to` would panic until the log has recorded the snapshot.
+            self.raw.raft.raft_log.applied = state.index;
             self.applied = state;
         }
         is_restored

@@ -166,7 +166,9 @@ impl Replica {
         for entry in committed_entries {
             self.apply_entry(entry)?;
         }
-        self.raw.advance_apply_to(self.applied.index);
+        if self.applied.index > self.raw.raft.raft_log.applied {
+            self.raw.advance_apply_to(self.applied.index);
+        }
         Ok(())
     }
 
