@@ -185,12 +185,15 @@ fn raise_file_limit() {
 }
 
 /// A panic is a violated invariant. The cluster tolerates a crashed server, but not one that
-/// keeps running without one of its tasks.
+/// keeps running without one of its tasks. A panic on corrupt metadata files is left to the node,
+/// which then catches up from its peers.
 fn exit_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
         print_panic(information);
-        std::process::exit(101);
+        if !tiermem_node::server::is_recovering_metadata() {
+            std::process::exit(101);
+        }
     }));
 }
 

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_storage::StorageError;
+pub use tiermem_storage::is_recovering_metadata;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
