@@ -46,7 +46,8 @@ pub fn combine_utilizations(mut utilizations: Vec<f64>) -> f64 {
     mean.max(third.copied().unwrap_or(0.0))
 }
 
-pub(crate) fn count_local_bytes(usage: Usage) -> u64 {
+/// The bytes of the local copies that `usage` stands for.
+pub fn count_local_bytes(usage: Usage) -> u64 {
     usage.fresh_bytes * LOCAL_COPY_COUNT as u64 + usage.warm_bytes
 }
 

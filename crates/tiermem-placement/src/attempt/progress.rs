@@ -11,6 +11,7 @@ use tiermem_storage::{Result, index::IndexRead};
 
 use super::{CopyTask, ENTRY_CHANGE_COUNT, JobOutcome, PACK_BYTES};
 use crate::evaluation::{Unsettled, build_schedule, get_upload_cutoff};
+use crate::job::list_rows;
 use crate::planner::{merge_locations, plan_additions, plan_removals};
 use crate::{Context, DemotionCause, History, Job, Purpose};
 
@@ -46,11 +47,7 @@ impl Scan {
         index: &dyn IndexRead,
         job: &Job,
     ) -> Result<(Vec<(Slot, PayloadRecord)>, bool)> {
-        if self.next.version > self.end_version {
-            return Ok((Vec::new(), true));
-        }
-        let mut rows = query::list_payloads(index, &job.group, self.next, ENTRY_CHANGE_COUNT)?;
-        rows.retain(|(slot, _)| slot.version <= self.end_version);
+        let rows = list_rows(index, &job.group, self.next, self.end_version, ENTRY_CHANGE_COUNT)?;
         let is_last = rows.len() < ENTRY_CHANGE_COUNT;
         Ok((rows, is_last))
     }
