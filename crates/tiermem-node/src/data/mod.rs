@@ -10,7 +10,7 @@ mod upload;
 
 pub(crate) use commit::delete_namespace;
 pub(crate) use group::{list_groups, list_namespaces, move_group, stat};
-pub(crate) use pins::{HOLD_PERIOD, PackPins};
+pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;
 pub(crate) use read::{read_inline, read_stream};
 pub use upload::CommitUpload;

@@ -34,7 +34,7 @@ impl PackPins {
 }
 
 /// Holds files until it is dropped.
-pub(super) struct Pin {
+pub(crate) struct Pin {
     files: Arc<Mutex<BTreeSet<FileId>>>,
     tasks: Tasks,
 }

@@ -1,54 +1,103 @@
-//! The placement loop and migration engine of a shard leader.
-#![allow(unused_variables, clippy::unused_async)]
+//! The placement loop and migration engine of a shard leader. `tiermem_placement` decides, and
+//! this module performs the I/O.
+//!
+//! Each kind of work has its own loop, so a slow archive delays only the loops that need it. All
+//! loops run their jobs through [`Engine::run_batch`].
+//!
+//! | Module | Wakes on | Work |
+//! |---|---|---|
+//! | `due` | The due-time index | Uploads and demotions; new due times after a policy change |
+//! | `touches` | Reads and commits | Persists touches |
+//! | `promotion` | Touches | Promotions to NVMe and DRAM |
+//! | `moves` | Clients | Explicit moves |
+//! | `repair` | The file table, holders | Repair, drain, segment compaction and space relief |
+//! | `packs` | Garbage in packs | Compacts and deletes packs |
+//! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
+//!
+//! Invariants:
+//! - All state here may be lost at any time: the next leader derives the work from the index.
+//! - A group is in at most one unfenced attempt, and an attempt fences only less urgent ones.
+
+mod attempt;
+mod copy;
+mod due;
+mod engine;
+mod housekeeping;
+mod moves;
+mod packs;
+mod promotion;
+mod queue;
+mod repair;
+mod resources;
+mod touches;
 
 use std::sync::Arc;
 
-use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier, api};
+use engine::{Engine, TICK};
+pub(crate) use resources::{Counters, MemoryBudget};
+use tiermem_placement::Policy;
+use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
 use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord};
 use tiermem_storage::Tasks;
 
 use crate::node::Node;
 use crate::raft_host::Shard;
 
-/// Starts the node-wide work, such as dropping idle groups from DRAM.
-pub(crate) fn start(node: &Arc<Node>) {}
+/// Commits and reads leave larger blobs out of DRAM.
+const MAX_CACHED_BLOB_BYTES: u32 = 64 << 10;
+
+/// Starts the node-wide work: dropping idle groups from DRAM.
+pub(crate) fn start(node: &Arc<Node>) {
+    let (evictor, hot_window) = (node.clone(), Policy::new(&node.config).hot_window());
+    node.tasks.spawn(async move {
+        loop {
+            tokio::time::sleep(TICK).await;
+            evictor.dram.evict_idle(evictor.get_aging_time() - hot_window);
+        }
+    });
+}
 
 /// The latest time at which a group that was written at `time` is evaluated.
 pub(crate) fn compute_commit_due_time(node: &Node, time: AgingTime) -> AgingTime {
-    time + node.config.policy.upload_delay
+    Policy::new(&node.config).compute_due_time_after_write(time)
 }
 
 /// Whether a commit writes a payload through to DRAM.
 pub(crate) fn is_cacheable(kind: ObjectKind, size: u32) -> bool {
-    kind != ObjectKind::Blob || size <= 64 << 10
+    kind != ObjectKind::Blob || size <= MAX_CACHED_BLOB_BYTES
 }
 
 /// Whether a touching read keeps a fetched payload in DRAM, for later reads or its promotion.
 pub(crate) fn is_cached_on_read(payload: &PayloadRecord) -> bool {
-    is_cacheable(payload.kind, payload.size)
+    is_cacheable(payload.kind, payload.size) || is_only_in_archive(payload)
 }
 
-/// The totals of all engines of a node.
-#[derive(Default)]
-pub(crate) struct Counters {}
-
-impl Counters {
-    /// Everything but `pending`.
-    pub fn get_status(&self, node: &Node) -> api::MigrationStatus {
-        api::MigrationStatus::default()
-    }
+fn is_only_in_archive(payload: &PayloadRecord) -> bool {
+    payload.locations.iter().all(|location| location.pack().is_some())
 }
 
 /// The engine of one shard during one term. The Raft event loop calls `start` and `stop`, so they
 /// must not block. `record_touch` and `record_commit` are on the path of every turn.
 pub(crate) struct Leadership {
+    engine: Arc<Engine>,
     tasks: Tasks,
 }
 
 impl Leadership {
     /// The replica has applied an entry of its term, so its state includes all earlier terms.
     pub fn start(node: Arc<Node>, shard: Arc<Shard>) -> Arc<Self> {
-        Arc::new(Self { tasks: node.tasks.create_child() })
+        let tasks = node.tasks.create_child();
+        let engine = Arc::new(Engine::new(node, shard));
+        tasks.spawn(engine.clone().run_housekeeping());
+        tasks.spawn(engine.clone().run_due_loop());
+        tasks.spawn(engine.clone().run_touch_loop());
+        tasks.spawn(engine.clone().run_nvme_promotions());
+        tasks.spawn(engine.clone().run_dram_promotions());
+        tasks.spawn(engine.clone().run_repairs());
+        tasks.spawn(engine.clone().run_segment_compaction());
+        tasks.spawn(engine.clone().run_space_relief());
+        tasks.spawn(engine.clone().run_pack_loop());
+        Arc::new(Self { engine, tasks })
     }
 
     pub fn stop(&self) {
@@ -56,32 +105,47 @@ impl Leadership {
     }
 
     /// A read has touched the group, and has put what it fetched into DRAM.
-    pub fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {}
+    pub fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {
+        self.engine.record_touch(group, record, time);
+    }
 
     /// A commit that is no import has been applied and written through to DRAM.
-    pub fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {}
+    pub fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {
+        self.engine.record_commit(group, is_new_group, time);
+    }
 
     /// The latest touch, persisted or not.
     pub fn get_last_access_time(&self, group: &GroupKey, record: &GroupRecord) -> AgingTime {
-        record.placement.last_access_time
+        record.placement.last_access_time.max(self.engine.touches.get_recent_time(group))
     }
 
     /// Serves `Memory.Move`. It fails with `NotLeader` when the engine stops.
     pub async fn move_group(&self, group: GroupKey, tier: Tier) -> Result<()> {
-        Err(Error::unavailable("the migration engine is not running"))
+        let result = self.tasks.bind(self.engine.move_group(&group, tier)).await;
+        result.unwrap_or_else(|| Err(Error::not_leader(None)))
     }
 
     /// A holder asks to move the live payloads of `groups` out of its sparse segment `file`, into
     /// a new segment on the same node. It repeats the request while references remain.
-    pub fn evacuate(&self, file: FileId, groups: Vec<GroupKey>) {}
+    pub fn evacuate(&self, file: FileId, groups: Vec<GroupKey>) {
+        for group in groups {
+            self.engine.evacuations.update(group, |files| files.extend([file]));
+        }
+    }
 
     /// The groups that are due, queued or running.
     pub fn count_pending_migrations(&self) -> u64 {
-        0
+        self.engine.count_pending_migrations().unwrap_or(0)
     }
 
-    /// The files whose copies must be replaced; not 0 before the first check.
+    /// The files whose copies must be replaced, and the groups whose warm copy is being rebuilt.
     pub fn count_pending_repairs(&self) -> u64 {
-        0
+        self.engine.count_pending_repairs().unwrap_or(1)
+    }
+}
+
+impl Drop for Leadership {
+    fn drop(&mut self) {
+        self.stop();
     }
 }

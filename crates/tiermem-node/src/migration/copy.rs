@@ -1,0 +1,337 @@
+//! Makes the copies of an attempt. A failure affects only the payloads that it concerns.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use tiermem_placement::{CopyReport, CopyTask, PACK_BYTES, Purpose};
+use tiermem_proto::{
+    Epoch, Error, ErrorKind, FileId, GroupKey, Location, NodeId, PackId, PayloadId, Result, Tier,
+};
+use tiermem_shard::PayloadRecord;
+use tiermem_storage::Payload;
+use tiermem_storage::pack::PackBuilder;
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tokio::time::Instant;
+
+use super::engine::{Engine, TICK};
+use super::{is_cacheable, is_only_in_archive};
+use crate::data::Pin;
+
+/// The payload bytes of one peer call, which shares its connection with foreground calls.
+const TRANSFER_BYTES: u64 = 1 << 20;
+const TRANSFER_CONCURRENCY: usize = 3;
+/// A call to a holder that has been silent for this long is given up.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Splits `items` into runs of at most `limit_bytes`, or of one item.
+pub(super) fn split_by_size<T>(
+    items: Vec<T>,
+    limit_bytes: u64,
+    get_size: impl Fn(&T) -> u32,
+) -> Vec<Vec<T>> {
+    let (mut runs, mut run_bytes) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        let size = u64::from(get_size(&item));
+        run_bytes += size;
+        match runs.last_mut() {
+            Some(run) if run_bytes <= limit_bytes => run.push(item),
+            _ => {
+                run_bytes = size;
+                runs.push(vec![item]);
+            }
+        }
+    }
+    runs
+}
+
+fn get_source_tier(payload: &PayloadRecord) -> Tier {
+    if is_only_in_archive(payload) { Tier::Archive } else { Tier::Nvme }
+}
+
+impl Engine {
+    /// Reads `payloads`, in order, from DRAM or else from their best durable copy.
+    pub(super) async fn load_payloads(
+        &self,
+        payloads: &[(&GroupKey, &PayloadRecord)],
+        priority: Priority,
+    ) -> Vec<Result<Bytes>> {
+        let mut cached = Vec::with_capacity(payloads.len());
+        for run in payloads.chunk_by(|left, right| left.0 == right.0) {
+            let ids: Vec<_> = run.iter().map(|(_, payload)| payload.id).collect();
+            cached.extend(self.node.dram.get(run[0].0, &ids, None));
+        }
+        let missing = (0..payloads.len()).filter(|index| cached[*index].is_none());
+        let (archived, local): (Vec<_>, Vec<_>) =
+            missing.partition(|index| is_only_in_archive(payloads[*index].1));
+        // One fetch of all archived payloads lets neighbors share a GET.
+        let mut runs = vec![archived];
+        runs.extend(split_by_size(local, TRANSFER_BYTES, |index| payloads[*index].1.size));
+        let mut results: Vec<_> =
+            cached.into_iter().map(|data| Ok(data.unwrap_or_default())).collect();
+        let fetch_run = |indexes: Vec<usize>| async move {
+            let run: Vec<_> = indexes.iter().map(|index| payloads[*index]).collect();
+            (self.node.fetch_payloads(&run, priority).await, indexes)
+        };
+        let mut fetches = stream::iter(runs).map(fetch_run).buffer_unordered(TRANSFER_CONCURRENCY);
+        while let Some((values, indexes)) = fetches.next().await {
+            for (index, value) in indexes.into_iter().zip(values) {
+                results[index] = value.map_err(Error::from);
+            }
+        }
+        results
+    }
+}
+
+/// A task, its bytes if the leader has loaded them, and its new copies.
+struct Item {
+    task: CopyTask,
+    data: Option<Bytes>,
+    added: Vec<Location>,
+}
+
+impl Item {
+    /// Holders copy the other payloads among themselves.
+    fn passes_through_leader(&self) -> bool {
+        self.task.additions.upload || is_only_in_archive(&self.task.payload)
+    }
+
+    fn get_payload(&self) -> Option<Payload> {
+        let PayloadRecord { id, checksum, .. } = self.task.payload;
+        self.data.clone().map(|data| Payload { id, checksum, data })
+    }
+}
+
+/// The I/O of one attempt.
+pub(super) struct Copier<'a> {
+    engine: &'a Engine,
+    epoch: Epoch,
+    purpose: Purpose,
+    pack_count: AtomicU32,
+    /// Keeps the holders from fencing the new segments before an entry refers to them.
+    pin: OnceLock<Pin>,
+    first_error: OnceLock<Error>,
+    /// Payloads that a read may have left in DRAM only for this promotion.
+    transient_copies: Mutex<Vec<(GroupKey, PayloadId)>>,
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(engine: &'a Engine, epoch: Epoch, purpose: Purpose) -> Self {
+        let (pack_count, pin, first_error, transient_copies) = Default::default();
+        Self { engine, epoch, purpose, pack_count, pin, first_error, transient_copies }
+    }
+
+    /// Ends the attempt, and returns the first failure of a copy.
+    pub fn finish(self) -> Option<Error> {
+        for (group, id) in self.transient_copies.into_inner() {
+            self.engine.node.dram.remove_payloads(&group, &[id]);
+        }
+        self.first_error.into_inner()
+    }
+
+    fn record_error(&self, error: Error) {
+        let (shard, purpose) = (self.engine.shard.id, self.purpose);
+        if self.first_error.set(error.clone()).is_ok() {
+            tracing::info!(%shard, ?purpose, %error, "a migration cannot copy a payload");
+        }
+    }
+
+    fn select_priority(&self) -> Priority {
+        let is_space_short = || self.engine.take_view().is_ok_and(|v| !v.topology.full.is_empty());
+        match self.purpose {
+            Purpose::Repair => Priority::Repair,
+            Purpose::Move | Purpose::Promotion => Priority::Promotion,
+            Purpose::SpaceRelief => Priority::SpaceRelief,
+            Purpose::SegmentCompaction if is_space_short() => Priority::SpaceRelief,
+            Purpose::SegmentCompaction | Purpose::Demotion | Purpose::PackCompaction => {
+                Priority::Demotion
+            }
+        }
+    }
+
+    pub async fn copy_payloads(&self, tasks: Vec<CopyTask>) -> CopyReport {
+        let priority = self.select_priority();
+        let chunks = split_by_size(tasks, PACK_BYTES, |task| task.payload.size);
+        let mut total = CopyReport::default();
+        for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, priority))).await {
+            total.copies.extend(report.copies);
+            total.pack_sizes.extend(report.pack_sizes);
+        }
+        total
+    }
+
+    /// Copies at most one pack of payloads.
+    async fn copy_chunk(&self, tasks: Vec<CopyTask>, priority: Priority) -> CopyReport {
+        let node = &self.engine.node;
+        let mut items: Vec<Item> =
+            tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();
+        let loaded = || items.iter().filter(|item| item.passes_through_leader());
+        let pool = match loaded().any(|item| item.task.additions.upload) {
+            true => &node.migration_memory.uploads,
+            false => &node.migration_memory.promotions,
+        };
+        let loaded_bytes = loaded().map(|item| item.task.payload.size).sum();
+        let _permit = pool.acquire_many(loaded_bytes).await.expect("the pool is never closed");
+        let payloads: Vec<_> =
+            loaded().map(|item| (&item.task.group, &item.task.payload)).collect();
+        let values = self.engine.load_payloads(&payloads, priority).await;
+        for (item, value) in
+            items.iter_mut().filter(|item| item.passes_through_leader()).zip(values)
+        {
+            item.data = value.map_err(|error| self.record_error(error)).ok();
+        }
+        self.write_local_copies(&mut items, priority).await;
+        let pack_sizes = self.upload_pack(&mut items).await.into_iter().collect();
+        for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
+            for location in added {
+                let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
+                node.migration_counters.record_flow(get_source_tier(payload), target, payload.size);
+            }
+            if self.purpose == Purpose::Promotion && !is_cacheable(payload.kind, payload.size) {
+                self.transient_copies.lock().push((group.clone(), payload.id));
+            }
+        }
+        CopyReport { copies: items.into_iter().map(|i| (i.task, i.added)).collect(), pack_sizes }
+    }
+
+    async fn upload_pack(&self, items: &mut [Item]) -> Option<(PackId, u64)> {
+        let Engine { node, shard, upload_backoff, .. } = self.engine;
+        let (mut builder, mut offsets, mut yield_offset) = (PackBuilder::default(), Vec::new(), 0);
+        for (index, item) in items.iter_mut().enumerate().filter(|(_, i)| i.task.additions.upload) {
+            let Some(payload) = item.get_payload() else { continue };
+            item.data = None;
+            match builder.add(&item.task.group, payload) {
+                Ok(offset) => offsets.push((index, offset)),
+                Err(error) => self.record_error(error.into()),
+            }
+            if builder.payload_bytes() > yield_offset + TRANSFER_BYTES {
+                yield_offset = builder.payload_bytes();
+                tokio::task::yield_now().await;
+            }
+        }
+        if offsets.is_empty() {
+            return None;
+        }
+        let ordinal = self.pack_count.fetch_add(1, Ordering::Relaxed);
+        let pack = PackId { shard: shard.id, epoch: self.epoch, boot: node.boot, ordinal };
+        let result = node.packs.upload(pack, builder).await;
+        upload_backoff.record_upload(result.is_ok());
+        let size = result.map_err(|error| self.record_error(error.into())).ok()?;
+        for (index, offset) in offsets {
+            items[index].added.push(Location { file: FileId::Pack(pack), offset });
+        }
+        Some((pack, size))
+    }
+
+    async fn write_local_copies(&self, items: &mut [Item], priority: Priority) {
+        let mut targets: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
+        for (index, item) in items.iter().enumerate() {
+            if item.data.is_some() || !item.passes_through_leader() {
+                for holder in &item.task.additions.holders {
+                    targets.entry((*holder, item.data.is_some())).or_default().push(index);
+                }
+            }
+        }
+        let shared: &[Item] = items;
+        let write_to_holder = |((holder, _), indexes): ((NodeId, bool), Vec<usize>)| async move {
+            let runs =
+                split_by_size(indexes, TRANSFER_BYTES, |index| shared[*index].task.payload.size);
+            let writes =
+                stream::iter(runs).map(|run| self.write_run(holder, shared, run, priority));
+            writes.buffer_unordered(TRANSFER_CONCURRENCY).concat().await
+        };
+        let written = join_all(targets.into_iter().map(write_to_holder)).await;
+        for (index, location) in written.into_iter().flatten() {
+            items[index].added.push(location);
+        }
+    }
+
+    /// A repair retries a failed run in halves, so that an unreadable payload blocks no other.
+    async fn write_run(
+        &self,
+        holder: NodeId,
+        items: &[Item],
+        indexes: Vec<usize>,
+        priority: Priority,
+    ) -> Vec<(usize, Location)> {
+        let (mut runs, mut written) = (vec![&indexes[..]], Vec::new());
+        let mut retry_budget = if self.purpose == Purpose::Repair { 32 } else { 0 };
+        while let Some(run) = runs.pop() {
+            let run_items: Vec<&Item> = run.iter().map(|index| &items[*index]).collect();
+            match self.call_holder(holder, &run_items, priority).await {
+                Ok(locations) => {
+                    self.pin.get_or_init(|| Pin::new(&self.engine.node, [])).add(&locations);
+                    written.extend(run.iter().copied().zip(locations));
+                }
+                Err(error) => {
+                    let is_responsive = self.engine.node.get_peer_health(holder).is_responsive;
+                    let may_succeed = is_responsive && error.kind() != ErrorKind::TierFull;
+                    if may_succeed && retry_budget > 0 && run.len() > 1 {
+                        retry_budget -= 1;
+                        runs.extend(run.chunks(run.len().div_ceil(2)));
+                    }
+                    self.record_error(error);
+                }
+            }
+        }
+        written
+    }
+
+    /// Either all of `items` have their bytes, or none has.
+    async fn call_holder(
+        &self,
+        holder: NodeId,
+        items: &[&Item],
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let node = &self.engine.node;
+        let build_write = |item: &&Item| {
+            let (group, payload) = (item.task.group.clone(), item.get_payload()?);
+            Some(SegmentWrite { group, lifetime: Lifetime::Long, payload })
+        };
+        let writes: Option<Vec<_>> = items.iter().map(build_write).collect();
+        let payloads = match writes {
+            Some(_) => Vec::new(),
+            None => items.iter().map(|i| (i.task.group.clone(), i.task.payload.clone())).collect(),
+        };
+        let call = async {
+            match writes {
+                Some(writes) => node.write_payloads(holder, writes, priority).await,
+                None => node.copy_payloads(holder, payloads, priority).await,
+            }
+        };
+        let wait_for_silence = async {
+            let mut contact_time = Instant::now();
+            while contact_time.elapsed() < SILENCE_TIMEOUT {
+                tokio::time::sleep(TICK).await;
+                if node.get_peer_health(holder).is_responsive {
+                    contact_time = Instant::now();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = call => result,
+            () = wait_for_silence => {
+                Err(Error::unavailable(format!("node {holder} was silent for {SILENCE_TIMEOUT:?}")))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_by_size_keeps_order_and_limit() {
+        let runs = split_by_size(vec![4, 6, 1, 20, 10, 3], 10, |size| *size);
+        assert_eq!(runs, [vec![4, 6], vec![1], vec![20], vec![10], vec![3]]);
+    }
+}

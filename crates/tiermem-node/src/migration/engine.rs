@@ -1,0 +1,214 @@
+//! The state that the loops of one leader share, and their view of the holders.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_control::NodeState;
+use tiermem_placement::planner::Topology;
+use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
+use tiermem_placement::{Context, Policy};
+use tiermem_proto::{AgingTime, FileId, GroupKey, NodeId, Result};
+use tiermem_shard::{FileRecord, GroupRecord, ShardRecord, query};
+use tiermem_storage::index::Keyspace;
+use tokio::time::Instant;
+
+use super::attempt::Claims;
+use super::queue::GroupQueue;
+use super::touches::Touches;
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+/// The period of the loops that poll.
+pub(super) const TICK: Duration = Duration::from_millis(200);
+/// The pause after a pass that has left work undone.
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The rows that a loop reads before it lets other tasks run.
+pub(super) const PAGE_LENGTH: usize = 128;
+const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
+
+/// One snapshot, with everything that decisions about it need.
+pub(super) struct View {
+    pub rows: Keyspace,
+    pub policy: Policy,
+    pub topology: Topology,
+    pub utilization: f64,
+    pub now: AgingTime,
+}
+
+impl View {
+    pub fn get_context(&self) -> Context<'_> {
+        let pressure = self.get_pressure();
+        Context { policy: &self.policy, topology: &self.topology, pressure, now: self.now }
+    }
+
+    pub fn get_pressure(&self) -> Pressure {
+        Pressure::classify(self.utilization)
+    }
+}
+
+/// Pauses automatic uploads after a failure, for twice as long after each further one.
+#[derive(Default)]
+pub(super) struct UploadBackoff(Mutex<Option<(Instant, Duration)>>);
+
+impl UploadBackoff {
+    pub fn is_active(&self) -> bool {
+        self.0.lock().is_some_and(|(failure_time, delay)| failure_time.elapsed() < delay)
+    }
+
+    pub fn record_upload(&self, has_succeeded: bool) {
+        let mut state = self.0.lock();
+        let delay = state.map_or(TICK, |(_, delay)| (delay * 2).min(MAX_UPLOAD_BACKOFF));
+        *state = (!has_succeeded).then(|| (Instant::now(), delay));
+    }
+}
+
+/// The migration engine of one shard during one term.
+pub(super) struct Engine {
+    pub node: Arc<Node>,
+    pub shard: Arc<Shard>,
+    pub policy: Mutex<Policy>,
+    pub claims: Mutex<Claims>,
+    pub touches: Touches,
+    pub upload_backoff: UploadBackoff,
+    /// Touched groups that have payloads without a local copy, with the time of the touch.
+    pub nvme_promotions: GroupQueue<AgingTime>,
+    /// As `nvme_promotions`, for groups that no client waits for.
+    pub restorations: GroupQueue<AgingTime>,
+    /// Touched groups that are not in DRAM, with the time of the touch.
+    pub dram_promotions: GroupQueue<AgingTime>,
+    /// The sparse segments that each group must leave.
+    pub evacuations: GroupQueue<BTreeSet<FileId>>,
+    /// Groups whose warm copy a repair may have dropped.
+    pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
+    /// When the archive is listed next, to find packs without a row.
+    pub sweep_time: Mutex<Instant>,
+    /// The damaged files, and when they were listed.
+    damaged_files: Mutex<(BTreeSet<FileId>, Instant)>,
+}
+
+impl Engine {
+    pub fn new(node: Arc<Node>, shard: Arc<Shard>) -> Self {
+        Self {
+            policy: Mutex::new(Policy::new(&node.config)),
+            node,
+            shard,
+            claims: Mutex::default(),
+            touches: Touches::default(),
+            upload_backoff: UploadBackoff::default(),
+            nvme_promotions: GroupQueue::default(),
+            restorations: GroupQueue::default(),
+            dram_promotions: GroupQueue::default(),
+            evacuations: GroupQueue::default(),
+            repaired_groups: Mutex::default(),
+            sweep_time: Mutex::new(Instant::now() + super::packs::ORPHAN_SWEEP_DELAY),
+            damaged_files: Mutex::new((BTreeSet::new(), Instant::now())),
+        }
+    }
+
+    pub fn get_group(&self, rows: &Keyspace, group: &GroupKey) -> Result<Option<GroupRecord>> {
+        self.node.check_index(query::get_group(rows, group))
+    }
+
+    pub fn take_view(&self) -> Result<View> {
+        let snapshot = self.shard.take_snapshot();
+        let shard = self.node.check_index(query::get_shard(&snapshot.rows))?;
+        let (node, map) = (&self.node, self.node.get_map());
+        let damaged = self.get_damaged_files(&snapshot.rows, &shard)?;
+        let mut topology = Topology { damaged, ..Topology::default() };
+        let (holders, lost_nodes) = (node.list_holders(&self.shard), node.cluster.get_lost_nodes());
+        let members = &snapshot.applied.membership.members;
+        // A peer reports only its free space, so its used space is taken to be like the leader's.
+        let shard_share_bytes = count_local_bytes(shard.usage) / members.len().max(1) as u64;
+        let used_bytes = node.segments.used_bytes().max(shard_share_bytes).max(1) as f64;
+        let mut utilizations = Vec::new();
+        for id in members.keys().copied().filter(|id| !lost_nodes.contains_key(id)) {
+            let (health, state) = (node.get_peer_health(id), map.nodes.get(&id).map(|n| n.state));
+            if state == Some(NodeState::Draining) {
+                topology.draining.insert(id);
+            } else if holders.contains(&id) || matches!(state, Some(NodeState::Up) | None) {
+                topology.retained.insert(id);
+            }
+            if holders.contains(&id)
+                && health.is_responsive
+                && !shard.excluded_holders.contains(&id)
+            {
+                let utilization = used_bytes / (used_bytes + health.available_bytes as f64);
+                utilizations.push(utilization);
+                topology.eligible.insert(id);
+                if Pressure::classify(utilization) >= Pressure::High {
+                    topology.full.insert(id);
+                }
+            }
+        }
+        // A node that has left the shard serves its copies until it is down or lost.
+        let is_reachable = |id: &NodeId, state| {
+            matches!(state, NodeState::Up | NodeState::Draining) && !lost_nodes.contains_key(id)
+        };
+        let others = map.nodes.iter().filter(|(id, _)| !members.contains_key(id));
+        topology
+            .draining
+            .extend(others.filter(|(id, n)| is_reachable(id, n.state)).map(|(id, _)| *id));
+        Ok(View {
+            rows: snapshot.rows,
+            policy: self.policy.lock().clone(),
+            topology,
+            utilization: combine_utilizations(utilizations),
+            now: node.get_aging_time(),
+        })
+    }
+
+    /// Scans the file table only while a file is damaged, and then about once a second.
+    fn get_damaged_files(&self, rows: &Keyspace, shard: &ShardRecord) -> Result<BTreeSet<FileId>> {
+        if shard.damaged_file_count == 0 {
+            return Ok(BTreeSet::new());
+        }
+        let mut cache = self.damaged_files.lock();
+        if cache.0.len() as u64 != shard.damaged_file_count || cache.1.elapsed() > RETRY_DELAY {
+            let files = self.list_files_while(rows, None, |_| true)?.into_iter();
+            let damaged = files.filter(|(_, record)| record.is_damaged && record.live_bytes > 0);
+            *cache = (damaged.map(|(file, _)| file).collect(), Instant::now());
+        }
+        Ok(cache.0.clone())
+    }
+
+    /// Reads the file table above `after`, up to the first file that is not `is_included`.
+    pub fn list_files_while(
+        &self,
+        rows: &Keyspace,
+        mut after: Option<FileId>,
+        is_included: impl Fn(FileId) -> bool,
+    ) -> Result<Vec<(FileId, FileRecord)>> {
+        let mut files = Vec::new();
+        loop {
+            let page = self.node.check_index(query::list_files(rows, after, PAGE_LENGTH))?;
+            let previous_count = files.len();
+            files.extend(page.into_iter().take_while(|(file, _)| is_included(*file)));
+            if files.len() < previous_count + PAGE_LENGTH {
+                return Ok(files);
+            }
+            after = files.last().map(|(file, _)| *file);
+        }
+    }
+
+    /// Reads the next groups in key order, and advances `cursor`. It is `None` after the last.
+    pub fn read_group_page(
+        &self,
+        view: &View,
+        cursor: &mut Option<GroupKey>,
+    ) -> Result<Vec<(GroupKey, GroupRecord)>> {
+        let page = query::list_group_records(&view.rows, cursor.as_ref(), PAGE_LENGTH);
+        let page = self.node.check_index(page)?;
+        *cursor = page.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
+        Ok(page)
+    }
+
+    /// Sleeps between two passes of a loop: longer if the pass has failed or left work undone.
+    pub async fn pause_after(&self, pass_name: &str, is_complete: Result<bool>) {
+        if let Err(error) = &is_complete {
+            tracing::debug!(shard = %self.shard.id, pass_name, %error, "a migration pass failed");
+        }
+        tokio::time::sleep(if is_complete == Ok(true) { TICK } else { RETRY_DELAY }).await;
+    }
+}

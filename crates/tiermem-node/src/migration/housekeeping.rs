@@ -1,0 +1,82 @@
+//! Small entries that keep the state of the shard current.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_control::NodeState;
+use tiermem_placement::ArchiveLatencyFilter;
+use tiermem_proto::{Epoch, NodeId, Result};
+use tiermem_shard::{Command, ShardRecord, query};
+use tokio::time::Instant;
+
+use super::engine::{Engine, TICK};
+
+/// The request floor rises in steps, so that one entry collects the results of many commits.
+const REQUEST_FLOOR_STEP_US: u64 = 1_000_000;
+/// The pause between two entries that collect garbage, which leaves the log to commits.
+const COLLECTION_DELAY: Duration = Duration::from_millis(2);
+
+impl Engine {
+    pub(super) async fn run_housekeeping(self: Arc<Self>) {
+        let (mut latency_filter, mut ownerless) =
+            (ArchiveLatencyFilter::default(), BTreeSet::new());
+        loop {
+            let measured = self.node.packs.get_latency_p99();
+            self.policy.lock().set_archive_p99(latency_filter.record_measurement(measured, TICK));
+            match self.update_shard(&mut ownerless).await {
+                Ok(true) => {}
+                result => self.pause_after("housekeeping", result.map(|_| true)).await,
+            }
+        }
+    }
+
+    /// Returns whether garbage remains.
+    async fn update_shard(&self, ownerless: &mut BTreeSet<Epoch>) -> Result<bool> {
+        let shard = self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))?;
+        self.close_attempts(&shard, ownerless).await?;
+        let map = self.node.get_map();
+        let draining = map.nodes.iter().filter(|(_, node)| node.state == NodeState::Draining);
+        let members = &self.shard.get_membership().members;
+        let draining: BTreeSet<NodeId> =
+            draining.map(|(id, _)| *id).filter(|id| members.contains_key(id)).collect();
+        if draining != shard.excluded_holders {
+            self.shard.propose(&Command::SetExcludedHolders(draining)).await?;
+        }
+        self.collect_garbage().await
+    }
+
+    /// Closes the attempts that have ended, or belong to an earlier leader. An attempt learns its
+    /// epoch just after the index shows it, so it must have had no owner in the last pass either.
+    async fn close_attempts(
+        &self,
+        shard: &ShardRecord,
+        ownerless: &mut BTreeSet<Epoch>,
+    ) -> Result<()> {
+        let current = &shard.open_attempts - &self.claims.lock().epochs;
+        let closed: Vec<Epoch> = current.intersection(ownerless).copied().collect();
+        *ownerless = current;
+        if !closed.is_empty() {
+            self.shard.propose(&Command::CloseAttempts(closed)).await?;
+        }
+        Ok(())
+    }
+
+    /// Collects garbage for up to one tick. Returns whether some remains.
+    async fn collect_garbage(&self) -> Result<bool> {
+        let window_us = self.node.config.cluster.deduplication_window.as_micros() as u64;
+        let floor_us = self.node.get_unix_time_us().saturating_sub(window_us);
+        let request_floor_us = floor_us - floor_us % REQUEST_FLOOR_STEP_US;
+        let start_time = Instant::now();
+        while start_time.elapsed() < TICK {
+            let has_garbage =
+                query::has_garbage(&self.shard.take_snapshot().rows, request_floor_us);
+            if !self.node.check_index(has_garbage)? {
+                return Ok(false);
+            }
+            self.shard.propose(&Command::CollectGarbage { request_floor_us }).await?;
+            tokio::time::sleep(COLLECTION_DELAY).await;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,105 @@
+//! Explicit moves. They fence automatic migrations, and are exempt from damping.
+
+use std::time::Duration;
+
+use tiermem_placement::Job;
+use tiermem_placement::dram::select_all_payloads;
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
+use tiermem_shard::{DurableTier, GroupRecord};
+
+use super::engine::Engine;
+
+const MAX_FAILURE_COUNT: u32 = 5;
+/// The pause while a repair or another move has the group. It grows with each failure.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A move to DRAM loads at most this many of the newest payloads.
+const MAX_DRAM_PAYLOAD_COUNT: usize = 1 << 14;
+
+impl Engine {
+    pub(super) async fn move_group(&self, group: &GroupKey, tier: Tier) -> Result<()> {
+        // No touch from before the request may be persisted after it and end the hold.
+        self.touches.pending.remove(group);
+        drop(self.touches.flush_lock.lock().await);
+        let request_time = self.node.get_aging_time();
+        let durable_tier =
+            if tier == Tier::Archive { DurableTier::Archive } else { DurableTier::Nvme };
+        let mut failure_count = 0;
+        loop {
+            let job = {
+                let rows = self.shard.take_snapshot().rows;
+                let record = self.get_group(&rows, group)?.ok_or_else(|| {
+                    Error::new(ErrorKind::NotFound, format!("group {group:?} does not exist"))
+                })?;
+                if tier == Tier::Dram {
+                    self.check_dram_capacity(group, &record)?;
+                }
+                self.node.check_index(Job::plan_move(
+                    &rows,
+                    group,
+                    &record,
+                    durable_tier,
+                    request_time,
+                ))?
+            };
+            let remainder = self.run_batch(vec![job]).await;
+            if remainder.is_empty() {
+                break;
+            }
+            failure_count += remainder.failed_count as u32;
+            match remainder.error {
+                Some(error)
+                    if matches!(error.kind(), ErrorKind::TierFull | ErrorKind::NotLeader) =>
+                {
+                    return Err(error);
+                }
+                // A move is idempotent, so the client may retry even after an unknown outcome.
+                error if failure_count >= MAX_FAILURE_COUNT => {
+                    let cause =
+                        error.map_or("the attempt was refused".into(), |error| error.message);
+                    let message = format!("cannot move {group:?} to tier {tier:?}: {cause}");
+                    return Err(Error::unavailable(message));
+                }
+                _ => tokio::time::sleep(POLL_INTERVAL * (1 << failure_count)).await,
+            }
+        }
+        if tier == Tier::Dram {
+            return self.hold_in_dram(group).await;
+        }
+        self.touches.dram_holds.lock().remove(group);
+        self.node.dram.evict_group(group);
+        Ok(())
+    }
+
+    fn check_dram_capacity(&self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
+        if record.logical_bytes < self.node.config.dram.capacity.as_u64() {
+            return Ok(());
+        }
+        Err(self.create_dram_full_error(group, record.logical_bytes))
+    }
+
+    fn create_dram_full_error(&self, group: &GroupKey, required_bytes: u64) -> Error {
+        let message = format!(
+            "the DRAM tier is full: group {group:?} has required_bytes={required_bytes}, \
+             capacity_bytes={}",
+            self.node.config.dram.capacity.as_u64()
+        );
+        Error::new(ErrorKind::TierFull, message)
+    }
+
+    /// The group then leaves DRAM only for capacity, or with a change of leader.
+    async fn hold_in_dram(&self, group: &GroupKey) -> Result<()> {
+        let dram = &self.node.dram;
+        let rows = self.list_newest_payloads(group, MAX_DRAM_PAYLOAD_COUNT)?;
+        let selected = select_all_payloads(rows, self.node.config.dram.capacity.as_u64());
+        let required_bytes = selected.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let missing = self.list_missing_payloads(group, selected);
+        self.load_into_dram(group, missing, self.node.get_aging_time()).await?;
+        dram.mark_resident(group, self.node.get_aging_time());
+        dram.retain_until(group, AgingTime::NEVER);
+        if !dram.is_resident(group) {
+            return Err(self.create_dram_full_error(group, required_bytes));
+        }
+        self.touches.dram_holds.lock().insert(group.clone());
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! The life cycle of packs: deletion of released ones, compaction and the sweep for orphans.
+//!
+//! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state. That stays
+//! true for ever, so a deposed leader or a late DELETE cannot remove live data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use tiermem_placement::packs::{count_excess_bytes, count_garbage_bytes, does_compaction_pay};
+use tiermem_placement::{PACK_BYTES, Purpose};
+use tiermem_proto::{FileId, GroupKey, NodeId, PackId, Result};
+use tiermem_shard::{Command, FileRecord, is_pack_released, query};
+use tiermem_storage::StorageError;
+use tokio::time::Instant;
+
+use super::engine::{Engine, PAGE_LENGTH};
+use super::repair::get_last_segment;
+
+/// The time from a failed upload or a change of leader to the next sweep.
+pub(super) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
+const ORPHAN_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+const REQUEST_CONCURRENCY: usize = 8;
+/// The limits of one round of compaction.
+const COMPACTED_BYTES: u64 = 6 * PACK_BYTES;
+const COMPACTED_PACK_COUNT: usize = 64;
+/// The pause after each page of the file table, which bounds the CPU share of a scan.
+const PAGE_DELAY: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct PackState {
+    /// The garbage bytes at the last scan that left nothing to do.
+    settled_garbage_bytes: u64,
+    /// The bytes of all payloads of a pack, dead or live. The rest of it is its directory.
+    payload_bytes: BTreeMap<PackId, u64>,
+}
+
+impl Engine {
+    pub(super) fn schedule_orphan_sweep(&self) {
+        let mut sweep_time = self.sweep_time.lock();
+        *sweep_time = (Instant::now() + ORPHAN_SWEEP_DELAY).min(*sweep_time);
+    }
+
+    pub(super) async fn run_pack_loop(self: Arc<Self>) {
+        let mut state = PackState::default();
+        loop {
+            let mut result = self.process_packs(&mut state).await;
+            if *self.sweep_time.lock() <= Instant::now() {
+                *self.sweep_time.lock() = Instant::now() + ORPHAN_SWEEP_INTERVAL;
+                if let Err(error) = self.sweep_orphans().await {
+                    self.schedule_orphan_sweep();
+                    result = Err(error);
+                }
+            }
+            self.pause_after("packs", result).await;
+        }
+    }
+
+    /// Scans the pack rows if the garbage has changed. Returns whether nothing is left to do.
+    async fn process_packs(&self, state: &mut PackState) -> Result<bool> {
+        let get_shard = |rows: &_| self.node.check_index(query::get_shard(rows));
+        let garbage_bytes = count_garbage_bytes(&get_shard(&self.shard.take_snapshot().rows)?);
+        if garbage_bytes == state.settled_garbage_bytes {
+            return Ok(true);
+        }
+        let (mut released, mut sparse, mut is_settled) = (Vec::new(), Vec::new(), true);
+        let mut after = get_last_segment(NodeId(u32::MAX));
+        loop {
+            let rows = self.shard.take_snapshot().rows;
+            let shard = get_shard(&rows)?;
+            let page = self.node.check_index(query::list_files(&rows, Some(after), PAGE_LENGTH))?;
+            drop(rows);
+            for (file, record) in &page {
+                let FileId::Pack(pack) = *file else { continue };
+                let payload_bytes = *state.payload_bytes.get(&pack).unwrap_or(&record.length);
+                if is_pack_released(&shard, pack, Some(record))
+                    && !self.node.pack_pins.is_pinned(pack)
+                {
+                    released.push(pack);
+                } else if record.live_bytes == 0 || shard.open_attempts.contains(&pack.epoch) {
+                    is_settled = false;
+                } else if !record.is_damaged
+                    && does_compaction_pay(
+                        record.live_bytes,
+                        payload_bytes,
+                        &self.node.config.prices,
+                    )
+                {
+                    sparse.push((pack, *record));
+                }
+            }
+            let Some((last_file, _)) = page.get(PAGE_LENGTH - 1) else { break };
+            after = *last_file;
+            tokio::time::sleep(PAGE_DELAY).await;
+        }
+        for packs in released.chunks(PAGE_LENGTH) {
+            self.delete_packs(packs.to_vec()).await?;
+            self.shard.propose(&Command::ForgetPacks(packs.to_vec())).await?;
+            for pack in packs {
+                state.payload_bytes.remove(pack);
+            }
+        }
+        let shard = get_shard(&self.shard.take_snapshot().rows)?;
+        let excess_bytes = count_excess_bytes(&shard, &self.node.config.prices);
+        if excess_bytes > 0 && !sparse.is_empty() {
+            return self.compact_packs(sparse, excess_bytes, state).await;
+        }
+        if is_settled {
+            state.settled_garbage_bytes = garbage_bytes;
+        }
+        Ok(is_settled)
+    }
+
+    /// `packs` must be released.
+    async fn delete_packs(&self, packs: Vec<PackId>) -> Result<()> {
+        let deletions = stream::iter(packs).map(|pack| self.node.packs.delete(pack));
+        let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
+        Ok(results.into_iter().collect::<Result<(), StorageError>>()?)
+    }
+
+    /// Rewrites the sparsest packs until they account for `excess_bytes`. Returns whether it could.
+    async fn compact_packs(
+        &self,
+        mut sparse: Vec<(PackId, FileRecord)>,
+        excess_bytes: u64,
+        state: &mut PackState,
+    ) -> Result<bool> {
+        if self.upload_backoff.is_active() {
+            return Ok(false);
+        }
+        sparse.sort_by_key(|(_, record)| record.live_bytes * 1000 / record.length.max(1));
+        let (mut garbage_bytes, mut live_bytes) = (0, 0);
+        let selected = sparse.into_iter().take(COMPACTED_PACK_COUNT).take_while(|(_, record)| {
+            // Going beyond the excess leaves slack, so that rounds are few and packs are large.
+            let is_needed = garbage_bytes < 2 * excess_bytes || live_bytes < PACK_BYTES / 2;
+            let is_selected = is_needed && live_bytes < COMPACTED_BYTES;
+            garbage_bytes += record.length.saturating_sub(record.live_bytes);
+            live_bytes += record.live_bytes;
+            is_selected
+        });
+        let read_directory = |(pack, record): (PackId, FileRecord)| async move {
+            (pack, record, self.node.packs.read_directory(pack).await)
+        };
+        let selected: Vec<_> = selected.collect();
+        let mut directories =
+            stream::iter(selected).map(read_directory).buffered(REQUEST_CONCURRENCY);
+        let mut requests: BTreeMap<GroupKey, BTreeSet<FileId>> = BTreeMap::new();
+        while let Some((pack, record, directory)) = directories.next().await {
+            let entries = match directory {
+                Ok(entries) => entries,
+                // Its payloads may still be readable, and a failed read reports the damage.
+                Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) => {
+                    tracing::warn!(?pack, %error, "cannot compact a pack without its directory");
+                    Vec::new()
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let payload_bytes = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
+            state.payload_bytes.insert(pack, payload_bytes);
+            if does_compaction_pay(record.live_bytes, payload_bytes, &self.node.config.prices) {
+                for entry in entries {
+                    requests.entry(entry.group).or_default().insert(FileId::Pack(pack));
+                }
+            }
+        }
+        Ok(self.evacuate_files(&requests, Purpose::PackCompaction).await?.is_empty())
+    }
+
+    /// Deletes the packs of closed attempts that no entry has ever named.
+    async fn sweep_orphans(&self) -> Result<()> {
+        let listed = self.node.packs.list_packs(self.shard.id).await?;
+        for page in listed.chunks(PAGE_LENGTH) {
+            let (rows, mut orphans) = (self.shard.take_snapshot().rows, Vec::new());
+            let shard = self.node.check_index(query::get_shard(&rows))?;
+            for (pack, _) in page {
+                let record = self.node.check_index(query::get_file(&rows, FileId::Pack(*pack)))?;
+                if record.is_none() && is_pack_released(&shard, *pack, None) {
+                    orphans.push(*pack);
+                }
+            }
+            drop(rows);
+            self.delete_packs(orphans).await?;
+            tokio::time::sleep(PAGE_DELAY).await;
+        }
+        Ok(())
+    }
+}

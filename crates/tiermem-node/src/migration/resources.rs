@@ -1,0 +1,62 @@
+//! What the engines of one node share: counters and a memory budget.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use tiermem_proto::{Tier, api};
+use tokio::sync::Semaphore;
+
+use crate::node::Node;
+
+#[derive(Default)]
+struct Totals {
+    completed_count: u64,
+    abandoned_count: u64,
+    flow_bytes: BTreeMap<(Tier, Tier), u64>,
+}
+
+/// The totals of all engines of a node.
+#[derive(Default)]
+pub(crate) struct Counters(Mutex<Totals>);
+
+impl Counters {
+    /// Everything but `pending`.
+    pub fn get_status(&self, node: &Node) -> api::MigrationStatus {
+        let eviction = ((Tier::Dram, Tier::Nvme), node.dram.evicted_bytes());
+        let totals = self.0.lock();
+        let flows =
+            totals.flow_bytes.iter().map(|(tiers, bytes)| (*tiers, *bytes)).chain([eviction]);
+        let flows = flows.filter(|(_, bytes)| *bytes > 0).map(|((source, target), bytes)| {
+            api::MigrationFlow { source: source.into(), target: target.into(), bytes }
+        });
+        api::MigrationStatus {
+            pending: 0,
+            completed: totals.completed_count,
+            abandoned: totals.abandoned_count,
+            flows: flows.collect(),
+        }
+    }
+
+    pub(super) fn record_jobs(&self, completed_count: usize, abandoned_count: usize) {
+        let mut totals = self.0.lock();
+        totals.completed_count += completed_count as u64;
+        totals.abandoned_count += abandoned_count as u64;
+    }
+
+    pub(super) fn record_flow(&self, source: Tier, target: Tier, bytes: u32) {
+        *self.0.lock().flow_bytes.entry((source, target)).or_default() += u64::from(bytes);
+    }
+}
+
+/// Bounds the payload bytes that migrations hold in memory. Each permit is one byte. The pools are
+/// separate, so that uploads to a slow archive cannot delay promotions.
+pub(crate) struct MemoryBudget {
+    pub(super) uploads: Semaphore,
+    pub(super) promotions: Semaphore,
+}
+
+impl Default for MemoryBudget {
+    fn default() -> Self {
+        Self { uploads: Semaphore::new(96 << 20), promotions: Semaphore::new(64 << 20) }
+    }
+}
