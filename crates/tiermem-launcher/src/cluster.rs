@@ -17,6 +17,7 @@ use crate::error::{LaunchError, Result};
 use crate::{ClusterOptions, MIN_NODE_COUNT, NodeOptions, Process, ports};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const QUORUM_SIZE: usize = MIN_NODE_COUNT / 2 + 1;
 
 /// The archive service and the nodes, as child processes on loopback. Nodes are addressed by
 /// their index: `node-1` has index 0. Dropping the cluster kills all processes.
@@ -83,6 +84,9 @@ impl LocalCluster {
     /// The second step of `start`: starts every stopped process, and creates the cluster if the
     /// data directory has never had one. It also restarts a cluster after `kill_all` or `stop`.
     pub async fn launch(&mut self) -> Result<()> {
+        if self.layout.phase == Phase::Initializing {
+            self.discard_partial_cluster().await?;
+        }
         if let Some(archive) = self.archive.as_mut().filter(|archive| archive.pid().is_none()) {
             archive.restart().await?;
         }
@@ -258,6 +262,26 @@ impl LocalCluster {
         self.directory.write_layout(&self.layout)
     }
 
+    /// An interrupted `Init` that reached fewer nodes than a quorum left a cluster that has never
+    /// accepted a write and cannot elect a leader. Its nodes are emptied, so that `Init` can run
+    /// again.
+    async fn discard_partial_cluster(&mut self) -> Result<()> {
+        self.kill_all();
+        let mut member_indexes = Vec::new();
+        // Each node runs alone, so that it cannot join through a seed before it is counted.
+        for index in 0..self.nodes.len() {
+            self.nodes[index].restart().await?;
+            if !self.get_node_status(index).await?.cluster_id.is_empty() {
+                member_indexes.push(index);
+            }
+            self.nodes[index].kill();
+        }
+        if member_indexes.len() < QUORUM_SIZE {
+            member_indexes.into_iter().try_for_each(|index| self.nodes[index].erase())?;
+        }
+        Ok(())
+    }
+
     async fn initialize(&mut self) -> Result<()> {
         let timeout = self.options.timeout;
         let deadline = Instant::now() + timeout;
@@ -282,7 +306,7 @@ impl LocalCluster {
         }
     }
 
-    /// If an interrupted `Init` has reached some nodes, the others join them through their seeds.
+    /// If an interrupted `Init` has reached a quorum, the others join it through their seeds.
     async fn try_initialize(&self) -> Result<()> {
         let requests = (0..self.nodes.len()).map(|index| self.get_node_status(index));
         if try_join_all(requests).await?.iter().all(|status| status.cluster_id.is_empty()) {

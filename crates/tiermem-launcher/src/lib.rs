@@ -13,9 +13,9 @@
 //!
 //! Invariants:
 //! - At most one launcher uses a data directory at a time.
-//! - A data directory is initialized at most once, so emptied node directories never lead to a
-//!   new cluster.
-//! - No child outlives the launcher's process: each exits when its standard input closes.
+//! - A data directory whose `Init` has succeeded is never initialized again, so emptied node
+//!   directories never lead to a new cluster.
+//! - No child outlives the launcher's process; see [`SUPERVISED_VARIABLE`].
 
 mod cluster;
 mod command;

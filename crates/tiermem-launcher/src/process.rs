@@ -5,6 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,8 +16,8 @@ use crate::error::{LaunchError, Result, describe_io};
 use crate::ports::{PEER_OFFSET, format_address};
 
 /// If this environment variable is set, a server exits when its standard input closes. The
-/// launcher holds the other end, so no server outlives it. A paused server receives SIGHUP and
-/// SIGCONT from the kernel instead, because its process group becomes orphaned.
+/// launcher holds the other end, so no server outlives it. On Linux, the server also requests
+/// SIGKILL at the exit of its parent, which reaches it even while it is paused.
 pub const SUPERVISED_VARIABLE: &str = "TIERMEM_SUPERVISED";
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -184,7 +185,8 @@ impl Process {
             .map_err(describe_io("open", log_path))?;
         self.log_offset = log.seek(SeekFrom::End(0)).map_err(describe_io("seek in", log_path))?;
         let program = Path::new(&command[0]);
-        let mut child = Command::new(program)
+        let mut invocation = Command::new(program);
+        invocation
             .args(&command[1..])
             .envs(environment.iter().cloned())
             .env(SUPERVISED_VARIABLE, "1")
@@ -192,9 +194,8 @@ impl Process {
             .stdout(Stdio::piped())
             .stderr(log)
             // Ctrl-C then reaches only the launcher, which stops its children in order.
-            .process_group(0)
-            .spawn()
-            .map_err(describe_io("run", program))?;
+            .process_group(0);
+        let mut child = spawn_child(invocation).map_err(describe_io("run", program))?;
         let stdout = child.stdout.take().expect("stdout is piped");
         self.child = Some(child);
         self.is_paused = false;
@@ -213,6 +214,24 @@ impl Process {
         pid.and_then(|pid| kill_process(pid, signal).ok())
             .ok_or_else(|| LaunchError::NotRunning(self.name().to_owned()))
     }
+}
+
+/// Spawns on a thread that lives as long as this process, because Linux sends the parent-death
+/// signal when the spawning thread exits.
+fn spawn_child(command: Command) -> io::Result<Child> {
+    type Request = (Command, mpsc::Sender<io::Result<Child>>);
+    static SPAWNER: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {
+        let (sender, requests) = mpsc::channel::<Request>();
+        std::thread::spawn(move || {
+            for (mut command, reply) in requests {
+                reply.send(command.spawn()).expect("the caller blocks until the reply");
+            }
+        });
+        sender
+    });
+    let (reply, result) = mpsc::channel();
+    SPAWNER.send((command, reply)).expect("the spawner thread never exits");
+    result.recv().expect("the spawner thread replies to every request")
 }
 
 impl Drop for Process {

@@ -54,7 +54,7 @@ impl ServerArguments {
         raise_file_limit();
         exit_on_panic();
         if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
-            exit_with_launcher();
+            exit_with_launcher()?;
         }
         Ok(config)
     }
@@ -197,10 +197,14 @@ fn exit_on_panic() {
     }));
 }
 
-fn exit_with_launcher() {
+fn exit_with_launcher() -> Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
+        .context("cannot set the parent-death signal")?;
     std::thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         tracing::warn!("stopping: the launcher has exited");
         std::process::exit(1);
     });
+    Ok(())
 }

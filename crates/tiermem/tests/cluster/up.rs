@@ -185,6 +185,30 @@ async fn first_start_can_be_interrupted() {
     }
 }
 
+/// Recreates the directories that an `Init` leaves when it is killed after `member_count` nodes.
+#[tokio::test]
+async fn partial_init_is_completed_or_repeated() {
+    for member_count in [1, 2, 3, 5] {
+        let environment = Environment::create().await;
+        let cli = &environment.cli;
+        let (mut up, _) = environment.start(&[]).await;
+        let cluster_id = cli.get_json(&["status"]).await["cluster_id"].clone();
+        stop_child(&mut up, Signal::TERM).await;
+        for number in member_count + 1..=5 {
+            std::fs::remove_dir_all(environment.get_path(&format!("node-{number}"))).unwrap();
+        }
+        let mut layout = environment.read_json("layout.json").unwrap();
+        layout["phase"] = "initializing".into();
+        std::fs::write(environment.get_path("layout.json"), layout.to_string()).unwrap();
+
+        let (mut up, _) = environment.start(&[]).await;
+        let is_same_cluster = cli.get_json(&["status"]).await["cluster_id"] == cluster_id;
+        assert_eq!(is_same_cluster, member_count >= 3, "member_count: {member_count}");
+        cli.get_text(&["put", "bela/trip/state", "--value=Lisbon"]).await;
+        stop_child(&mut up, Signal::TERM).await;
+    }
+}
+
 #[tokio::test]
 async fn failed_first_start_does_not_fix_the_ports() {
     let environment = Environment::create().await;
