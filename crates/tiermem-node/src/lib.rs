@@ -20,6 +20,7 @@ mod holder;
 mod migration;
 mod node;
 pub mod peer;
+mod planted;
 mod raft_host;
 pub mod server;
 mod service;

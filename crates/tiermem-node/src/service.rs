@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use tiermem_config::Config;
 use tiermem_control::ClusterMap;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Result, ShardId, api};
 use tiermem_storage::StorageError;
 
@@ -209,10 +210,14 @@ impl Node {
                     Response::Done
                 }
                 MemberRequest::WritePayloads { writes, priority } => {
-                    Response::Locations(self.segments.write(writes, priority).await?)
+                    let locations = self.segments.write(writes, priority).await?;
+                    reach_failpoint(self.id, "Holder.after_write").await;
+                    Response::Locations(locations)
                 }
                 MemberRequest::CopyPayloads { payloads, priority } => {
-                    Response::Locations(self.store_copies(payloads, priority).await?)
+                    let locations = self.store_copies(payloads, priority).await?;
+                    reach_failpoint(self.id, "Holder.after_copy").await;
+                    Response::Locations(locations)
                 }
                 MemberRequest::ReadPayloads { reads, priority } => {
                     let reads = (reads.iter())

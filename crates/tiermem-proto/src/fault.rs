@@ -3,6 +3,11 @@
 //! Both are per thread, and exist only in builds with debug assertions. In a release build,
 //! [`is_planted`] is the constant `false` and [`reach_failpoint`] is empty.
 
+use std::fmt::Display;
+use std::pin::Pin;
+use std::str::FromStr;
+use std::task::{Context, Poll};
+
 use crate::NodeId;
 
 /// A defect that the checks must catch.
@@ -26,8 +31,34 @@ pub enum Bug {
     NoDeduplication,
 }
 
+impl Bug {
+    /// Every bug, with its name on the command line.
+    pub const ALL: [(Self, &str); 8] = [
+        (Self::TwoCopies, "two-copies"),
+        (Self::SkippedFsync, "skipped-fsync"),
+        (Self::UncheckedEpoch, "unchecked-epoch"),
+        (Self::EarlyRelease, "early-release"),
+        (Self::UnconfirmedRead, "unconfirmed-read"),
+        (Self::DramKeyedByName, "dram-keyed-by-name"),
+        (Self::VoteAfterRestart, "vote-after-restart"),
+        (Self::NoDeduplication, "no-deduplication"),
+    ];
+}
+
+impl FromStr for Bug {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let bug = Self::ALL.iter().find(|(_, name)| *name == text).map(|(bug, _)| *bug);
+        bug.ok_or_else(|| format!("expected one of {}", Self::ALL.map(|(_, name)| name).join(", ")))
+    }
+}
+
+/// The task that has reached a failpoint continues when this future completes.
+pub type Suspension = Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
+
 /// Receives the node and the name of each failpoint that is reached.
-pub type FailpointHandler = Box<dyn Fn(NodeId, &'static str)>;
+pub type FailpointHandler = Box<dyn Fn(NodeId, &str) -> Option<Suspension>>;
 
 #[cfg(debug_assertions)]
 thread_local! {
@@ -40,33 +71,68 @@ thread_local! {
 pub const IS_AVAILABLE: bool = cfg!(debug_assertions);
 
 /// Plants `bug`, or none, on this thread.
-#[allow(unused_variables)]
+#[cfg_attr(not(debug_assertions), allow(unused_variables))]
 pub fn plant(bug: Option<Bug>) {
     #[cfg(debug_assertions)]
     PLANTED.set(bug);
 }
 
 /// Whether `bug` is planted on this thread.
+#[cfg(debug_assertions)]
 #[inline]
-#[allow(unused_variables)]
 pub fn is_planted(bug: Bug) -> bool {
-    #[cfg(debug_assertions)]
-    return PLANTED.get() == Some(bug);
-    #[cfg(not(debug_assertions))]
+    PLANTED.get() == Some(bug)
+}
+
+/// No bug is planted in a release build.
+#[cfg(not(debug_assertions))]
+#[inline]
+pub const fn is_planted(_: Bug) -> bool {
     false
 }
 
+// A release build fails to compile if `is_planted` reads any state, or if a failpoint holds any.
+#[cfg(not(debug_assertions))]
+const _: () = {
+    assert!(!IS_AVAILABLE && size_of::<Failpoint>() == 0);
+    let mut index = 0;
+    while index < Bug::ALL.len() {
+        assert!(!is_planted(Bug::ALL[index].0));
+        index += 1;
+    }
+};
+
 /// Replaces the failpoint handler of this thread.
-#[allow(unused_variables)]
+#[cfg_attr(not(debug_assertions), allow(unused_variables))]
 pub fn set_failpoint_handler(handler: Option<FailpointHandler>) {
     #[cfg(debug_assertions)]
     HANDLER.set(handler);
 }
 
-/// Marks a step of a protocol at which a test may crash `node`.
+/// Completes at once, unless the handler has suspended the task.
+#[must_use = "a failpoint suspends its task only if it is awaited"]
+pub struct Failpoint(#[cfg(debug_assertions)] Option<Suspension>);
+
+impl Future for Failpoint {
+    type Output = ();
+
+    #[inline]
+    #[cfg_attr(not(debug_assertions), allow(unused_variables))]
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        #[cfg(debug_assertions)]
+        if let Some(suspension) = &mut self.get_mut().0 {
+            return suspension.as_mut().poll(context);
+        }
+        Poll::Ready(())
+    }
+}
+
+/// Marks a step of a protocol at which a test may suspend the task or crash `node`.
 #[inline]
-#[allow(unused_variables)]
-pub fn reach_failpoint(node: NodeId, name: &'static str) {
-    #[cfg(debug_assertions)]
-    HANDLER.with_borrow(|handler| handler.iter().for_each(|handler| handler(node, name)));
+#[cfg_attr(not(debug_assertions), allow(unused_variables))]
+pub fn reach_failpoint(node: NodeId, name: impl Display) -> Failpoint {
+    Failpoint(
+        #[cfg(debug_assertions)]
+        HANDLER.with_borrow(|handler| handler.as_ref()?(node, &name.to_string())),
+    )
 }

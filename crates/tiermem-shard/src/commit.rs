@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, validate_bound};
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Location, SegmentId, codec};
 use tiermem_storage::Result;
@@ -346,7 +347,7 @@ fn validate_payload(NewPayload { id, size, locations, .. }: &NewPayload) -> Resu
         let message = format!("{id:?} has size {size}, outside 1..={MAX_PAYLOAD_BYTES}");
         return Err(Error::internal(message));
     }
-    if locations.len() != LOCAL_COPY_COUNT
+    if locations.len() != LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
         || !locations.iter().map(Location::segment).all(|segment| segment.is_some())
         || !has_distinct_holders(locations)
     {

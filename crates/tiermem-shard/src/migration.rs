@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{AgingTime, Epoch, FileId, GroupKey, Location};
 use tiermem_storage::Result;
 
@@ -82,8 +83,10 @@ impl Writer<'_> {
     ) -> Result<Result<(), RelocateError>> {
         let is_open = self.shard.open_attempts.contains(&epoch);
         let record = self.get_group(group)?;
-        let Some(mut record) = record.filter(|record| is_open && record.placement.epoch == epoch)
-        else {
+        let is_current = |record: &GroupRecord| {
+            (is_open && record.placement.epoch == epoch) || is_planted(Bug::UncheckedEpoch)
+        };
+        let Some(mut record) = record.filter(is_current) else {
             return Ok(Err(RelocateError::Fenced));
         };
 

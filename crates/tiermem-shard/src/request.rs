@@ -3,6 +3,7 @@
 //! A result is removed only below the floor, and the floor never decreases, so an ID is either
 //! new, recorded or refused. No write is applied twice.
 
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, SegmentId};
 use tiermem_storage::Result;
 
@@ -29,7 +30,9 @@ impl Writer<'_> {
         request: RequestKey,
         execute: impl FnOnce(&mut Self) -> Result<Execution>,
     ) -> Result<WriteOutcome> {
-        if let Some(outcome) = query::get_request_result(&self.rows, request)? {
+        if let Some(outcome) = query::get_request_result(&self.rows, request)?
+            && !is_planted(Bug::NoDeduplication)
+        {
             return Ok(outcome);
         }
         let floor_us = self.shard.request_floor_us;

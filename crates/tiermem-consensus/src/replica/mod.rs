@@ -13,6 +13,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot};
 use raft::{RawNode, StateRole};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, NodeId, codec};
 
 use crate::configuration::{self, Step};
@@ -164,6 +165,13 @@ impl Replica {
 
     /// How far this replica can be trusted.
     pub fn standing(&self) -> Standing {
+        match self.compute_standing() {
+            Standing::Recovering if is_planted(Bug::VoteAfterRestart) => Standing::Active,
+            standing => standing,
+        }
+    }
+
+    fn compute_standing(&self) -> Standing {
         let is_installing = self.raw.snap().is_some()
             || self.pending_updates.iter().any(|update| update.has_snapshot);
         if self.applied.index == 0 {
@@ -327,7 +335,10 @@ impl Replica {
         let is_due = self.tick_count.is_multiple_of(HEARTBEAT_TICKS as u64);
         let Some(leader) = self.leader() else { return };
         // Requests before the first applied entry of this term would only lengthen a stalled log.
-        if is_due && self.standing() == Standing::Recovering && self.applied.term == self.term() {
+        if is_due
+            && self.compute_standing() == Standing::Recovering
+            && self.applied.term == self.term()
+        {
             let observed_index = self.applied.index;
             match leader == node {
                 true => self.propose_rejoin(node, boot, observed_index),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::api::{commit_request::Imported, condition::Expected};
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{
     AgingTime, DEFAULT_TENANT, Error, ErrorKind, GroupKey, KeyRange, Kind, Result, SegmentId, api,
     limits,
@@ -23,8 +24,12 @@ use crate::node::Node;
 use crate::raft_host::Shard;
 
 /// The number of fsynced copies with which a payload is acknowledged.
-pub(super) const COPY_COUNT: usize = 3;
+const COPY_COUNT: usize = 3;
 const MAX_COPY_ROUNDS: usize = 3;
+
+pub(super) fn get_copy_count() -> usize {
+    COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
+}
 
 pub(super) fn convert_kind(kind: Kind) -> ObjectKind {
     match kind {
@@ -121,6 +126,7 @@ impl PreparedCommit {
         for _ in 0..MAX_COPY_ROUNDS {
             match propose_write(node, shard, request, &command).await? {
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
+                    reach_failpoint(node.id, "Commit.after_apply").await;
                     if deletes_group {
                         node.dram.evict_group(&group);
                     }
@@ -133,6 +139,7 @@ impl PreparedCommit {
                         leadership.record_commit(&group, is_new_group, now);
                     }
                     node.dram.remove_payloads(&group, &dropped_payloads);
+                    reach_failpoint(node.id, "Commit.before_reply").await;
                     return Ok(convert_receipt(receipt));
                 }
                 WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
@@ -200,7 +207,7 @@ async fn replace_stale_copies(
     payload
         .locations
         .retain(|copy| copy.segment().is_some_and(|segment| !stale.contains(&segment)));
-    let missing_count = COPY_COUNT - payload.locations.len();
+    let missing_count = get_copy_count() - payload.locations.len();
     if missing_count == 0 {
         return Ok(());
     }

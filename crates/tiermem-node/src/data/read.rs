@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, DEFAULT_TENANT, Error, GroupKey, PayloadId, Result, api, limits};
 use tiermem_shard::query::{self, Slice};
 use tiermem_storage::scheduler::Priority;
@@ -65,7 +66,11 @@ async fn read(
         let snapshot = reader.shard.take_linearizable_snapshot().await?;
         let plan = node.check_index(query::plan_read(&snapshot.rows, &reader.group, request))??;
         drop(snapshot);
-        let (mut response, slices) = (plan.response, plan.slices);
+        let (mut response, mut slices) = (plan.response, plan.slices);
+        if is_planted(Bug::DramKeyedByName) {
+            crate::planted::key_slices_by_name(&response, &mut slices);
+        }
+        reach_failpoint(node.id, "Read.after_snapshot").await;
         let Some(record) = plan.group else { return Ok((response, None)) };
         response.set_tier(get_serving_tier(node, &reader.group, &record));
         let record_touch = |reader: &Reader| {
@@ -111,6 +116,7 @@ impl Reader {
             }
             let payloads: Vec<_> = missing.iter().map(|i| (group, &slices[*i].payload)).collect();
             let results = node.fetch_payloads(&payloads, Priority::Foreground).await;
+            reach_failpoint(node.id, "Read.after_fetch").await;
             let mut copies = Vec::new();
             for (index, result) in missing.into_iter().zip(results) {
                 let slice = &mut slices[index];

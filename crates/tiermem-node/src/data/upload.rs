@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Location, Result, api, codec};
 use tiermem_shard::{NewPayload, ObjectKind};
@@ -11,7 +12,7 @@ use tiermem_storage::Payload;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tokio::sync::oneshot;
 
-use super::commit::{self, COPY_COUNT, PreparedCommit};
+use super::commit::{self, PreparedCommit};
 use super::pins::Pin;
 use crate::migration;
 use crate::node::Node;
@@ -144,10 +145,12 @@ impl CommitUpload {
     /// Makes the remaining payloads durable, and commits.
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
         let request = commit::resolve_request_id(&self.node, self.header.request_id);
+        reach_failpoint(self.node.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
             return commit::resolve_failure(&self.node, &self.shard, request, error);
         }
         let Self { node, shard, group, header, values, cached, pin: _pin, .. } = self;
+        reach_failpoint(node.id, "Commit.after_copies").await;
         PreparedCommit { group, request, header, values, cached }.run(&node, &shard).await
     }
 
@@ -250,7 +253,7 @@ impl CommitUpload {
 async fn write_batch(node: &Arc<Node>, shard: &Shard, batch: Batch) -> WrittenBatch {
     let locations = match batch.writes.is_empty() {
         true => Ok(Vec::new()),
-        false => node.replicate(shard, &batch.writes, COPY_COUNT, &[]).await,
+        false => node.replicate(shard, &batch.writes, commit::get_copy_count(), &[]).await,
     };
     (batch, locations)
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{KeyRange, Result, SegmentId, ShardId};
 use tiermem_shard::{Command, Outcome, SegmentFence};
 use tiermem_storage::segment::SegmentSummary;
@@ -84,6 +85,7 @@ async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates
         .map(|(id, shard)| (id, &shard.range))
         .collect();
     let command = Command::ReleaseSegments { node: node.id, fence, candidates: candidates.clone() };
+    reach_failpoint(node.id, "Segment.before_release").await;
     let outcomes =
         join_all(required.iter().map(|(id, _)| propose(node, *id, command.clone()))).await;
 
@@ -95,6 +97,10 @@ async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates
         };
         released.retain(|segment| !is_required(segment, shard) || covered.contains(segment));
     }
+    if released.is_empty() {
+        return;
+    }
+    reach_failpoint(node.id, "Segment.before_delete").await;
     // A read may have pinned a segment in the meantime.
     for segment in node.segments.list_segments() {
         if released.contains(&segment.id)
@@ -104,4 +110,5 @@ async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates
             tracing::warn!(segment = ?segment.id, %error, "cannot delete a released segment");
         }
     }
+    reach_failpoint(node.id, "Segment.after_delete").await;
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::stream::{self, StreamExt};
 use tiermem_placement::{Action, Attempt, Job, JobOutcome, Purpose, split_into_batches};
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Epoch, Error, GroupKey, Result};
 use tiermem_shard::{Command, DurableTier, Outcome};
 
@@ -129,6 +130,10 @@ impl Engine {
         guard: &mut ClaimGuard<'_>,
     ) -> Result<Option<Error>> {
         let purpose = jobs[0].purpose;
+        let reach_step = |side: &str, step: &str| {
+            reach_failpoint(self.node.id, format_args!("{purpose:?}.{side}_{step}"))
+        };
+        reach_step("before", "begin").await;
         let epoch = match self.shard.propose(&Command::BeginMigration(guard.groups.clone())).await?
         {
             Outcome::Began(epoch) => epoch,
@@ -138,6 +143,7 @@ impl Engine {
         };
         self.claims.lock().epochs.insert(epoch);
         guard.epoch = Some(epoch);
+        reach_step("after", "begin").await;
         let demotions = jobs.iter().filter(|job| job.target == Some(DurableTier::Archive));
         let demoted_groups: Vec<GroupKey> = demotions.map(|job| job.group.clone()).collect();
         let mut attempt = Attempt::new(epoch, jobs);
@@ -149,8 +155,17 @@ impl Engine {
                 self.node.check_index(attempt.plan_step(&view.rows, &view.get_context()))?
             };
             match action {
-                Action::Copy(tasks) => attempt.record_copies(copier.copy_payloads(tasks).await),
+                Action::Copy(tasks) => {
+                    attempt.record_copies(copier.copy_payloads(tasks).await);
+                    reach_step("after", "copy").await;
+                }
                 Action::Relocate(entry) => {
+                    let step = attempt.name_proposed_entry();
+                    if is_planted(Bug::EarlyRelease) {
+                        crate::planted::delete_vacated_segments(&self.node, &self.shard, &entry)
+                            .await;
+                    }
+                    reach_step("before", step).await;
                     match self.shard.propose(&Command::Relocate(entry)).await? {
                         Outcome::Relocated(results) => attempt.record_relocation(results),
                         other => {
@@ -159,6 +174,7 @@ impl Engine {
                             )));
                         }
                     }
+                    reach_step("after", step).await;
                 }
                 Action::Yield => tokio::task::yield_now().await,
                 Action::Finish => break,

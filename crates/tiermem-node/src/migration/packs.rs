@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use tiermem_placement::packs::{count_excess_bytes, count_garbage_bytes, does_compaction_pay};
 use tiermem_placement::{PACK_BYTES, Purpose};
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{FileId, GroupKey, NodeId, PackId, Result};
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
@@ -95,8 +96,11 @@ impl Engine {
             tokio::time::sleep(PAGE_DELAY).await;
         }
         for packs in released.chunks(PAGE_LENGTH) {
+            reach_failpoint(self.node.id, "Pack.before_delete").await;
             self.delete_packs(packs.to_vec()).await?;
+            reach_failpoint(self.node.id, "Pack.after_delete").await;
             self.shard.propose(&Command::ForgetPacks(packs.to_vec())).await?;
+            reach_failpoint(self.node.id, "Pack.after_forget").await;
             for pack in packs {
                 state.payload_bytes.remove(pack);
             }

@@ -7,6 +7,7 @@ use futures::stream::{self, StreamExt};
 use tiermem_placement::dram::{CANDIDATE_ROW_COUNT, compute_residency, select_payloads};
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Decision, PACK_BYTES, Purpose, evaluate_group, split_into_batches};
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{AgingTime, GroupKey, Result, Tier};
 use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Slot, query};
 use tiermem_storage::scheduler::Priority;
@@ -161,13 +162,16 @@ impl Engine {
     ) -> Result<()> {
         for run in split_by_size(payloads, PACK_BYTES / 4, |payload| payload.size) {
             let references: Vec<_> = run.iter().map(|payload| (group, payload)).collect();
+            reach_failpoint(self.node.id, "Dram.before_load").await;
             let values = self.load_payloads(&references, Priority::Promotion).await;
+            reach_failpoint(self.node.id, "Dram.after_load").await;
             let mut copies = Vec::with_capacity(run.len());
             for (payload, value) in run.iter().zip(values) {
                 copies.push((payload.id, value?));
                 self.node.migration_counters.record_flow(Tier::Nvme, Tier::Dram, payload.size);
             }
             self.node.dram.insert(group, copies, time);
+            reach_failpoint(self.node.id, "Dram.after_insert").await;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tiermem_consensus::LogUpdate;
 use tiermem_proto::ShardId;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_storage::log::LogWrite;
 use tiermem_storage::{Result, StorageError};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -69,7 +70,9 @@ pub(super) async fn run_log_writer(
             retry_while_full(|| node.environment.index.flush()).await?;
         }
         let sync = !batch.tokens.is_empty();
+        reach_failpoint(node.id, "Log.before_write").await;
         retry_while_full(|| node.environment.log.write(&batch.writes, sync)).await?;
+        reach_failpoint(node.id, "Log.after_write").await;
         let _ = node.inbox.send(Input::Persisted(batch.tokens));
     }
     Ok(())

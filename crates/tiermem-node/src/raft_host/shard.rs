@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use tiermem_consensus::{AppliedState, Standing};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
 use tiermem_shard::{Command, Outcome};
 use tiermem_storage::index::{Index, Keyspace};
@@ -81,6 +82,9 @@ impl Shard {
 
     /// Confirms the leadership, then returns a state with every write acknowledged before the call.
     pub async fn take_linearizable_snapshot(&self) -> Result<ShardSnapshot> {
+        if is_planted(Bug::UnconfirmedRead) {
+            return Ok(self.take_snapshot());
+        }
         let (reply, receiver) = oneshot::channel();
         let _ = self.inbox.send(Input::Read(self.id, reply));
         receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))

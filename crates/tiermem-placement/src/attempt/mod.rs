@@ -152,6 +152,12 @@ impl Attempt {
         }
     }
 
+    /// What the pending [`Action::Relocate`] is for its first group: "staging", "cutover" or
+    /// "release".
+    pub fn name_proposed_entry(&self) -> &'static str {
+        self.proposed.first().map_or("", |group| self.groups[group].entry_name)
+    }
+
     /// Accepts the result of [`Action::Relocate`].
     pub fn record_relocation(&mut self, results: Vec<Result<(), RelocateError>>) {
         assert_eq!(results.len(), self.proposed.len(), "expected one result for each group");

@@ -71,6 +71,8 @@ pub(super) struct Progress {
     copies: BTreeMap<Slot, (PayloadId, Vec<Location>)>,
     has_failed_copy: bool,
     is_cut_over: bool,
+    /// The name of the latest planned entry.
+    pub entry_name: &'static str,
     /// The proposed entry ends the job.
     is_last_entry: bool,
     unsettled: Unsettled,
@@ -88,6 +90,7 @@ impl Progress {
             copies: BTreeMap::new(),
             has_failed_copy: false,
             is_cut_over: false,
+            entry_name: "",
             is_last_entry: false,
             unsettled: Unsettled::default(),
         }
@@ -188,6 +191,7 @@ impl Progress {
 
     /// Adds a bounded number of the finished copies, and drops none.
     pub fn stage_copies(&mut self) -> Option<GroupRelocation> {
+        self.entry_name = "staging";
         let changes: Vec<_> = std::iter::from_fn(|| self.copies.pop_first())
             .take(ENTRY_CHANGE_COUNT)
             .map(|(slot, (id, added))| LocationChange { slot, id, added, removed: Vec::new() })
@@ -246,6 +250,7 @@ impl Progress {
         } else {
             None
         };
+        self.entry_name = if self.is_cut_over { "release" } else { "cutover" };
         (self.scan, self.is_cut_over, self.is_last_entry) = (Some(scan), true, is_last);
         if changes.is_empty() && cutover.is_none() {
             self.record_entry(Ok(()));

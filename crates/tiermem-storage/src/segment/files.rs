@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tiermem_proto::SegmentId;
+use tiermem_proto::fault::{Bug, is_planted};
 use tokio::time::Instant;
 
 use super::catalog::Catalog;
@@ -103,7 +104,9 @@ impl SegmentFiles {
         let name = FileName::Segment(id);
         let mut remaining_bytes: u64 = buffers.iter().map(|buffer| buffer.len() as u64).sum();
         if priority == Priority::Foreground {
-            let write = self.disk.write(name, offset, buffers, Durability::Synced);
+            let is_deferred = is_planted(Bug::SkippedFsync);
+            let durability = if is_deferred { Durability::Deferred } else { Durability::Synced };
+            let write = self.disk.write(name, offset, buffers, durability);
             return self.measure_latency(LatencyClass::Write, remaining_bytes, write).await;
         }
         for chunk in split_into_chunks(buffers) {

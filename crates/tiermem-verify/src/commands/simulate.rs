@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use tiermem_proto::fault::{self, Bug};
 use tiermem_verify::simulation::{RunSummary, run_seed};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -20,6 +21,9 @@ pub struct Arguments {
     /// The number of seeds that run at once [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Plants a bug, such as skipped-fsync, to show that the checks catch it.
+    #[arg(long, value_name = "BUG")]
+    plant: Option<Bug>,
 }
 
 /// Prints the simulated time since the first message.
@@ -37,6 +41,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let (next_offset, summaries) = (AtomicU64::new(0), Mutex::new(Vec::new()));
     let run_seeds = || {
+        fault::plant(arguments.plant);
         while let offset = next_offset.fetch_add(1, Ordering::Relaxed)
             && offset < arguments.count
         {
