@@ -83,3 +83,18 @@ Checked once on an 8 MiB tmpfs; no automatic test covers it, because mounting ne
 Flushes and log writes returned `Full` (51 log writes in a row, without leaving files), the log
 reopened while the device was full, the same operations succeeded after space was freed, and all
 rows and entries were present after another reopen. Failed fsyncs were not injected.
+
+## Recovery from corrupt metadata
+
+The node moves the index and the log to `quarantine/` together, keeps its segments, and starts a
+new boot in the same process. Two things were missing from the first design:
+
+- The cluster map is in the index, so a node without `--join` could not find its cluster again. The
+  peer addresses now have their own file, `peers`.
+- The engines panic on some corrupt files, and the panic hook of the binary ended the process before
+  the panic could become `Corrupt`. The hook now asks `is_recovering_metadata`.
+
+On five processes with 20 small groups, one node was killed four times and restarted with a bit
+flipped in each log file (twice), each index table, or the manifest. The cluster was healthy
+0.7-0.9 s after each restart, and all groups read back. For the flip in the log, raft-engine itself
+only warned and truncated 19 synced batches; the marker file caught it.

@@ -53,6 +53,8 @@ pub(super) fn open_tree(directory: &Path) -> Result<Tree> {
             .use_cache(Arc::new(Cache::with_capacity_bytes(BLOCK_CACHE_BYTES)))
             // Each table keeps its file open, so it stays readable after the file is unlinked.
             .use_descriptor_table(None)
+            // A block larger than one shard of the cache would be read again for every lookup.
+            .index_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_pinning_policy(PinningPolicy::all(true))
             .open()
     };
