@@ -1,0 +1,169 @@
+//! Runs the commands of `tiermem-bench` on real clusters. The tests live in this package because
+//! Cargo builds the `tiermem` binary for them.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use clap::Parser;
+use futures::TryStreamExt;
+use serde_json::{Value, json};
+use tiermem_bench::Command;
+use tiermem_client::{Client, ClientOptions};
+use tiermem_launcher::{ClusterOptions, LocalCluster};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tiermem");
+const EXAMPLE_TRACE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../tiermem-bench/traces/example.jsonl");
+const LOCAL_CLUSTER: [&str; 4] = ["--tiermem-binary", BINARY, "--server-cpus", "0"];
+
+/// Returns the JSON report, or null if there is none, and the error message.
+async fn run_command(arguments: &[&[&str]]) -> (Value, Option<String>) {
+    let arguments = [&["tiermem-bench"][..], &arguments.concat(), &["--json"]].concat();
+    let command = Command::try_parse_from(arguments).unwrap();
+    let run = move || {
+        let mut output = Vec::new();
+        let error = command.run(&mut output).err().map(|error| format!("{error:#}"));
+        (serde_json::from_slice(&output).unwrap_or_default(), error)
+    };
+    tokio::task::spawn_blocking(run).await.unwrap()
+}
+
+async fn run_replay(trace: &Path, directory: &Path, options: &[&str]) -> (Value, Option<String>) {
+    let paths = [trace.to_str().unwrap(), "--output-dir", directory.to_str().unwrap()];
+    run_command(&[&["replay"], &paths, options]).await
+}
+
+async fn start_cluster() -> (LocalCluster, String, Client) {
+    let cluster = LocalCluster::start(ClusterOptions::new(BINARY)).await.unwrap();
+    let endpoints = cluster.endpoints().join(",");
+    let client = Client::new(&endpoints, ClientOptions::default()).unwrap();
+    (cluster, endpoints, client.with_timeout(Duration::from_secs(60)))
+}
+
+/// Writes a trace of the group `n/g`.
+fn write_trace(path: &Path, duration_us: u64, records: impl IntoIterator<Item = Value>) {
+    let header = json!({"type": "header", "format_version": 1, "time_compression": 60,
+        "duration_us": duration_us, "payload_seed": 7});
+    let records = records.into_iter().map(|mut record| {
+        (record["namespace"], record["group"]) = (json!("n"), json!("g"));
+        record
+    });
+    let lines: Vec<_> = [header].into_iter().chain(records).map(|r| r.to_string()).collect();
+    fs::write(path, lines.join("\n")).unwrap();
+}
+
+fn create_commit(time_us: u64, puts: Value, appends: Value, deletes: Value) -> Value {
+    json!({"type": "commit", "time_us": time_us, "phase": "p", "puts": puts, "appends": appends,
+        "deletes": deletes})
+}
+
+fn read_outcomes(directory: &Path) -> Vec<String> {
+    let text = fs::read_to_string(directory.join("operations.csv")).unwrap();
+    text.lines().skip(1).map(|row| row.rsplit(',').next().unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn turn_reports_verified_turns_on_its_own_cluster() {
+    let options = ["turn", "--groups", "20", "--concurrency", "16", "--duration", "3"];
+    let options = [&options[..], &["--warmup", "0", "--timeout", "60"], &LOCAL_CLUSTER];
+    let (report, error) = run_command(&options).await;
+    assert_eq!(error, None);
+    assert_eq!((&report["errors"], &report["wrong_answers"]), (&json!(0), &json!(0)));
+    for key in ["/turns_per_second", "/recall/p99_ms", "/commit/p99_ms", "/server_cpu_us_per_turn"]
+    {
+        assert!(report.pointer(key).unwrap().as_f64().unwrap() > 0.0, "{key} in {report}");
+    }
+}
+
+#[tokio::test]
+async fn turn_deletes_its_groups_from_an_external_cluster() {
+    let (_cluster, endpoints, client) = start_cluster().await;
+    client.group("user", "group").commit().put("state", "kept").await.unwrap();
+    let options = ["turn", "--groups", "20", "--rate", "50", "--duration", "3", "--warmup", "0"];
+    let (report, error) =
+        run_command(&[&options, &["--timeout", "60", "--endpoints", &endpoints]]).await;
+    assert_eq!(error, None);
+    assert_eq!((&report["mode"], &report["errors"]), (&json!("open_loop"), &json!(0)));
+    let namespaces: Vec<String> = client.list_namespaces("").try_collect().await.unwrap();
+    assert_eq!(namespaces, ["user"]);
+}
+
+#[tokio::test]
+async fn replay_verifies_the_example_trace_across_tiers() {
+    let directory = tempfile::tempdir().unwrap();
+    let (report, error) =
+        run_replay(EXAMPLE_TRACE.as_ref(), directory.path(), &LOCAL_CLUSTER).await;
+    assert_eq!(error, None);
+    assert_eq!(read_outcomes(directory.path()), ["ok"; 22]);
+    assert_eq!(report["placement_converged"], true);
+    assert_eq!(report["phases"].as_array().unwrap().len(), 6);
+    assert!(report["final_read"]["payload_bytes"].as_u64().unwrap() > 131_072, "{report}");
+
+    let samples = fs::read_to_string(directory.path().join("samples.jsonl")).unwrap();
+    let samples: Vec<Value> = samples.lines().map(|s| serde_json::from_str(s).unwrap()).collect();
+    let (first, last) = (&samples[0], &samples[samples.len() - 1]);
+    // The 230-day-old blob is in the archive at time 0, and the trace reads it from there.
+    assert!(first["archive_bytes"].as_u64().unwrap() > 1_500_000, "{first}");
+    assert!(last["archive_downloaded_bytes"].as_u64().unwrap() > 0, "{last}");
+}
+
+#[tokio::test]
+async fn replay_handles_long_traces_refusals_and_concurrent_kind_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    let trace = directory.path().join("trace.jsonl");
+    let append = |name, count| json!([{"object": name, "record_sizes": vec![32; count]}]);
+    let mut records = vec![
+        json!({"type": "preload", "object": "long", "kind": "trace", "age_s": 0,
+            "record_sizes": vec![32; 10_500]}),
+        json!({"type": "preload", "object": "empty", "kind": "trace", "age_s": 9,
+            "record_sizes": []}),
+        create_commit(0, json!([]), append("long", 10_001), json!(["empty"])),
+    ];
+    for index in 0..80 {
+        let (time_us, put) = (index * 2000, json!([{"object": "x", "kind": "blob", "size": 99}]));
+        records.push(json!({"type": "read", "time_us": time_us, "phase": "p",
+            "objects": ["x", "long", "empty"], "trace_tail": 3}));
+        records.push(match index % 4 {
+            0 => create_commit(time_us, put, append("long", 1), json!([])),
+            2 => create_commit(time_us, json!([]), append("x", 2), json!([])),
+            _ => create_commit(time_us, json!([]), json!([]), json!(["x"])),
+        });
+    }
+    write_trace(&trace, 200_000, records);
+    let (report, error) = run_replay(&trace, directory.path(), &LOCAL_CLUSTER).await;
+    assert_eq!(error, None);
+    assert_eq!(read_outcomes(directory.path()), [&["refused"][..], &["ok"; 160]].concat());
+    assert_eq!(report["final_read"]["payload_bytes"], (10_500 + 20) * 32);
+}
+
+#[tokio::test]
+async fn replay_on_an_external_cluster_detects_foreign_data_and_restores_the_time_scale() {
+    let (_cluster, endpoints, client) = start_cluster().await;
+    let directory = tempfile::tempdir().unwrap();
+    let trace = directory.path().join("trace.jsonl");
+    let preload =
+        json!({"type": "preload", "object": "a", "kind": "state", "age_s": 0, "size": 32});
+    write_trace(&trace, 3_000_000, [preload]);
+    let options = ["--endpoints", &endpoints];
+
+    let overwrite_object = async {
+        let group = client.group("n", "g");
+        while group.get("a").await.unwrap().is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        group.commit().put("a", vec![0; 32]).await.unwrap();
+    };
+    let overwrite_object = tokio::time::timeout(Duration::from_secs(120), overwrite_object);
+    let ((report, error), overwrite_result) =
+        tokio::join!(run_replay(&trace, directory.path(), &options), overwrite_object);
+    assert_eq!(error.as_deref(), Some("1 operations failed verification"));
+    overwrite_result.unwrap();
+    assert_eq!(report["final_read"]["verification_failures"], 1);
+
+    let (_, error) = run_replay(&trace, directory.path(), &options).await;
+    assert!(error.unwrap().contains("already exists"));
+    let options = [&options[..], &["--namespace-prefix", "second-"]].concat();
+    assert_eq!(run_replay(&trace, directory.path(), &options).await.1, None);
+    assert_eq!(client.get_status().await.unwrap().time_scale, 1.0);
+}
