@@ -8,7 +8,7 @@ const DEFAULT_SERVER_CPU_COUNT: usize = 8;
 /// With fewer spare CPUs, the default is no pinning.
 const MIN_GENERATOR_CPU_COUNT: usize = 4;
 /// More idle worker threads only add wake-ups.
-pub const MAX_GENERATOR_THREAD_COUNT: usize = 8;
+pub const MAX_GENERATOR_THREAD_COUNT: usize = 16;
 
 /// CPU numbers. Without pinning, both lists hold all allowed CPUs.
 #[derive(Clone, Debug, PartialEq, Serialize)]
