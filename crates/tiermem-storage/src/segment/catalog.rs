@@ -3,7 +3,8 @@
 //! Invariant: an admitted write never takes `used_bytes` beyond the capacity. A write reserves an
 //! upper bound of its size, and a segment is charged for its directory before that is written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tiermem_proto::SegmentId;
 use tokio::time::Instant;
@@ -13,6 +14,16 @@ use crate::scheduler::Priority;
 use crate::{Result, StorageError};
 
 const MIB: u64 = 1 << 20;
+const MAX_SPARE_COUNT: usize = 8;
+/// A spare file still holds deleted payloads, so it is not kept for longer than this.
+const SPARE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The file of a deleted segment. A sync is faster in blocks that have been written before.
+struct Spare {
+    id: SegmentId,
+    length: u64,
+    expiry_time: Instant,
+}
 
 struct SegmentState {
     physical_bytes: u64,
@@ -23,6 +34,8 @@ struct SegmentState {
 pub(super) struct Catalog {
     options: SegmentOptions,
     segments: BTreeMap<SegmentId, SegmentState>,
+    /// Oldest first. They are not part of `used_bytes`.
+    spares: VecDeque<Spare>,
     last_sequence: u64,
     used_bytes: u64,
     /// The space of admitted writes that are not yet part of a segment.
@@ -36,6 +49,7 @@ impl Catalog {
         Self {
             options,
             segments: BTreeMap::new(),
+            spares: VecDeque::new(),
             last_sequence: 0,
             used_bytes: 0,
             reserved_bytes: 0,
@@ -70,6 +84,41 @@ impl Catalog {
 
     pub fn remove_segment(&mut self, id: SegmentId) {
         self.used_bytes -= self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
+    }
+
+    /// Whether the file of a segment should become a spare when the segment is deleted.
+    pub fn should_recycle(&self, id: SegmentId) -> bool {
+        let min_bytes = self.options.compute_segment_bytes() / 2;
+        self.spares.len() < MAX_SPARE_COUNT
+            && self.segments.get(&id).is_some_and(|state| state.physical_bytes >= min_bytes)
+            && self.has_space_for_spares()
+    }
+
+    /// Replaces a segment by a spare.
+    pub fn add_spare(&mut self, id: SegmentId) {
+        let length = self.segments.get(&id).map_or(0, |state| state.physical_bytes);
+        self.remove_segment(id);
+        self.spares.push_back(Spare { id, length, expiry_time: Instant::now() + SPARE_TIMEOUT });
+    }
+
+    pub fn take_spare(&mut self) -> Option<SegmentId> {
+        self.spares.pop_front().map(|spare| spare.id)
+    }
+
+    /// Takes a spare that has expired or whose space is needed.
+    pub fn take_surplus_spare(&mut self) -> Option<SegmentId> {
+        let is_surplus = self.spares.front()?.expiry_time <= Instant::now()
+            || self.spares.len() > MAX_SPARE_COUNT
+            || !self.has_space_for_spares();
+        if is_surplus { self.take_spare() } else { None }
+    }
+
+    pub fn get_spare_bytes(&self) -> u64 {
+        self.spares.iter().map(|spare| spare.length).sum()
+    }
+
+    fn has_space_for_spares(&self) -> bool {
+        self.get_available_bytes(Priority::Foreground) > self.get_spare_bytes()
     }
 
     pub fn hold_segment(&mut self, id: SegmentId) {

@@ -42,22 +42,56 @@ impl SegmentFiles {
 
     /// Durably creates an open segment.
     pub async fn create_segment(&self) -> Result<SegmentId> {
-        let id = {
+        let (id, spare) = {
             let mut catalog = self.catalog.lock();
             let id = catalog.allocate_id();
             // Listed at once, so that no listed segment has a later sequence than an unlisted one.
             catalog.update_segment(id, 0, true);
-            id
+            (id, catalog.take_spare())
         };
         let create_file = async {
-            self.disk.create_file(FileName::Segment(id)).await?;
+            let name = FileName::Segment(id);
+            match spare {
+                Some(spare) => self.disk.rename_file(FileName::Spare(spare), name).await?,
+                None => self.disk.create_file(name).await?,
+            }
+            // This precedes any write, so the old name of a spare never returns with new content.
             self.disk.sync_directory().await
         };
         create_file.await.inspect_err(|_| self.catalog.lock().remove_segment(id))?;
         Ok(id)
     }
 
-    /// Durably deletes a segment.
+    /// Deletes a segment, and keeps its file as a spare if one is needed.
+    pub async fn retire_segment(&self, id: SegmentId) -> Result<()> {
+        if super::get_experiment_setting("RECYCLE", 1) == 1
+            && self.catalog.lock().should_recycle(id)
+        {
+            match self.disk.rename_file(FileName::Segment(id), FileName::Spare(id)).await {
+                Ok(()) => {
+                    self.catalog.lock().add_spare(id);
+                    return self.disk.sync_directory().await;
+                }
+                Err(StorageError::Full(_) | StorageError::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.delete_segment(id).await
+    }
+
+    /// Deletes the spare files that `take_spare` selects, and measures the free space.
+    pub async fn reclaim_spares(
+        &self,
+        take_spare: fn(&mut Catalog) -> Option<SegmentId>,
+    ) -> Result<()> {
+        loop {
+            self.refresh_free_bytes().await?;
+            let Some(id) = take_spare(&mut self.catalog.lock()) else { return Ok(()) };
+            self.disk.delete_file(FileName::Spare(id)).await?;
+        }
+    }
+
+    /// Durably deletes a segment and its file.
     pub async fn delete_segment(&self, id: SegmentId) -> Result<()> {
         match self.disk.delete_file(FileName::Segment(id)).await {
             Ok(()) | Err(StorageError::NotFound(_)) => self.catalog.lock().remove_segment(id),
@@ -167,7 +201,7 @@ impl Reservation {
         priority: Priority,
     ) -> Result<Self> {
         if files.catalog.lock().is_limited_by_device(bytes, priority) {
-            files.refresh_free_bytes().await?;
+            files.stop_if_fatal(files.reclaim_spares(Catalog::take_spare).await)?;
         }
         files.catalog.lock().reserve_bytes(bytes, priority)?;
         Ok(Self { files: files.clone(), bytes })

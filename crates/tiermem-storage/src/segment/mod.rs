@@ -79,6 +79,19 @@ pub struct SegmentOptions {
     pub capacity_bytes: u64,
 }
 
+impl SegmentOptions {
+    /// Small tiers have small segments, so that they can reclaim space too.
+    fn compute_segment_bytes(&self) -> u64 {
+        (self.capacity_bytes / 64).clamp(256 << 10, 64 << 20)
+    }
+}
+
+/// Reads a design alternative from the environment; see `journal/segment-store.md`.
+fn get_experiment_setting(name: &str, default: usize) -> usize {
+    std::env::var(format!("SEGMENT_EXPERIMENT_{name}"))
+        .map_or(default, |text| text.parse().unwrap())
+}
+
 /// The state of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentSummary {
@@ -126,12 +139,13 @@ impl SegmentStore {
             loop {
                 tokio::time::sleep(FREE_SPACE_REFRESH_INTERVAL).await;
                 let Some(files) = weak_files.upgrade() else { return };
-                if let Err(error) = files.stop_if_fatal(files.refresh_free_bytes().await) {
-                    tracing::warn!(%error, "cannot measure the free space");
+                let result = files.reclaim_spares(Catalog::take_surplus_spare).await;
+                if let Err(error) = files.stop_if_fatal(result) {
+                    tracing::warn!(%error, "cannot measure or reclaim the free space");
                 }
             }
         });
-        let segment_bytes = (options.capacity_bytes / 64).clamp(256 << 10, 64 << 20);
+        let segment_bytes = options.compute_segment_bytes();
         let writers = std::array::from_fn(|_| Writer::spawn(&files, segment_bytes));
         Ok(Arc::new(Self { files, node: options.node, segment_bytes, writers }))
     }
@@ -276,12 +290,24 @@ impl SegmentStore {
             result => result?,
         };
         self.files.scheduler.acquire(Priority::SpaceRelief, CHUNK_BYTES).await;
-        self.files.stop_if_fatal(self.files.delete_segment(segment).await)
+        // In a task, so that a cancelled call cannot separate the file from its catalog entry.
+        let (reply, receiver) = oneshot::channel();
+        let files = self.files.clone();
+        self.files.tasks.spawn(async move {
+            let _ = reply.send(files.stop_if_fatal(files.retire_segment(segment).await));
+        });
+        self.wait_for_reply(receiver).await?
     }
 
     /// The total size of all segments.
     pub fn used_bytes(&self) -> u64 {
         self.files.catalog.lock().get_used_bytes()
+    }
+
+    /// The size of the files of deleted segments that await reuse: at most eight, for at most 30 s,
+    /// and only while the tier has space. They are not part of [`Self::used_bytes`].
+    pub fn spare_bytes(&self) -> u64 {
+        self.files.catalog.lock().get_spare_bytes()
     }
 
     /// The bytes that foreground writes can still use, by the capacity and by the device.
@@ -307,6 +333,10 @@ impl SegmentStore {
         let (reply, receiver) = oneshot::channel();
         // If the writer has stopped, the message is dropped, which the receiver reports.
         let _ = self.writers[writer_index].send(create_message(reply));
+        self.wait_for_reply(receiver).await
+    }
+
+    async fn wait_for_reply<T>(&self, receiver: oneshot::Receiver<T>) -> Result<T> {
         match receiver.await {
             Ok(value) => Ok(value),
             Err(_) => Err(self.files.tasks.get_failure().unwrap_or_else(|| {

@@ -31,6 +31,8 @@ const PIPELINE_DEPTH: usize = 2;
 const BATCH_BYTES: u64 = 1 << 20;
 /// The time without a write after which a segment is closed, so that it can be collected.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The age at which a segment is closed even if it is neither full nor idle.
+const MAX_OPEN_DURATION: Duration = Duration::from_secs(600);
 
 pub(super) struct WriteRequest {
     pub part: Part,
@@ -48,6 +50,7 @@ pub(super) enum Message {
 
 struct OpenSegment {
     id: SegmentId,
+    creation_time: Instant,
     /// The end of the last submitted batch.
     end_offset: u64,
     /// The end of the last acknowledged batch.
@@ -97,10 +100,11 @@ impl Writer {
 
     async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Message>) {
         let mut messages = Vec::new();
+        let depth = super::get_experiment_setting("DEPTH", PIPELINE_DEPTH);
         let idle_timer = tokio::time::sleep(IDLE_TIMEOUT);
         tokio::pin!(idle_timer);
         loop {
-            let can_submit = self.in_flight.len() < PIPELINE_DEPTH;
+            let can_submit = self.in_flight.len() < depth;
             tokio::select! {
                 biased;
                 Some(batch) = self.in_flight.next() => self.complete_batch(batch),
@@ -129,7 +133,9 @@ impl Writer {
                 }
             }
             let is_finished = |segment: &OpenSegment| {
-                segment.failure.is_some() || segment.end_offset >= self.segment_bytes
+                segment.failure.is_some()
+                    || segment.end_offset >= self.segment_bytes
+                    || self.last_write_time - segment.creation_time >= MAX_OPEN_DURATION
             };
             if self.segment.as_ref().is_some_and(is_finished) {
                 self.close_segment(None).await;
@@ -242,6 +248,7 @@ impl OpenSegment {
     fn new(id: SegmentId) -> Self {
         Self {
             id,
+            creation_time: Instant::now(),
             end_offset: 0,
             durable_offset: 0,
             directory: Vec::new(),
