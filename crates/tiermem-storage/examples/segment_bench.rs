@@ -19,6 +19,9 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentOptions, SegmentStore, SegmentWrite};
 use tiermem_storage::{Extent, Payload, Tasks};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Clone, Copy, ValueEnum)]
 enum Workload {
     /// Commits of one turn in a closed loop, while closed segments are deleted.
@@ -61,6 +64,11 @@ fn format_latencies(mut latencies: Vec<Duration>) -> String {
     latencies.sort_unstable();
     let get_percentile = |percent: usize| latencies[latencies.len() * percent / 100].as_micros();
     format!("p50_us={} p99_us={}", get_percentile(50), get_percentile(99))
+}
+
+fn get_cpu_time_us() -> i64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec * 1_000_000 + time.tv_nsec / 1000
 }
 
 /// Runs `operation` in a loop on every client of every store, and returns its results.
@@ -127,9 +135,11 @@ async fn measure_writes(
             Ok(start_time.elapsed())
         }
     };
+    let start_cpu_time_us = get_cpu_time_us();
     let latencies = run_clients(stores, arguments.client_count, arguments.seconds, commit).await?;
     let rate = latencies.len() as f64 / arguments.seconds;
-    println!("writes_per_second={rate:.0} {}", format_latencies(latencies));
+    let cpu_us = (get_cpu_time_us() - start_cpu_time_us) / latencies.len() as i64;
+    println!("writes_per_second={rate:.0} cpu_us_per_write={cpu_us} {}", format_latencies(latencies));
     Ok(())
 }
 

@@ -25,10 +25,11 @@ const MAX_BASELINE_SAMPLE_COUNT: usize = 2048;
 const MAX_WINDOW_SAMPLE_COUNT: usize = 128;
 /// The relative increase of the rate after a window without a slow operation.
 const GAIN: f64 = 0.15;
-const MIN_RATE_FACTOR: f64 = 0.5;
+/// Limits the decrease after one window, because many latency spikes have other causes.
+const MIN_RATE_FACTOR: f64 = 0.75;
 /// The floor, as a fraction of the measured throughput of one background request.
-const FLOOR_FRACTION: f64 = 0.05;
-const MIN_FLOOR_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+const FLOOR_FRACTION: f64 = 0.1;
+const MIN_FLOOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// A window is quiet if recent background traffic is below this fraction of the floor.
 const QUIET_FRACTION: f64 = 0.25;
 /// The time between probes while the baseline is missing or the rate is at the floor.
@@ -53,8 +54,10 @@ impl LatencyClass {
     /// The permitted ratio of a quantile to its baseline.
     fn get_tolerance(self) -> f64 {
         match self {
-            Self::Read | Self::Request => 1.15,
-            Self::Write => 1.5,
+            Self::Request => 1.15,
+            // A disk read is a small part of a request, and a chunk ahead of it doubles it.
+            Self::Read => 1.5,
+            Self::Write => 2.0,
         }
     }
 }
@@ -221,7 +224,7 @@ impl RateController {
     fn adjust_rate(&mut self, pressure: f64, traffic: f64) {
         let factor = (1.0 + GAIN * (1.0 - pressure)).max(MIN_RATE_FACTOR);
         // A rate far above the demand has not been tested, and would admit a later burst at once.
-        let ceiling = 2.0 * traffic.max(self.recent_traffic);
+        let ceiling = 4.0 * traffic.max(self.recent_traffic);
         self.rate = (self.get_rate() * factor).min(ceiling).max(self.get_floor());
     }
 }
