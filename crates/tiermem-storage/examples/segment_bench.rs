@@ -139,7 +139,10 @@ async fn measure_writes(
     let latencies = run_clients(stores, arguments.client_count, arguments.seconds, commit).await?;
     let rate = latencies.len() as f64 / arguments.seconds;
     let cpu_us = (get_cpu_time_us() - start_cpu_time_us) / latencies.len() as i64;
-    println!("writes_per_second={rate:.0} cpu_us_per_write={cpu_us} {}", format_latencies(latencies));
+    println!(
+        "writes_per_second={rate:.0} cpu_us_per_write={cpu_us} {}",
+        format_latencies(latencies)
+    );
     Ok(())
 }
 

@@ -9,6 +9,8 @@
 //! - Without foreground load, no rate applies.
 
 mod controller;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

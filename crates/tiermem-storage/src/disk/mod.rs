@@ -6,6 +6,8 @@
 
 mod direct;
 mod memory;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
 

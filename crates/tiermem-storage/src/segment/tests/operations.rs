@@ -163,3 +163,45 @@ async fn cancelled_writes_leave_valid_segments_and_no_reservation() {
     node.delete_all_segments().await;
     assert_eq!(node.store.available_bytes(), initial_available_bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn recycled_file_never_shows_its_stale_content() {
+    let (disk, node) = start_memory_node(16 * MIB).await;
+    while node.store.used_bytes() < node.store.segment_bytes() {
+        node.write_one(1, 1000).await.unwrap();
+    }
+    node.delete_all_segments().await;
+    let spare_bytes = node.store.spare_bytes();
+    assert!(spare_bytes > 0 && node.store.used_bytes() == 0);
+    // The stale batches have the same content and offsets as the new one.
+    let stored = node.write_one(1, 1000).await.unwrap();
+    assert_eq!((node.store.spare_bytes(), sum_segment_lengths(&*disk).await), (0, spare_bytes));
+    drop(node);
+
+    let node = TestNode::start(Arc::new(disk.copy_durable_state(1)), 2, 16 * MIB).await;
+    assert_eq!(node.check_segments().await, [(stored.get_segment(), stored.get_entry())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn spare_files_are_bounded_and_expire() {
+    let (disk, node) = start_memory_node(16 * MIB).await;
+    for sequence in 0..20 {
+        node.write_one(sequence, 300_000).await.unwrap();
+    }
+    node.delete_all_segments().await;
+    assert_eq!(disk.list_files().await.unwrap().len(), 8);
+    tokio::time::sleep(Duration::from_secs(32)).await;
+    assert_eq!((disk.list_files().await.unwrap().len(), node.store.spare_bytes()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slowly_growing_segment_is_closed() {
+    let (_, node) = start_memory_node(4096 * MIB).await;
+    for sequence in 0..200 {
+        node.write_one(sequence, 10).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(4)).await;
+    }
+    let is_open: Vec<_> =
+        node.store.list_segments().iter().map(|segment| segment.is_open).collect();
+    assert_eq!(is_open, [false, true]);
+}

@@ -1,0 +1,96 @@
+//! The copies of one group, and their charge against the budget.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tiermem_proto::{AgingTime, GroupKey, PayloadId};
+
+/// A slot in a half-full B-tree node, and the reference count of the `Bytes`.
+const PAYLOAD_OVERHEAD_BYTES: u64 = 160;
+/// Slots in both group maps, and the first node of the group's own map.
+const GROUP_OVERHEAD_BYTES: u64 = 1024;
+
+/// The time of a use, and a counter that orders uses at the same time.
+pub(super) type Recency = (AgingTime, u64);
+
+pub(super) struct Group {
+    /// Each copy, with the counter of its last use.
+    copies: BTreeMap<PayloadId, (Bytes, u64)>,
+    pub recency: Recency,
+    pub charged_bytes: u64,
+    pub payload_bytes: u64,
+    pub is_resident: bool,
+    /// `evict_idle` treats the group as used until this time.
+    pub retention_time: AgingTime,
+}
+
+impl Group {
+    pub fn new(key: &GroupKey, recency: Recency) -> Self {
+        let charged_bytes = compute_group_charge(key);
+        Self {
+            copies: BTreeMap::new(),
+            recency,
+            charged_bytes,
+            payload_bytes: 0,
+            is_resident: false,
+            retention_time: AgingTime::default(),
+        }
+    }
+
+    /// Whether a group with only `data` fits `share_bytes`.
+    pub fn can_hold(key: &GroupKey, data: &Bytes, share_bytes: u64) -> bool {
+        compute_group_charge(key) + compute_copy_charge(data) <= share_bytes
+    }
+
+    pub fn get_copy(&mut self, id: &PayloadId, is_touch: bool) -> Option<Bytes> {
+        let (data, last_use) = self.copies.get_mut(id)?;
+        if is_touch {
+            *last_use = self.recency.1;
+        }
+        Some(data.clone())
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.copies.is_empty() && !self.is_resident
+    }
+
+    pub fn insert_copy(&mut self, id: PayloadId, data: Bytes) {
+        self.remove_copy(&id);
+        self.charged_bytes += compute_copy_charge(&data);
+        self.payload_bytes += data.len() as u64;
+        self.copies.insert(id, (data, self.recency.1));
+    }
+
+    pub fn remove_copy(&mut self, id: &PayloadId) {
+        if let Some((data, _)) = self.copies.remove(id) {
+            self.charged_bytes -= compute_copy_charge(&data);
+            self.payload_bytes -= data.len() as u64;
+        }
+    }
+
+    /// Trims an oversized group to 7/8 of its share, which amortizes the sort over many inserts.
+    pub fn trim_copies(&mut self, share_bytes: u64) {
+        if self.charged_bytes <= share_bytes {
+            return;
+        }
+        let mut order: Vec<_> = self.copies.iter().map(|(id, (_, used))| (*used, *id)).collect();
+        order.sort_unstable();
+        order.pop(); // The newest copy fits the share by itself.
+        for (_, id) in order {
+            if self.charged_bytes <= share_bytes - share_bytes / 8 {
+                break;
+            }
+            self.remove_copy(&id);
+        }
+    }
+}
+
+/// Rounds the length as an allocator with four size classes for each power of two does.
+fn compute_copy_charge(data: &Bytes) -> u64 {
+    let length = data.len() as u64;
+    length.next_multiple_of((length.next_power_of_two() / 8).max(16)) + PAYLOAD_OVERHEAD_BYTES
+}
+
+fn compute_group_charge(key: &GroupKey) -> u64 {
+    key.as_bytes().len() as u64 + GROUP_OVERHEAD_BYTES
+}

@@ -1,0 +1,146 @@
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
+
+use super::*;
+
+const MIB: f64 = (1 << 20) as f64;
+
+/// Runs a controller for `seconds` with 2,000 requests a second, and returns the mean background
+/// rate in MiB/s. `get_slowdown` maps the current rate in MiB/s to a factor of the latency.
+fn run_controller(
+    controller: &mut RateController,
+    now: &mut Instant,
+    seconds: u32,
+    has_demand: bool,
+    get_slowdown: impl Fn(f64) -> f64,
+) -> f64 {
+    let mut random = SmallRng::seed_from_u64(seconds.into());
+    let mut total_mib = 0.0;
+    for _ in 0..seconds * 2000 {
+        *now += Duration::from_micros(500);
+        let rate = match controller.get_admission(*now) {
+            Admission::Limited { bytes_per_second } if has_demand => bytes_per_second.min(2e9),
+            _ => 0.0,
+        };
+        controller.record_admission((rate / 2000.0) as u64);
+        total_mib += rate / 2000.0 / MIB;
+        let quiet_latency = 0.001 * (1.0 - random.random::<f64>().ln() / 2.0);
+        let latency = Duration::from_secs_f64(quiet_latency * get_slowdown(rate / MIB));
+        controller.record_latency(LatencyClass::Request, latency, *now);
+    }
+    total_mib / f64::from(seconds)
+}
+
+#[test]
+fn rate_follows_the_interference_of_the_device() {
+    type Slowdown = fn(f64) -> f64;
+    let cases: [(&str, Slowdown, std::ops::Range<f64>); 4] = [
+        ("20% slower at 100 MiB/s", |rate| 1.0 + rate / 500.0, 40.0..100.0),
+        ("20% slower at 1,000 MiB/s", |rate| 1.0 + rate / 5000.0, 400.0..1000.0),
+        ("no interference", |_| 1.0, 1500.0..2000.0),
+        ("any rate interferes", |rate| if rate > 0.0 { 10.0 } else { 1.0 }, 13.0..20.0),
+    ];
+    for (case_name, get_slowdown, expected) in cases {
+        // Without a quiet period, probes must provide the baseline.
+        for quiet_seconds in [0, 5] {
+            let now = &mut Instant::now();
+            let controller = &mut RateController::new(*now);
+            run_controller(controller, now, quiet_seconds, false, get_slowdown);
+            run_controller(controller, now, 15, true, get_slowdown);
+            let rate = run_controller(controller, now, 60, true, get_slowdown);
+            println!("{case_name}: quiet_seconds={quiet_seconds}, rate={rate:.0} MiB/s");
+            assert!(expected.contains(&rate), "case: {case_name}: rate={rate}");
+        }
+    }
+}
+
+#[test]
+fn baseline_follows_a_change_of_the_foreground_load() {
+    let now = &mut Instant::now();
+    let controller = &mut RateController::new(*now);
+    run_controller(controller, now, 5, false, |_| 1.0);
+    run_controller(controller, now, 60, true, |_| 3.0);
+    let rate = run_controller(controller, now, 30, true, |_| 3.0);
+    assert!(rate > 500.0, "rate={rate}");
+}
+
+/// Runs `work` while a constant foreground latency is reported.
+async fn run_under_load<T>(scheduler: &Scheduler, work: impl Future<Output = T>) -> T {
+    let report_latency = async {
+        loop {
+            scheduler.record_latency(LatencyClass::Read, Duration::from_millis(1));
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = report_latency => unreachable!(),
+        output = work => output,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_background_work_under_load_waits() {
+    let scheduler = &Scheduler::default();
+    let measure_wait = |priority| async move {
+        let start_time = Instant::now();
+        scheduler.acquire(priority, 16 << 20).await;
+        start_time.elapsed().as_millis()
+    };
+    assert_eq!(measure_wait(Priority::Scrub).await, 0);
+    assert_eq!(run_under_load(scheduler, measure_wait(Priority::Foreground)).await, 0);
+    let wait_ms = run_under_load(scheduler, measure_wait(Priority::Repair)).await;
+    assert!((400..=1100).contains(&wait_ms), "wait_ms={wait_ms}");
+    scheduler.set_enabled(false);
+    assert_eq!(run_under_load(scheduler, measure_wait(Priority::Scrub)).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_run_one_at_a_time_in_priority_order() {
+    use Priority::{Demotion, Promotion, Repair, Scrub, SpaceRelief};
+    let (scheduler, order) = (Scheduler::default(), Mutex::new(Vec::new()));
+    let chunks = [Scrub, Scrub, Demotion, Repair, SpaceRelief, Promotion].map(|priority| {
+        let order = &order;
+        scheduler.run_chunk(priority, CHUNK_BYTES, async move {
+            order.lock().push(priority);
+            sleep(Duration::from_millis(30)).await;
+            assert_eq!(order.lock().last(), Some(&priority));
+        })
+    });
+    run_under_load(&scheduler, join_all(chunks)).await;
+    assert_eq!(order.into_inner(), [Scrub, Repair, Promotion, SpaceRelief, Demotion, Scrub]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lowest_priority_is_not_starved() {
+    let scheduler = &Scheduler::default();
+    let flood = join_all((0..4).map(|_| async {
+        loop {
+            scheduler
+                .run_chunk(Priority::Repair, CHUNK_BYTES, sleep(Duration::from_millis(1)))
+                .await;
+        }
+    }));
+    let work = async {
+        tokio::select! {
+            biased;
+            _ = flood => unreachable!(),
+            () = scheduler.acquire(Priority::Scrub, 4 * CHUNK_BYTES) => {}
+        }
+    };
+    timeout(Duration::from_secs(6), run_under_load(scheduler, work)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_chunks_do_not_block_the_queue() {
+    let scheduler = Scheduler::default();
+    let create_chunk =
+        || scheduler.run_chunk(Priority::Repair, CHUNK_BYTES, std::future::pending::<()>());
+    let cancelled = timeout(Duration::from_millis(50), join_all([create_chunk(), create_chunk()]));
+    let last = scheduler.run_chunk(Priority::Scrub, CHUNK_BYTES, async {});
+    let work = run_under_load(&scheduler, futures::future::join(cancelled, last));
+    assert!(timeout(Duration::from_secs(1), work).await.unwrap().0.is_err());
+    assert_eq!(scheduler.get_status().waiter_count, 0);
+}
