@@ -307,3 +307,28 @@ fn write_aligned(file: &File, offset: u64, buffers: &[Bytes]) -> io::Result<()> 
         file.write_all_at(aligned, offset)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errors_are_classified_by_errno() {
+        type Constructor = fn(String) -> StorageError;
+        let cases: [(Errno, Constructor); 5] = [
+            (Errno::NOSPC, StorageError::Full),
+            (Errno::DQUOT, StorageError::Full),
+            (Errno::NOENT, StorageError::NotFound),
+            (Errno::MFILE, StorageError::Unavailable),
+            (Errno::IO, StorageError::Fatal),
+        ];
+        for (errno, create_expected) in cases {
+            let error = io::Error::from(errno);
+            assert_eq!(convert_error(&error, "write"), create_expected(format!("write: {error}")));
+            assert!(matches!(
+                convert_sync_error(&error, Path::new("file")),
+                StorageError::Fatal(_)
+            ));
+        }
+    }
+}

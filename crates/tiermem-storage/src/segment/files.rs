@@ -64,9 +64,7 @@ impl SegmentFiles {
 
     /// Deletes a segment, and keeps its file as a spare if one is needed.
     pub async fn retire_segment(&self, id: SegmentId) -> Result<()> {
-        if super::get_experiment_setting("RECYCLE", 1) == 1
-            && self.catalog.lock().should_recycle(id)
-        {
+        if self.catalog.lock().should_recycle(id) {
             match self.disk.rename_file(FileName::Segment(id), FileName::Spare(id)).await {
                 Ok(()) => {
                     self.catalog.lock().add_spare(id);

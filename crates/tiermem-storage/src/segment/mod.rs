@@ -1,4 +1,7 @@
-//! The NVMe tier: append-only, self-describing segment files. `format.rs` specifies their bytes.
+//! The NVMe tier: append-only, self-describing segment files.
+//!
+//! A segment is a sequence of block-aligned batches, each with a checksummed header that names the
+//! segment, and ends with a directory once it is closed. `format.rs` specifies every byte.
 //!
 //! Invariants:
 //! - A location is returned only after its bytes and the name of its file have been synced.
@@ -84,12 +87,6 @@ impl SegmentOptions {
     fn compute_segment_bytes(&self) -> u64 {
         (self.capacity_bytes / 64).clamp(256 << 10, 64 << 20)
     }
-}
-
-/// Reads a design alternative from the environment; see `journal/segment-store.md`.
-fn get_experiment_setting(name: &str, default: usize) -> usize {
-    std::env::var(format!("SEGMENT_EXPERIMENT_{name}"))
-        .map_or(default, |text| text.parse().unwrap())
 }
 
 /// The state of one segment.

@@ -100,11 +100,10 @@ impl Writer {
 
     async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Message>) {
         let mut messages = Vec::new();
-        let depth = super::get_experiment_setting("DEPTH", PIPELINE_DEPTH);
         let idle_timer = tokio::time::sleep(IDLE_TIMEOUT);
         tokio::pin!(idle_timer);
         loop {
-            let can_submit = self.in_flight.len() < depth;
+            let can_submit = self.in_flight.len() < PIPELINE_DEPTH;
             tokio::select! {
                 biased;
                 Some(batch) = self.in_flight.next() => self.complete_batch(batch),
