@@ -23,7 +23,7 @@ mod state;
 
 pub use message::{Envelope, Standing};
 pub use replica::{CommittedCommand, LogUpdate, Output, Replica, ReplicaOptions, TICK_INTERVAL};
-pub use state::AppliedState;
+pub use state::{AppliedState, Tombstone};
 
 /// The number of voters of every Raft group.
 pub const VOTER_COUNT: usize = 5;

@@ -5,6 +5,8 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{BootId, NodeId};
 
+use crate::Tombstone;
+
 /// How far a replica can be trusted since its node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Standing {
@@ -29,10 +31,8 @@ pub struct Envelope {
 
 impl Envelope {
     /// Whether a node without a replica of the group creates an empty one for this message.
-    /// `tombstone_index` is the configuration index at which the node was last removed, or 0.
-    pub fn creates_replica(&self, tombstone_index: u64) -> bool {
-        let Body::Raft(message) = &self.body else { return false };
-        !message.kind.is_response() && self.configuration_index >= tombstone_index
+    pub fn creates_replica(&self) -> bool {
+        matches!(&self.body, Body::Raft(message) if !message.kind.is_response())
     }
 }
 
@@ -46,8 +46,10 @@ pub(crate) enum Body {
     },
     /// A replica without a leader asks whether it is still a member.
     Probe,
-    /// The recipient is no member as of `configuration_index`.
-    Removed,
+    /// The recipient is no member any more.
+    Removed(Tombstone),
+    /// The sender is no member any more, and ignores the older configuration of the recipient.
+    Veto(Tombstone),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

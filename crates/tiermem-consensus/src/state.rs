@@ -21,7 +21,8 @@ pub struct AppliedState {
 impl AppliedState {
     /// The first state of a group. It stands for the `Rejoin` entries of the founding boots.
     pub fn create_initial(founders: impl IntoIterator<Item = (NodeId, BootId)>) -> Self {
-        let mut membership = Membership { configuration_index: 1, ..Membership::default() };
+        let mut membership =
+            Membership { configuration_index: 1, configuration_term: 1, ..Membership::default() };
         for (node, boot) in founders {
             membership.voters.insert(node);
             membership.members.insert(node, Member { boot: Some(boot), index: 1 });
@@ -55,7 +56,7 @@ impl AppliedState {
         let convert =
             |ids: &[u64]| ids.iter().map(|id| NodeId(*id as u32)).collect::<BTreeSet<_>>();
         let membership = Arc::make_mut(&mut self.membership);
-        membership.configuration_index = index;
+        (membership.configuration_index, membership.configuration_term) = (index, self.term);
         membership.voters = convert(&configuration.voters);
         membership.outgoing_voters = convert(&configuration.voters_outgoing);
         let mut nodes = convert(&configuration.learners);
@@ -64,6 +65,21 @@ impl AppliedState {
         for node in nodes {
             membership.members.entry(node).or_insert(Member { boot: None, index });
         }
+    }
+}
+
+/// A committed configuration entry in which a node is no member. The default one vetoes nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The log index of the entry.
+    pub index: u64,
+    /// The term of the entry.
+    pub term: u64,
+}
+
+impl Tombstone {
+    pub(crate) fn from_membership(membership: &Membership) -> Self {
+        Self { index: membership.configuration_index, term: membership.configuration_term }
     }
 }
 

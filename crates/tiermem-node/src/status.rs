@@ -94,7 +94,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         active: view.standing == Standing::Active,
         applied_index: view.applied.index,
         first_log_index: view.first_log_index,
-        voter_ids: convert_ids(membership.voters.iter().copied()),
+        voter_ids: convert_ids(membership.voters.union(&membership.outgoing_voters).copied()),
         learner_ids: convert_ids(membership.learners()),
         ..api::ReplicaStatus::default()
     };

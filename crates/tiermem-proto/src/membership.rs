@@ -20,6 +20,8 @@ pub struct Member {
 pub struct Membership {
     /// The log index of the latest configuration change; 0 for an empty replica.
     pub configuration_index: u64,
+    /// The term of that entry.
+    pub configuration_term: u64,
     /// The voters; during joint consensus, the incoming half.
     pub voters: BTreeSet<NodeId>,
     /// The outgoing half during joint consensus; otherwise empty.

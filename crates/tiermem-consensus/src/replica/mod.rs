@@ -21,7 +21,7 @@ use crate::memory_log::MemoryLog;
 use crate::message::Body;
 use crate::peers::Peer;
 use crate::quorum::LostNodes;
-use crate::{AppliedState, Envelope, Standing};
+use crate::{AppliedState, Envelope, Standing, Tombstone};
 
 /// The interval at which the driver calls [`Replica::tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -44,9 +44,8 @@ pub struct ReplicaOptions {
     pub boot: BootId,
     /// Random. It determines the instance number and the election timeouts.
     pub seed: u64,
-    /// The configuration index at which an earlier replica on this node was removed, or 0.
-    /// Messages of older configurations are ignored.
-    pub tombstone_index: u64,
+    /// The removal of an earlier replica on this node. It vetoes older configurations.
+    pub tombstone: Tombstone,
 }
 
 /// Rounds of heartbeats that confirm the leadership for reads. One round is in flight at a time.
@@ -288,7 +287,7 @@ impl Replica {
     pub fn install_snapshot(&mut self, state: AppliedState) -> bool {
         if self.is_leader()
             || state.index <= self.raw.raft.raft_log.committed
-            || state.membership.configuration_index < self.options.tombstone_index
+            || state.membership.configuration_index < self.options.tombstone.index
         {
             return false;
         }

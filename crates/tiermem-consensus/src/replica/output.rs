@@ -9,9 +9,9 @@ use tiermem_proto::codec::{self, DecodeError};
 use tiermem_proto::{Membership, NodeId};
 
 use super::{PendingUpdate, Replica};
-use crate::Envelope;
 use crate::configuration::Change;
 use crate::message::{Body, RaftMessage};
+use crate::{Envelope, Tombstone};
 
 /// What the driver must do after [`Replica::poll`].
 #[derive(Debug, Default)]
@@ -25,8 +25,8 @@ pub struct Output {
     /// Download a snapshot from this node, unless a download is running, and pass its state to
     /// [`Replica::install_snapshot`].
     pub snapshot_source: Option<NodeId>,
-    /// The replica is no member as of this configuration index. Replace it with a tombstone.
-    pub removal_index: Option<u64>,
+    /// The replica is no member any more. Replace it with this tombstone.
+    pub removal: Option<Tombstone>,
 }
 
 /// A change of the stored log.
@@ -120,7 +120,10 @@ impl Replica {
             self.raw.mut_store().reset(metadata.index, metadata.term);
         }
         self.raw.mut_store().append(ready.entries());
-        if ready.must_sync() {
+        // Otherwise a power cut could bring back a configuration whose members are long gone.
+        let commits_configuration = (ready.committed_entries().iter())
+            .any(|entry| entry.get_entry_type() == EntryType::EntryConfChangeV2);
+        if ready.must_sync() || commits_configuration {
             self.output.log_update = Some(LogUpdate {
                 token: (self.instance, number),
                 needs_index_flush: has_snapshot,
@@ -189,7 +192,7 @@ impl Replica {
             if !self.applied.membership.members.contains_key(&self.options.node) {
                 self.raw.raft.become_follower(self.term(), raft::INVALID_ID);
                 self.observe_role();
-                self.output.removal_index = Some(index);
+                self.output.removal = Some(Tombstone { index, term });
             }
         } else if !context.is_empty() {
             self.applied.apply_rejoin(index, codec::decode(&context)?);

@@ -9,28 +9,33 @@ use crate::message::{Body, MessageKind, RaftMessage};
 use crate::peers::{Peer, Report};
 use crate::quorum::{MAX_MISSING_VOTERS, compute_quorum_value};
 use crate::state::Rejoin;
-use crate::{Envelope, Standing};
+use crate::{Envelope, Standing, Tombstone};
 
 impl Replica {
     /// Handles a message of the replica on `from`.
     pub fn receive(&mut self, from: NodeId, envelope: Envelope) {
         let Envelope { from_instance, to_instance, standing, configuration_index, body } = envelope;
-        // Once the replica has state again, its log refuses the candidates of old configurations.
-        let is_vetoed =
-            self.applied.index == 0 && configuration_index < self.options.tombstone_index;
-        if is_vetoed || from == self.options.node || self.lost.contains_key(&from) {
+        if from == self.options.node || self.lost.contains_key(&from) {
             return;
         }
         self.observe_peer(from, from_instance, standing);
-        let own_index = self.applied.membership.configuration_index;
+        let own_configuration = Tombstone::from_membership(&self.applied.membership);
         let is_member = self.applied.membership.members.contains_key(&from);
         let is_for_this_instance = to_instance == self.instance;
+        let tombstone = self.options.tombstone;
         match body {
-            Body::Removed if is_for_this_instance && configuration_index > own_index => {
-                self.output.removal_index = Some(configuration_index);
+            Body::Removed(removal) if is_for_this_instance && removal > own_configuration => {
+                self.output.removal = Some(removal);
             }
-            Body::Removed => {}
-            _ if !is_member && configuration_index < own_index => self.send(from, Body::Removed),
+            Body::Removed(_) => {}
+            Body::Veto(removal) => self.learn_removal(removal),
+            // Once the replica has state again, its log refuses the candidates of the past.
+            _ if self.applied.index == 0 && configuration_index < tombstone.index => {
+                self.send(from, Body::Veto(tombstone));
+            }
+            _ if !is_member && configuration_index < own_configuration.index => {
+                self.send(from, Body::Removed(own_configuration));
+            }
             Body::Probe => {}
             Body::Rejoin { boot, observed_index } => {
                 self.propose_rejoin(from, boot, observed_index);
@@ -45,6 +50,15 @@ impl Replica {
                 }
                 self.receive_raft_message(from, standing, message);
             }
+        }
+    }
+
+    /// Commits the entry that removed a peer, if the log has it. After a power cut, that peer may
+    /// be the only one that knows of the commit, and no election could succeed without its vote.
+    fn learn_removal(&mut self, removal: Tombstone) {
+        if !self.is_leader() && self.raw.raft.raft_log.maybe_commit(removal.index, removal.term) {
+            self.raw.raft.become_follower(self.term(), self.raw.raft.leader_id);
+            self.observe_role();
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tiermem_consensus::{AppliedState, Envelope, TICK_INTERVAL};
+use tiermem_consensus::{AppliedState, Envelope, TICK_INTERVAL, Tombstone};
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
 use tiermem_storage::Result;
@@ -38,8 +38,7 @@ pub(crate) enum Input {
 struct EventLoop {
     node: Arc<Node>,
     replicas: BTreeMap<ShardId, HostedReplica>,
-    /// The configuration indexes at which replicas were removed from this node.
-    tombstones: BTreeMap<ShardId, u64>,
+    tombstones: BTreeMap<ShardId, Tombstone>,
     last_keyspace: KeyspaceId,
     /// The replicas that may have output.
     changed: BTreeSet<ShardId>,
@@ -71,7 +70,7 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
     }
     let map = node.get_map();
     for (id, row) in rows {
-        event_loop.tombstones.insert(id, row.tombstone_index);
+        event_loop.tombstones.insert(id, row.tombstone);
         if row.applied.index > 0 {
             let mut hosted =
                 HostedReplica::open(node, id, row, logs.remove(&id).unwrap_or_default());
@@ -136,8 +135,8 @@ impl EventLoop {
     }
 
     fn create_empty_replica(&mut self, id: ShardId, log: StoredLog) {
-        let tombstone_index = self.tombstones.get(&id).copied().unwrap_or(0);
-        let row = ReplicaRow { tombstone_index, ..ReplicaRow::default() };
+        let tombstone = self.tombstones.get(&id).copied().unwrap_or_default();
+        let row = ReplicaRow { tombstone, ..ReplicaRow::default() };
         self.replicas.insert(id, HostedReplica::open(&self.node, id, row, log));
     }
 
@@ -146,9 +145,7 @@ impl EventLoop {
         match input {
             Input::Messages(from, messages) => {
                 for (id, envelope) in messages {
-                    if !self.replicas.contains_key(&id)
-                        && envelope.creates_replica(self.tombstones.get(&id).copied().unwrap_or(0))
-                    {
+                    if !self.replicas.contains_key(&id) && envelope.creates_replica() {
                         self.create_empty_replica(id, StoredLog::default());
                     }
                     if let Some(hosted) = self.get_replica(id) {
@@ -245,8 +242,8 @@ impl EventLoop {
         if hosted.replica.has_output() {
             self.changed.insert(id);
         }
-        if let Some(tombstone_index) = output.removal_index {
-            self.remove_replica(id, tombstone_index);
+        if let Some(tombstone) = output.removal {
+            self.remove_replica(id, tombstone);
         } else if let Some(source) = output.snapshot_source.filter(|_| !hosted.is_downloading) {
             hosted.is_downloading = true;
             self.last_keyspace.0 += 1;
@@ -276,15 +273,15 @@ impl EventLoop {
         }
     }
 
-    fn remove_replica(&mut self, id: ShardId, tombstone_index: u64) {
+    fn remove_replica(&mut self, id: ShardId, tombstone: Tombstone) {
         let Some(mut hosted) = self.replicas.remove(&id) else { return };
-        tracing::info!(shard = %id, tombstone_index, "removing the replica");
+        tracing::info!(shard = %id, tombstone.index, "removing the replica");
         hosted.stop_leading(&self.node);
         self.node.shards.write().remove(&id);
-        let tombstone_index = tombstone_index.max(hosted.row.tombstone_index);
-        self.tombstones.insert(id, tombstone_index);
-        let tombstone = ReplicaRow { tombstone_index, ..ReplicaRow::default() };
-        self.node.environment.index.write(vec![tombstone.to_row(id)]);
+        let tombstone = tombstone.max(hosted.row.tombstone);
+        self.tombstones.insert(id, tombstone);
+        let row = ReplicaRow { tombstone, ..ReplicaRow::default() };
+        self.node.environment.index.write(vec![row.to_row(id)]);
         self.log_batch.needs_index_flush = true;
         self.log_batch.writes.push((id, LogWrite::Remove));
         hosted.shard.freeze();

@@ -47,8 +47,8 @@ pub(super) struct HostedReplica {
 
 impl HostedReplica {
     pub fn open(node: &Node, id: ShardId, row: ReplicaRow, log: StoredLog) -> Self {
-        let (seed, tombstone_index) = (node.draw_random(), row.tombstone_index);
-        let options = ReplicaOptions { node: node.id, boot: node.boot, seed, tombstone_index };
+        let (seed, tombstone) = (node.draw_random(), row.tombstone);
+        let options = ReplicaOptions { node: node.id, boot: node.boot, seed, tombstone };
         let mut replica = Replica::new(options, row.applied.clone(), log.hard_state, log.entries);
         replica.set_lost_nodes(node.cluster.get_lost_nodes());
         let range = node.get_map().shards.get(&id).map(|shard| shard.range.clone());

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_consensus::AppliedState;
+use tiermem_consensus::{AppliedState, Tombstone};
 use tiermem_proto::{NodeId, ShardId, codec};
 use tiermem_storage::index::{
     Direction, Index, IndexRead, Keyspace, MemoryIndex, Transaction, WriteBatch, compute_prefix_end,
@@ -58,8 +58,8 @@ impl KeyspaceId {
 pub(super) struct ReplicaRow {
     pub keyspace: KeyspaceId,
     pub applied: AppliedState,
-    /// The configuration index of the latest removal, or 0.
-    pub tombstone_index: u64,
+    /// The latest removal.
+    pub tombstone: Tombstone,
 }
 
 impl ReplicaRow {
@@ -142,7 +142,7 @@ pub(crate) fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch
         batch.extend(keyspace.qualify(transaction.into_batch()));
         let founders = shard.replicas.iter().map(|id| (*id, genesis.boots[id.0 as usize - 1]));
         let applied = AppliedState::create_initial(founders);
-        batch.push(ReplicaRow { keyspace, applied, tombstone_index: 0 }.to_row(id));
+        batch.push(ReplicaRow { keyspace, applied, tombstone: Tombstone::default() }.to_row(id));
     }
     batch
 }

@@ -36,6 +36,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::from_default_env())
         .with_timer(write_simulated_time as fn(&mut Writer<'_>) -> std::fmt::Result)
+        .with_ansi(false)
         .with_writer(std::io::stderr)
         .init();
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;

@@ -34,7 +34,7 @@ pub(super) fn observe_panics() {
     INSTALL.call_once(|| {
         let default_hook = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            PANIC.with_borrow_mut(|first| drop(first.get_or_insert_with(|| panic.to_string())));
+            PANIC.set(PANIC.take().or_else(|| Some(panic.to_string())));
             default_hook(panic);
         }));
     });
