@@ -61,10 +61,10 @@ pub(super) async fn send_heartbeat(node: &Arc<Node>, to: NodeId) -> Result<Optio
 async fn run_heartbeats(node: Arc<Node>) {
     let mut hint = None;
     for round in 0.. {
+        // Any node names the control leader and has a map, which may be needed to reach it.
         let map = node.get_map();
-        let local_leader = node.get_shard(ShardId::CONTROL).and_then(|shard| shard.get_leader());
         let fallback = map.nodes.keys().nth(round % map.nodes.len()).copied();
-        if let Some(target) = local_leader.or(hint).or(fallback) {
+        if let Some(target) = hint.or(fallback) {
             hint = send_heartbeat(&node, target).await.ok().flatten();
         }
         if node.cluster.get_lost_nodes().contains_key(&node.id) {
