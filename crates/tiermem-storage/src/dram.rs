@@ -147,6 +147,12 @@ impl DramTier {
         self.history.lock().count_moves(group, AgingTime(self.latest_time.load(Relaxed)))
     }
 
+    /// Counts all entries of `group` into DRAM and its exits from it. The count restarts only when
+    /// a full history has dropped every move of the group.
+    pub fn count_total_moves(&self, group: &GroupKey) -> u32 {
+        self.history.lock().count_total_moves(group)
+    }
+
     /// Drops a group.
     pub fn evict_group(&self, group: &GroupKey) {
         self.get_partition(group).update(|state| self.remove_group(state, group));

@@ -41,7 +41,7 @@ pub(crate) async fn stat(node: &Node, request: &api::StatRequest) -> Result<api:
         warm_bytes: record.usage.warm_bytes,
         cold_bytes: record.usage.cold_bytes,
         archive_move_count: record.placement.move_count,
-        dram_move_count: node.dram.count_moves(&group),
+        dram_move_count: node.dram.count_total_moves(&group),
     })
 }
 

@@ -100,7 +100,7 @@ fn moves_are_counted_for_a_day() {
     tier.evict_group(&key);
     assert_eq!((tier.is_resident(&key), tier.count_moves(&key)), (false, 2));
     tier.mark_resident(&key, AgingTime(0) + Duration::from_secs(90_000));
-    assert_eq!(tier.count_moves(&key), 1);
+    assert_eq!((tier.count_moves(&key), tier.count_total_moves(&key)), (1, 3));
 }
 
 #[test]
