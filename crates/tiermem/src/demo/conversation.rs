@@ -41,12 +41,18 @@ impl Conversation {
 
     /// Recalls the conversation and commits one turn. Returns the latency of the recall.
     pub async fn run_turn(&mut self) -> Result<Duration> {
+        let latency = self.recall_context().await?;
+        self.commit_turn(self.group.commit()).await?;
+        Ok(latency)
+    }
+
+    /// Reads what a turn needs, which is a touch. Returns the latency.
+    pub async fn recall_context(&self) -> Result<Duration> {
         let read = self.group.read().objects([STATE, VECTORS]);
         let start_time = Instant::now();
         let snapshot = read.trace_tail(TRACE, RECALLED_RECORD_COUNT).await?;
         let latency = start_time.elapsed();
         self.verify_turn(&snapshot, self.turn_count.saturating_sub(RECALLED_RECORD_COUNT))?;
-        self.commit_turn(self.group.commit()).await?;
         Ok(latency)
     }
 

@@ -200,16 +200,16 @@ impl Demo {
     }
 
     async fn recall_archived_conversation(&self) -> Result<()> {
-        print_line("\n5. Bela returns to the trip")?;
-        self.recall_observed_file("first read").await?;
+        print_line("\n5. Bela returns to the trip: the touch brings it back")?;
+        self.recall_observed("first recall").await?;
         self.wait_for_tier(Tier::Dram).await?;
-        self.recall_observed_file("second read").await
+        self.recall_observed("second recall").await
     }
 
-    async fn recall_observed_file(&self, label: &str) -> Result<()> {
+    async fn recall_observed(&self, label: &str) -> Result<()> {
         let tier = format_tier(self.observed.group.stat().await?.tier());
-        let latency = self.observed.recall_file().await?;
-        print_line(format_args!("   {label}: {latency:.1?}, with the conversation in {tier}"))
+        let latency = self.observed.recall_context().await?;
+        print_line(format_args!("   {label}: {latency:.1?} from {tier}"))
     }
 
     async fn verify_all(&self, start_time: Instant) -> Result<()> {

@@ -18,8 +18,8 @@ async fn demo_shows_every_tier_and_cleans_up() {
         "nvme    (1 NVMe copy + archive)",
         "month-old files: median",
         "Three NVMe copies cost",
-        "with the conversation in archive",
-        "with the conversation in dram",
+        "from archive",
+        "from dram",
         "conversations are intact",
     ];
     assert_contains(&output, &expected_parts);

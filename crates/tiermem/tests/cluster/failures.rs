@@ -4,37 +4,16 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use futures::future::join_all;
-use tiermem_client::Tier;
-use tiermem_launcher::NodeOptions;
 
 use crate::support::workload::{
-    Agent, commit_turns, run_under_load, verify_all, wait_for_progress,
+    commit_turns, create_agents, run_under_load, verify_all, wait_for_progress,
 };
 use crate::support::{TestCluster, wait_until};
 
-/// Without a DRAM tier, every verified byte comes from a durable copy.
-async fn start_uncached_cluster() -> TestCluster {
-    TestCluster::start_with(|config| config.dram.capacity = ByteSize(0)).await
-}
-
-/// Creates agents whose groups are fresh, warm and cold in equal parts.
-async fn create_agents(cluster: &TestCluster, count: u64) -> Vec<Agent> {
-    let agents = Agent::create_all(&cluster.client, count);
-    commit_turns(&agents, 3).await;
-    let routes: [&[Tier]; 3] = [&[], &[Tier::Archive, Tier::Nvme], &[Tier::Archive]];
-    let place = async |(agent, route): (&Agent, &&[Tier])| {
-        for tier in *route {
-            agent.group.move_to(*tier).await.unwrap();
-        }
-    };
-    join_all(agents.iter().zip(routes.iter().cycle()).map(place)).await;
-    agents
-}
-
 #[tokio::test]
 async fn any_two_nodes_can_be_killed() {
-    let mut cluster = start_uncached_cluster().await;
-    let agents = create_agents(&cluster, 36).await;
+    let mut cluster = TestCluster::start_uncached().await;
+    let agents = create_agents(&cluster.client, 36).await;
     let (busy_agents, idle_agents) = agents.split_at(12);
     for pair in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
         println!("killing the nodes with indexes {pair:?}");
@@ -53,7 +32,7 @@ async fn any_two_nodes_can_be_killed() {
 #[tokio::test]
 async fn killing_all_processes_loses_nothing() {
     let mut cluster = TestCluster::start().await;
-    let agents = create_agents(&cluster, 24).await;
+    let agents = create_agents(&cluster.client, 24).await;
     let busy_agents = &agents[..12];
     run_under_load(busy_agents, async {
         for _ in 0..3 {
@@ -70,7 +49,7 @@ async fn killing_all_processes_loses_nothing() {
 #[tokio::test]
 async fn paused_nodes_cause_no_stale_read() {
     let mut cluster = TestCluster::start().await;
-    let agents = create_agents(&cluster, 12).await;
+    let agents = create_agents(&cluster.client, 12).await;
     run_under_load(&agents, async {
         for pair in [[0, 1], [2, 3], [4, 0]] {
             pair.into_iter().for_each(|index| cluster.node_mut(index).pause().unwrap());
@@ -86,8 +65,8 @@ async fn paused_nodes_cause_no_stale_read() {
 /// After all five have been emptied, every surviving local copy is the result of a repair.
 #[tokio::test]
 async fn nodes_with_emptied_directories_catch_up() {
-    let mut cluster = start_uncached_cluster().await;
-    let agents = create_agents(&cluster, 24).await;
+    let mut cluster = TestCluster::start_uncached().await;
+    let agents = create_agents(&cluster.client, 24).await;
     for indexes in [&[0][..], &[1, 2], &[3, 4]] {
         indexes.iter().for_each(|&index| cluster.node_mut(index).erase().unwrap());
         commit_turns(&agents[..12], 2).await;
@@ -110,7 +89,7 @@ async fn get_log_ranges(cluster: &TestCluster, index: usize) -> BTreeMap<u32, (u
 async fn follower_behind_log_retention_receives_snapshot() {
     let mut cluster =
         TestCluster::start_with(|config| config.cluster.log_retention = ByteSize::kib(4)).await;
-    let agents = create_agents(&cluster, 12).await;
+    let agents = create_agents(&cluster.client, 12).await;
     let old_ranges = get_log_ranges(&cluster, 4).await;
     cluster.node_mut(4).kill();
     // The stopped log may extend a few entries beyond the applied index that was reported.
@@ -139,23 +118,11 @@ async fn follower_behind_log_retention_receives_snapshot() {
 
 #[tokio::test]
 async fn commits_and_local_reads_continue_without_archive() {
-    let mut cluster = start_uncached_cluster().await;
-    let agents = create_agents(&cluster, 3).await;
+    let mut cluster = TestCluster::start_uncached().await;
+    let agents = create_agents(&cluster.client, 3).await;
     cluster.archive_mut().unwrap().kill();
     verify_all(&agents[..2]).await;
     commit_turns(&agents, 2).await;
     cluster.launch_healthy().await;
-    verify_all(&agents).await;
-}
-
-#[tokio::test]
-async fn added_node_joins_and_serves_requests() {
-    let mut cluster = TestCluster::start().await;
-    let agents = create_agents(&cluster, 6).await;
-    let index = cluster.add_node(NodeOptions::default()).await.unwrap();
-    let status = cluster.wait_until_healthy().await.unwrap();
-    assert_eq!(status.nodes.len(), 6);
-    assert_eq!(cluster.get_node_status(index).await.unwrap().cluster_id, status.cluster_id);
-    commit_turns(&agents, 1).await;
     verify_all(&agents).await;
 }

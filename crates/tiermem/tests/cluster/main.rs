@@ -6,6 +6,7 @@ mod demo;
 mod errors;
 mod failures;
 mod grpc;
+mod membership;
 mod migration;
 mod servers;
 mod support;

@@ -44,6 +44,11 @@ impl TestCluster {
         Self::start_with(|_| {}).await
     }
 
+    /// Without a DRAM tier, every verified byte comes from a durable copy.
+    pub async fn start_uncached() -> Self {
+        Self::start_with(|config| config.dram.capacity = bytesize::ByteSize(0)).await
+    }
+
     /// Starts five nodes and a low-latency archive, with the changes of `configure`.
     pub async fn start_with(configure: impl FnOnce(&mut Config)) -> Self {
         let permit = acquire_cluster_permit().await;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
-use tiermem_client::{Bytes, Client, Group, Kind, Put};
+use tiermem_client::{Bytes, Client, Group, Kind, Put, Tier};
 
 use super::generate_data;
 
@@ -80,6 +80,20 @@ impl Agent {
     fn generate(&self, turn: u64, size: usize) -> Bytes {
         generate_data(self.seed ^ (turn << 20) ^ size as u64, size)
     }
+}
+
+/// Creates agents whose groups are fresh, warm and cold in equal parts.
+pub async fn create_agents(client: &Client, count: u64) -> Vec<Agent> {
+    let agents = Agent::create_all(client, count);
+    commit_turns(&agents, 3).await;
+    let routes: [&[Tier]; 3] = [&[], &[Tier::Archive, Tier::Nvme], &[Tier::Archive]];
+    let place = async |(agent, route): (&Agent, &&[Tier])| {
+        for tier in *route {
+            agent.group.move_to(*tier).await.unwrap();
+        }
+    };
+    join_all(agents.iter().zip(routes.iter().cycle()).map(place)).await;
+    agents
 }
 
 /// Commits `turn_count` turns for each agent, concurrently across agents.
