@@ -155,3 +155,25 @@ pub(crate) fn resolve_path(action: &'static str, path: &Path) -> Result<PathBuf>
         None => Err(LaunchError::InvalidOptions(format!("the path {resolved:?} is not UTF-8"))),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_layout_rejects_directories_that_it_cannot_interpret() {
+        let cases = [
+            (LAYOUT_FILE, r#"{"format_version": 2}"#, "format_version is 2"),
+            (LAYOUT_FILE, r#"{"format_version": 1}"#, "missing field"),
+            (LAYOUT_FILE, "", "EOF"),
+            ("node-1/identity", "", "missing, although node directories exist"),
+        ];
+        for (file_name, content, expected) in cases {
+            let directory = Directory::open(None).unwrap();
+            fs::create_dir(directory.path().join("node-1")).unwrap();
+            fs::write(directory.path().join(file_name), content).unwrap();
+            let message = directory.read_layout().unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

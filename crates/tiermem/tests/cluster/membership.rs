@@ -40,7 +40,9 @@ async fn declare_lost_resumes_shards_that_wait_for_lost_nodes() {
     cluster.node_mut(1).erase().unwrap();
     cluster.node_mut(2).restart().await.unwrap();
     let get_status = async || cli.get_text(&["status"]).await;
-    let names_command = |status: &String| status.contains("declare-lost node-1 node-2");
+    let names_command = |status: &String| {
+        ["declare-lost node-1", "declare-lost node-2"].iter().all(|text| status.contains(text))
+    };
     wait_until("the status names the command", get_status, names_command).await;
 
     cli.get_text(&["node", "declare-lost", "node-1", "node-2"]).await;
