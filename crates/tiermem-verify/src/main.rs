@@ -1,6 +1,9 @@
 //! Runs the checks of tiermem's guarantees.
 
 mod commands {
+    pub mod chaos;
+    pub mod failover;
+    pub mod record;
     pub mod simulate;
 }
 
@@ -15,10 +18,19 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Runs seeds of the deterministic simulation.
     Simulate(commands::simulate::Arguments),
+    /// Injects random faults into a local cluster of real processes, and checks the history.
+    Chaos(commands::chaos::Arguments),
+    /// Runs the traffic and the checks of `chaos` against an existing cluster.
+    Record(commands::record::Arguments),
+    /// Measures how long the shards of a failed leader are unavailable.
+    Failover(commands::failover::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Simulate(arguments) => commands::simulate::run(&arguments),
+        Command::Chaos(arguments) => commands::chaos::run(&arguments),
+        Command::Record(arguments) => commands::record::run(arguments),
+        Command::Failover(arguments) => commands::failover::run(arguments),
     }
 }

@@ -1,0 +1,23 @@
+//! Fault injection on real processes.
+//!
+//! - [`run_chaos`] injects random faults into a local cluster, in rounds that are checked one by one.
+//! - [`run_recording`] runs the same traffic and checks against a cluster that others disturb.
+//! - [`measure_failover`] measures how long the shards of a failed leader are unavailable.
+
+mod budget;
+mod failover;
+mod files;
+mod monitor;
+mod nemesis;
+mod pack_damage;
+mod proxy;
+mod record;
+mod recovery;
+mod rounds;
+mod testbed;
+mod traffic;
+
+pub use failover::{FailoverOptions, FailoverReport, LeaderFault, measure_failover};
+pub use nemesis::Fault;
+pub use record::{RecordOptions, run_recording};
+pub use rounds::{ChaosOptions, ChaosReport, run_chaos};
