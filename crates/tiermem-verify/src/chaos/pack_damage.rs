@@ -5,18 +5,33 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rand::Rng;
-use tiermem_client::{Group, Tier};
+use tiermem_client::{Error, ErrorKind, Group, Tier};
 
 use super::files::{TargetFile, list_files};
+use super::traffic::{REFUSAL_TIMEOUT, RETRY_INTERVAL};
 
 const PAYLOAD_BYTES: usize = 8192;
 /// A smaller file cannot hold another group besides the directory, the footer and the attributes.
 const MAX_EXCLUSIVE_FILE_BYTES: usize = PAYLOAD_BYTES + 1024;
 const OBJECT_NAME: &str = "value";
+
+/// The space of deleted filler data is reclaimed in the background, even on a healthy cluster.
+async fn retry_while_full<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let deadline = Instant::now() + REFUSAL_TIMEOUT;
+    loop {
+        match call().await {
+            Err(error) if error.kind() == ErrorKind::TierFull && Instant::now() < deadline => {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
 
 /// Flips a bit in a pack or truncates it, and checks the reads. The cluster must be healthy.
 /// Returns whether it found a pack to damage.
@@ -27,9 +42,10 @@ pub(super) async fn damage_pack(
     random: &mut impl Rng,
 ) -> Result<bool> {
     let data: Bytes = random.random_iter().take(PAYLOAD_BYTES).collect();
-    group.commit().put(OBJECT_NAME, data.clone()).await.context("write the payload")?;
+    let commit = async || group.commit().put(OBJECT_NAME, data.clone()).await;
+    retry_while_full(commit).await.context("write the payload")?;
     group.move_to(Tier::Archive).await.context("move the payload to the archive")?;
-    group.move_to(Tier::Nvme).await.context("move the payload to NVMe")?;
+    retry_while_full(async || group.move_to(Tier::Nvme).await).await.context("move it to NVMe")?;
 
     let mut is_damaged = false;
     for (path, _) in list_files(&archive_directory.join("buckets")).iter().filter(|(_, file)| {

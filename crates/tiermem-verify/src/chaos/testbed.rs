@@ -48,6 +48,7 @@ impl Testbed {
         cluster.wait_until_healthy().await?;
         cluster.write_manifest()?;
         // It fails only if a provider is installed already.
+        #[allow(deprecated, reason = "the alternative, aws-lc-rs, adds a native build dependency")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let http_client = reqwest::Client::builder()
             .no_proxy()

@@ -20,8 +20,8 @@ const SMALL_GROUP_COUNT: usize = 24;
 const LARGE_GROUP_COUNT: usize = 2;
 const READ_CONCURRENCY: usize = 16;
 /// How long a healthy cluster may refuse commits, while it reclaims the space of deleted data.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const REFUSAL_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 enum Role {

@@ -1,0 +1,78 @@
+//! Short runs of the fault injection of `tiermem-verify`. They are in this package because Cargo
+//! gives the path of the `tiermem` executable only to its own tests.
+
+use std::time::Duration;
+
+use tiermem_launcher::{ClusterOptions, LocalCluster};
+use tiermem_verify::chaos::{
+    ChaosOptions, FailoverOptions, Fault, LeaderFault, RecordOptions, measure_failover, run_chaos,
+    run_recording,
+};
+use tiermem_verify::history::{Event, check_history};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tiermem");
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guarantees_hold_under_random_faults() {
+    use Fault::*;
+    let faults = vec![
+        KillTwo,
+        KillAll,
+        Pause,
+        OneWayCut,
+        Wipe,
+        RollbackWithinBoot,
+        Destroy,
+        SegmentBitFlip,
+        LogTruncation,
+        ArchiveErrors,
+    ];
+    let options = ChaosOptions {
+        binary: BINARY.into(),
+        seed: 1,
+        duration: Duration::from_secs(40),
+        round_duration: Duration::from_secs(20),
+        node_count: 5,
+        faults,
+    };
+    let report = run_chaos(&options).await.unwrap();
+    if let Some(failure) = report.failure {
+        panic!("{failure:#}");
+    }
+    assert!(report.passed_count > 0 && report.fault_counts.values().sum::<u64>() > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recording_across_a_restart_writes_a_valid_history() {
+    let mut cluster = LocalCluster::start(ClusterOptions::new(BINARY)).await.unwrap();
+    let output = cluster.data_directory().join("history.jsonl");
+    let options = RecordOptions {
+        endpoints: cluster.endpoints().join(","),
+        seed: 1,
+        duration: Duration::from_secs(4),
+        recovery_timeout: Duration::from_secs(120),
+        output: Some(output.clone()),
+    };
+    let restart = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.node_mut(0).restart().await.unwrap();
+    };
+    let (results, ()) = tokio::join!(run_recording(&options), restart);
+    assert_eq!(results.unwrap().into_iter().map(Result::unwrap).count(), 1);
+
+    let history = std::fs::read_to_string(output).unwrap();
+    let events: Vec<Event> = history.lines().map(|l| serde_json::from_str(l).unwrap()).collect();
+    assert!(!events.is_empty());
+    check_history(&events).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shards_serve_again_after_each_leader_fault() {
+    let faults = vec![LeaderFault::Kill, LeaderFault::Pause, LeaderFault::Cut];
+    let options = FailoverOptions { binary: BINARY.into(), seed: 1, trial_count: 1, faults };
+    let reports = measure_failover(&options).await.unwrap();
+    for fault in options.faults {
+        let report = &reports[&fault];
+        assert!(!report.outages.is_empty() && report.errors.is_empty(), "{fault:?}: {report:?}");
+    }
+}
