@@ -11,7 +11,7 @@ pub struct LatencyHistogram {
     max_us: u64,
 }
 
-/// Percentiles in milliseconds. All are 0 for an empty histogram.
+/// Percentiles in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct LatencySummary {
     pub p50_ms: f64,
@@ -34,16 +34,16 @@ impl LatencyHistogram {
         self.max_us = self.max_us.max(latency_us);
     }
 
-    /// Computes the reported percentiles.
-    pub fn compute_summary(&self) -> LatencySummary {
+    /// Computes the reported percentiles, unless there is no measurement.
+    pub fn compute_summary(&self) -> Option<LatencySummary> {
         let get_quantile_ms =
             |quantile| self.histogram.value_at_quantile(quantile).min(self.max_us) as f64 / 1000.0;
-        LatencySummary {
+        (!self.histogram.is_empty()).then(|| LatencySummary {
             p50_ms: get_quantile_ms(0.5),
             p99_ms: get_quantile_ms(0.99),
             p999_ms: get_quantile_ms(0.999),
             max_ms: get_quantile_ms(1.0),
-        }
+        })
     }
 }
 
@@ -54,10 +54,11 @@ mod tests {
     #[test]
     fn summary_reports_percentiles_and_the_exact_maximum() {
         let mut histogram = LatencyHistogram::default();
+        assert_eq!(histogram.compute_summary(), None);
         (1..1000).for_each(|us| histogram.record_latency(Duration::from_micros(us)));
         histogram.record_latency(Duration::from_micros(7_654_321));
         let expected =
             LatencySummary { p50_ms: 0.5, p99_ms: 0.99, p999_ms: 0.999, max_ms: 7654.321 };
-        assert_eq!(histogram.compute_summary(), expected);
+        assert_eq!(histogram.compute_summary(), Some(expected));
     }
 }

@@ -97,7 +97,8 @@ pub fn record_operations(
     buffered_results.into_values().try_for_each(record_result)?;
     writer.flush()?;
     let reports = phases.into_iter().map(|((phase, operation_type), (tally, histogram))| {
-        PhaseReport { phase, operation_type, tally, latency: histogram.compute_summary() }
+        let latency = histogram.compute_summary().expect("an operation created the histogram");
+        PhaseReport { phase, operation_type, tally, latency }
     });
     Ok(reports.collect())
 }

@@ -20,9 +20,9 @@ pub struct TurnReport {
     pub turn_count: u64,
     pub turns_per_second: f64,
     pub unsent_turn_count: u64,
-    pub recall: LatencySummary,
-    pub commit: LatencySummary,
-    pub turn: LatencySummary,
+    pub recall: Option<LatencySummary>,
+    pub commit: Option<LatencySummary>,
+    pub turn: Option<LatencySummary>,
     pub errors: u64,
     pub wrong_answers: u64,
     pub server_cpu_us_per_turn: Option<f64>,
@@ -53,7 +53,10 @@ impl fmt::Display for TurnReport {
         for (name, latency) in
             [("recall", self.recall), ("commit", self.commit), ("turn", self.turn)]
         {
-            let LatencySummary { p50_ms, p99_ms, p999_ms, max_ms } = latency;
+            let Some(LatencySummary { p50_ms, p99_ms, p999_ms, max_ms }) = latency else {
+                writeln!(formatter, "{name:<14} not measured")?;
+                continue;
+            };
             writeln!(
                 formatter,
                 "{name:<14} p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, p99.9 {p999_ms:.2} ms, \

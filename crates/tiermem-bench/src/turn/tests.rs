@@ -166,7 +166,7 @@ async fn concurrent_turns_on_hot_groups_are_accepted() {
         let window = Instant::now()..Instant::now() + Duration::from_millis(500);
         let measurements = generate_load(workload.clone(), load, 1, window).await.unwrap();
         workload.verify_groups().await.unwrap();
-        assert!(measurements.turn.compute_summary().max_ms > 0.0, "load: {load:?}");
+        assert!(measurements.turn.compute_summary().is_some(), "load: {load:?}");
         assert_eq!(workload.errors.get_count(), 0, "load: {load:?}");
         assert_eq!(workload.wrong_answers.get_count(), 0, "load: {load:?}");
     }
