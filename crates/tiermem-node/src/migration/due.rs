@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
@@ -26,6 +27,7 @@ impl Engine {
                 Ok(()) => self.process_due_groups().await,
                 Err(error) => Err(error),
             };
+            self.has_upload_backlog.store(false, Ordering::Relaxed);
             self.pause_after("due groups", result).await;
         }
     }
@@ -54,6 +56,8 @@ impl Engine {
                 || jobs.len() >= COLLECTED_JOB_COUNT
             {
                 collected_groups.clear();
+                let has_backlog = collected_bytes > PACK_BYTES && !self.upload_backoff.is_active();
+                self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
                 let remainder = self.run_jobs(std::mem::take(&mut jobs), UPLOAD_CONCURRENCY).await;
                 is_complete &= remainder.is_empty();
             }

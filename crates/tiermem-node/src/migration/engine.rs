@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,6 +35,8 @@ pub(super) struct View {
     pub policy: Policy,
     pub topology: Topology,
     pub utilization: f64,
+    /// The bytes of all local copies of the shard.
+    pub local_bytes: u64,
     pub now: AgingTime,
 }
 
@@ -72,6 +75,8 @@ pub(super) struct Engine {
     pub claims: Mutex<Claims>,
     pub touches: Touches,
     pub upload_backoff: UploadBackoff,
+    /// The placement loop is uploading more than one pack.
+    pub has_upload_backlog: AtomicBool,
     /// Touched groups that have payloads without a local copy, with the time of the touch.
     pub nvme_promotions: GroupQueue<AgingTime>,
     /// As `nvme_promotions`, for groups that no client waits for.
@@ -97,6 +102,7 @@ impl Engine {
             claims: Mutex::default(),
             touches: Touches::default(),
             upload_backoff: UploadBackoff::default(),
+            has_upload_backlog: AtomicBool::new(false),
             nvme_promotions: GroupQueue::default(),
             restorations: GroupQueue::default(),
             dram_promotions: GroupQueue::default(),
@@ -120,7 +126,8 @@ impl Engine {
         let (holders, lost_nodes) = (node.list_holders(&self.shard), node.cluster.get_lost_nodes());
         let members = &snapshot.applied.membership.members;
         // A peer reports only its free space, so its used space is taken to be like the leader's.
-        let shard_share_bytes = count_local_bytes(shard.usage) / members.len().max(1) as u64;
+        let local_bytes = count_local_bytes(shard.usage);
+        let shard_share_bytes = local_bytes / members.len().max(1) as u64;
         let used_bytes = node.segments.used_bytes().max(shard_share_bytes).max(1) as f64;
         let mut utilizations = Vec::new();
         for id in members.keys().copied().filter(|id| !lost_nodes.contains_key(id)) {
@@ -155,6 +162,7 @@ impl Engine {
             policy: self.policy.lock().clone(),
             topology,
             utilization: combine_utilizations(utilizations),
+            local_bytes,
             now: node.get_aging_time(),
         })
     }

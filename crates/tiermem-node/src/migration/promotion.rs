@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use tiermem_placement::cost::State;
 use tiermem_placement::dram::{CANDIDATE_ROW_COUNT, compute_residency, select_payloads};
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Decision, PACK_BYTES, Purpose, evaluate_group, split_into_batches};
@@ -62,7 +64,9 @@ impl Engine {
         let mut touch_times = BTreeMap::new();
         for (group, touch_time) in page {
             let Some(record) = self.get_group(&view.rows, &group)? else { continue };
-            let is_admitted = has_space || record.usage.cold_bytes == 0;
+            let is_admitted = record.usage.cold_bytes == 0
+                || view.policy.choose_state(record.logical_bytes, Duration::ZERO, has_space)
+                    != State::Cold;
             let decision = evaluate_group(&view.rows, &group, &record, &view.get_context());
             match self.node.check_index(decision)? {
                 Decision::Migrate(job) if job.purpose == Purpose::Promotion && is_admitted => {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_placement::space::{Pressure, plan_relief};
@@ -126,6 +127,12 @@ impl Engine {
             self.evacuations.wait_for_groups().await;
             // The requests of one round share attempts.
             tokio::time::sleep(TICK).await;
+            // A cooling wave is about to drop many of the copies that compaction would rewrite.
+            let has_space =
+                || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
+            if self.has_upload_backlog.load(Ordering::Relaxed) && has_space() {
+                continue;
+            }
             let requests: BTreeMap<_, _> = self.evacuations.take_all().into_iter().collect();
             match self.evacuate_files(&requests, Purpose::SegmentCompaction).await {
                 Ok(remainder) => {
@@ -186,7 +193,7 @@ impl Engine {
     /// Frees the excess share of all groups, then waits for the space to return, so that the delay
     /// of the holders causes no second round.
     async fn relieve_space(&self) -> Result<bool> {
-        let utilization = self.take_view()?.utilization;
+        let View { utilization, local_bytes: initial_bytes, .. } = self.take_view()?;
         if Pressure::classify(utilization) < Pressure::High {
             return Ok(true);
         }
@@ -210,10 +217,13 @@ impl Engine {
             }
             tokio::task::yield_now().await;
         }
-        let relief_time = Instant::now();
+        let (relief_time, relieved_bytes) = (Instant::now(), self.take_view()?.local_bytes);
         while has_freed_space && relief_time.elapsed() < RECLAIM_DELAY {
             tokio::time::sleep(TICK).await;
-            if self.take_view()?.get_pressure() < Pressure::High {
+            let view = self.take_view()?;
+            // Writers may take the space as fast as it returns.
+            let is_refilled = view.local_bytes > relieved_bytes.midpoint(initial_bytes);
+            if view.get_pressure() < Pressure::High || is_refilled {
                 break;
             }
         }

@@ -8,6 +8,7 @@ mod failures;
 mod grpc;
 mod membership;
 mod migration;
+mod placement;
 mod servers;
 mod support;
 mod up;
