@@ -85,7 +85,7 @@ async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates
         .map(|(id, shard)| (id, &shard.range))
         .collect();
     let command = Command::ReleaseSegments { node: node.id, fence, candidates: candidates.clone() };
-    reach_failpoint(node.id, "Segment.before_release").await;
+    reach_failpoint(node.id, "Segment.before_fence").await;
     let outcomes =
         join_all(required.iter().map(|(id, _)| propose(node, *id, command.clone()))).await;
 

@@ -1,0 +1,14 @@
+//! Scripted runs of the simulation. Each is deterministic, and ends with recovery, a final read of
+//! every group and the history check.
+
+#![cfg(debug_assertions)]
+
+mod breakpoint;
+mod commits;
+mod crashes;
+mod devices;
+mod fixture;
+mod known_faults;
+mod membership;
+mod planted_bugs;
+mod promotions;

@@ -1,0 +1,267 @@
+//! Recovery from the loss of power, disks and machines.
+
+use anyhow::{Context, Result, ensure};
+use tiermem_proto::{ErrorKind, Tier, api};
+use tiermem_verify::simulation::ClusterOptions;
+
+use crate::fixture::{
+    DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+};
+
+const CONTROL_SHARD: u32 = 0;
+
+async fn declare_lost(
+    scenario: &Scenario,
+    via: usize,
+    machines: &[usize],
+    accept_data_loss: bool,
+) -> Result<()> {
+    let names = machines.iter().map(|index| scenario.cluster.get_machine(*index).name()).collect();
+    let request = api::DeclareLostRequest { names, accept_data_loss };
+    Ok(scenario.get_service(via)?.declare_lost(&request).await?)
+}
+
+/// Checks for `seconds` that none of `machines` answers a read. An answer enters the history.
+async fn ensure_unavailable(scenario: &Scenario, machines: &[usize], seconds: u64) -> Result<()> {
+    for _ in 0..seconds {
+        sleep_seconds(1).await;
+        for machine in machines {
+            let client = scenario.connect_directly(*machine)?;
+            let result = scenario.workload.read(&client, 0, None, false).await;
+            ensure!(result.is_err(), "machine {machine} answered without a quorum: {result:?}");
+        }
+    }
+    Ok(())
+}
+
+/// Waits until neither group has a voter on `machine`, and both are healthy.
+async fn wait_for_replacement(scenario: &Scenario, machine: usize) -> Result<()> {
+    let is_replaced = async || {
+        let is_removed = |shard_id| {
+            let leader = scenario.cluster.find_leader(shard_id);
+            let status = leader.and_then(|leader| scenario.get_replica_status(leader, shard_id));
+            status.is_some_and(|status| !status.voter_ids.contains(&(machine as u32 + 1)))
+        };
+        is_removed(CONTROL_SHARD) && is_removed(DATA_SHARD) && scenario.cluster.is_healthy()
+    };
+    wait_until(&format!("machine {machine} is replaced"), 60, is_replaced).await
+}
+
+#[test]
+fn cluster_resumes_after_power_cuts_under_load() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.write_turns().await?;
+        scenario.move_group(3, Tier::Archive).await?;
+        (0..3).for_each(|_| scenario.spawn_load());
+        for _ in 0..3 {
+            sleep_seconds(1).await;
+            (0..5).for_each(|index| scenario.cluster.power_off(index));
+            scenario.wait_until_healthy().await?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn power_cut_with_two_destroyed_machines_waits_for_declare_lost() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+        let (destroyed, survivors) = ([scenario.find_leader()?, followers[0]], &followers[1..]);
+        scenario.write_turns().await?;
+        (0..5).for_each(|index| cluster.power_off(index));
+        destroyed.iter().for_each(|index| cluster.destroy(*index));
+        cluster.heal();
+        ensure_unavailable(scenario, survivors, 20).await?;
+        declare_lost(scenario, survivors[0], &destroyed[..1], false).await?;
+        ensure_unavailable(scenario, survivors, 5).await?;
+        declare_lost(scenario, survivors[0], &destroyed[1..], false).await?;
+        scenario.read(0).await?;
+        scenario.write_turns().await?;
+        destroyed.iter().for_each(|_| drop(cluster.add_machine()));
+        Ok(())
+    })
+}
+
+#[test]
+fn three_destroyed_machines_need_accept_data_loss() -> Result<()> {
+    for has_power_cut in [false, true] {
+        run_script(async |scenario| {
+            let cluster = &scenario.cluster;
+            scenario.write_turn(1).await?;
+            scenario.move_group(1, Tier::Archive).await?;
+            scenario.write_turn(0).await?;
+            sleep_seconds(1).await;
+            let destroyed = Vec::from_iter(scenario.list_holders(0));
+            let survivors: Vec<_> = (0..5).filter(|index| !destroyed.contains(index)).collect();
+            cluster.accept_payload_loss();
+            destroyed.iter().for_each(|index| cluster.destroy(*index));
+            if has_power_cut {
+                survivors.iter().for_each(|index| cluster.power_off(*index));
+            }
+            cluster.heal();
+            ensure_unavailable(scenario, &survivors, 5).await?;
+            let result = declare_lost(scenario, survivors[0], &destroyed, false).await;
+            let error = result.err().context("three machines were declared lost")?;
+            ensure!(error.to_string().contains("--accept-data-loss"), "error: {error}");
+            ensure_unavailable(scenario, &survivors, 5).await?;
+            declare_lost(scenario, survivors[0], &destroyed, true).await?;
+            scenario.read(1).await?;
+            destroyed.iter().for_each(|_| drop(cluster.add_machine()));
+            scenario.write_turn(2).await?;
+            let client = scenario.connect_directly(scenario.find_leader()?)?;
+            let result = scenario.workload.read(&client, 0, None, false).await;
+            let error = result.err().context("a group without copies was read")?;
+            ensure!(error.message.contains("no copy of the data"), "error: {error}");
+            scenario.delete_group(0).await
+        })
+        .with_context(|| format!("has_power_cut={has_power_cut}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn destroyed_leader_is_replaced_by_a_spare_without_an_operator() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.cluster.add_machine();
+        scenario.write_turns().await?;
+        scenario.spawn_load();
+        let leader = scenario.find_leader()?;
+        scenario.cluster.destroy(leader);
+        wait_for_replacement(scenario, leader).await?;
+        ensure!((0..4).all(|group| !scenario.list_holders(group).contains(&leader)));
+        Ok(())
+    })
+}
+
+#[test]
+fn all_founding_voters_are_replaced_without_an_operator() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.write_turns().await?;
+        scenario.spawn_load();
+        for machines in [&[0, 1][..], &[2, 3], &[4]] {
+            for machine in machines {
+                scenario.cluster.destroy(*machine);
+                scenario.cluster.add_machine();
+            }
+            for machine in machines {
+                wait_for_replacement(scenario, *machine).await?;
+            }
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn nodes_with_empty_disks_catch_up() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.write_turns().await?;
+        scenario.spawn_load();
+        for machines in [[0, 1], [2, 3], [4, 0]] {
+            machines.iter().for_each(|index| scenario.cluster.wipe(*index));
+            scenario.wait_until_healthy().await?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn nodes_with_an_image_from_their_latest_boot_catch_up() -> Result<()> {
+    run_script(async |scenario| {
+        let machines = [scenario.find_leader()?, scenario.list_followers()?[0]];
+        scenario.write_turns().await?;
+        let images = machines.map(|index| scenario.cluster.capture_image(index));
+        // These commits extend the segments that the images hold.
+        scenario.write_turns().await?;
+        scenario.spawn_load();
+        for (index, image) in machines.iter().zip(&images) {
+            scenario.cluster.restore_image(*index, image);
+        }
+        Ok(())
+    })
+}
+
+/// One of the three replicas that acknowledged a commit returns without it, beside the other two.
+pub async fn roll_back_into_minority(scenario: &Scenario) -> Result<()> {
+    let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+    scenario.write_turn(0).await?;
+    sleep_seconds(1).await;
+    cluster.partition(&followers[..2]);
+    let image = cluster.capture_image(followers[2]);
+    scenario.write_turn(0).await?;
+    cluster.restore_image(followers[2], &image);
+    cluster.partition(&followers[..3]);
+    cluster.power_on(followers[2]);
+    sleep_seconds(3).await;
+    ensure_unavailable(scenario, &followers[..3], 5).await
+}
+
+#[test]
+fn rolled_back_replica_forms_no_quorum_with_the_minority() -> Result<()> {
+    run_script(roll_back_into_minority)
+}
+
+#[test]
+fn removed_replicas_cannot_revive_an_old_configuration() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_turns().await?;
+        for machine in 0..3 {
+            cluster.add_machine();
+            cluster.power_off(machine);
+            wait_for_replacement(scenario, machine).await?;
+            scenario.write_turns().await?;
+        }
+        // First a majority of the first configuration meets, then all of it.
+        for side in [&[0, 1, 2][..], &[0, 1, 2, 3, 4]] {
+            cluster.partition(side);
+            side.iter().for_each(|index| cluster.power_on(*index));
+            sleep_seconds(2).await;
+            ensure_unavailable(scenario, side, 5).await?;
+            scenario.write_turn(0).await?;
+        }
+        scenario.wait_until_healthy().await?;
+        let are_removed =
+            async || (0..3).all(|index| scenario.get_replica_status(index, DATA_SHARD).is_none());
+        wait_until("the removed replicas delete themselves", 30, are_removed).await
+    })
+}
+
+#[test]
+fn drain_empties_the_leader_under_load() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, leader) = (&scenario.cluster, scenario.find_leader()?);
+        let (service, name) = (scenario.get_service(leader)?, cluster.get_machine(leader).name());
+        scenario.write_turns().await?;
+        scenario.move_group(3, Tier::Archive).await?;
+        scenario.move_group(3, Tier::Nvme).await?;
+        let error = service.drain(&name).await.err().context("four nodes would remain")?;
+        ensure!(error.kind() == ErrorKind::InvalidArgument, "error: {error}");
+        cluster.add_machine();
+        scenario.spawn_load();
+        sleep_seconds(2).await;
+        service.drain(&name).await?;
+        let is_drained = async || service.get_node_status().state == "drained";
+        wait_until("the node is drained", 60, is_drained).await?;
+        cluster.destroy(leader);
+        ensure!(cluster.is_healthy(), "the drained node still held a copy or a vote");
+        Ok(())
+    })
+}
+
+#[test]
+fn data_path_works_while_the_control_group_is_down() -> Result<()> {
+    let options = ClusterOptions { node_count: 6, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        // The control group is on the machines 0 to 4, and the data shard on 1 to 5.
+        scenario.write_turns().await?;
+        (0..3).for_each(|index| scenario.cluster.power_off(index));
+        sleep_seconds(10).await;
+        ensure!(scenario.cluster.find_leader(CONTROL_SHARD).is_none(), "the control group is up");
+        scenario.write_turns().await?;
+        for tier in [Tier::Archive, Tier::Nvme, Tier::Dram] {
+            scenario.move_group(0, tier).await?;
+            scenario.read(0).await?;
+        }
+        Ok(())
+    })
+}
