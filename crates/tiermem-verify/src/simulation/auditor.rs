@@ -32,6 +32,8 @@ pub(super) struct Auditor {
     missing_counts: BTreeMap<ShardId, usize>,
     deletion_count: u64,
     is_invalid: bool,
+    /// Faults exceed the guarantees, so a payload may have lost all its copies.
+    pub is_loss_accepted: bool,
 }
 
 impl Auditor {
@@ -113,7 +115,11 @@ impl Auditor {
                     ensure!(is_excused, "the copy {location:?} is not durable: {}", describe());
                     missing_count += 1;
                 }
-                ensure!(intact_count > 0, "no copy is left: {}", describe());
+                ensure!(
+                    intact_count > 0 || self.is_loss_accepted,
+                    "no copy is left: {}",
+                    describe()
+                );
                 let holders: BTreeSet<_> = payload.locations.iter().map(Location::holder).collect();
                 let has_copies = holders.contains(&None) || holders.len() >= REQUIRED_COPY_COUNT;
                 ensure!(has_copies, "too few copies: {}", describe());

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
+use futures::FutureExt;
+use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -14,6 +16,7 @@ use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_node::{Environment, NodeOptions, NodeService};
 use tiermem_proto::{BootId, Location, NodeId, api};
+use tiermem_storage::pack::format_pack_path;
 use tiermem_storage::{StorageError, Tasks};
 use tokio::time::Instant;
 
@@ -291,6 +294,26 @@ impl Cluster {
         tracing::info!(index, ?location, "flipping a bit");
         self.auditor.lock().excuse_file(location.file);
         self.get_machine(index).get_storage().disk.flip_bit(location);
+    }
+
+    /// Inverts one stored bit of the archive copy at `location`.
+    pub fn flip_pack_bit(&self, location: Location) -> Result<()> {
+        let pack = location.pack().context("the location is not in the archive")?;
+        let (objects, path) =
+            (self.archive.objects(), format_pack_path(self.get_cluster_id(), pack));
+        self.auditor.lock().excuse_file(location.file);
+        let rewrite = async {
+            let mut data = objects.get(&path).await?.bytes().await?.to_vec();
+            data[location.offset as usize] ^= 1;
+            objects.put(&path, data.into()).await
+        };
+        rewrite.now_or_never().context("the archive in memory never waits")??;
+        Ok(())
+    }
+
+    /// Lets the audit pass when faults have destroyed every copy of a payload.
+    pub fn accept_payload_loss(&self) {
+        self.auditor.lock().is_loss_accepted = true;
     }
 
     /// Loses all messages between `side` and the other machines, in both directions.

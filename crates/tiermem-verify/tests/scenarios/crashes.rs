@@ -149,7 +149,9 @@ async fn crash_at_step(
     let other = candidates.find(|index| *index != hit.machine).context("no other machine")?;
     match crash {
         Crash::PowerLoss => cluster.power_off(hit.machine),
-        Crash::DoublePowerLoss => [hit.machine, other].into_iter().for_each(|i| cluster.power_off(i)),
+        Crash::DoublePowerLoss => {
+            [hit.machine, other].into_iter().for_each(|i| cluster.power_off(i))
+        }
         // The repair follows the loss of a disk, which counts as the first of the two.
         Crash::DoubleDiskLoss if operation == Operation::Repair => cluster.wipe(hit.machine),
         Crash::DoubleDiskLoss => [hit.machine, other].into_iter().for_each(|i| cluster.wipe(i)),

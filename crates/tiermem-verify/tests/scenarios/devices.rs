@@ -186,7 +186,9 @@ fn only_cold_reads_and_demotions_fail_while_the_archive_is_down_or_hangs() -> Re
         run_script(async |scenario| {
             let faults = ArchiveFaults { error_rate, hang_rate, ..Default::default() };
             let errors = run_with_archive_faults(scenario, faults).await?;
-            errors.into_iter().try_for_each(|error| ensure_archive_error(error, ErrorKind::Unavailable))
+            errors
+                .into_iter()
+                .try_for_each(|error| ensure_archive_error(error, ErrorKind::Unavailable))
         })
         .with_context(|| format!("error_rate={error_rate}, hang_rate={hang_rate}"))?;
     }

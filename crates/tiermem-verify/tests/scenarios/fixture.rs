@@ -213,7 +213,9 @@ impl Scenario {
     /// Starts random commits and reads, which continue until the end of the scenario.
     pub fn spawn_load(&self) {
         let seed = self.cluster.draw_seed();
-        self.spawn_client(|workload, client| async move { workload.run_client(&client, seed).await });
+        self.spawn_client(
+            |workload, client| async move { workload.run_client(&client, seed).await },
+        );
     }
 
     pub async fn join_tasks(&self) -> Result<()> {
@@ -290,7 +292,10 @@ pub struct DirectClient(Arc<NodeService>);
 
 #[async_trait]
 impl Store for DirectClient {
-    async fn commit(&self, request: api::CommitRequest) -> tiermem_proto::Result<api::CommitResponse> {
+    async fn commit(
+        &self,
+        request: api::CommitRequest,
+    ) -> tiermem_proto::Result<api::CommitResponse> {
         self.0.commit(&request).await
     }
 

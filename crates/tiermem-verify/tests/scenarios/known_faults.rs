@@ -9,7 +9,8 @@ use tiermem_verify::history::CommitOutcome;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
 
 use crate::fixture::{
-    DATA_SHARD, GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+    DATA_SHARD, GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds,
+    wait_until,
 };
 
 fn count_list_requests(scenario: &Scenario, machine: usize) -> Result<u64> {
@@ -201,7 +202,8 @@ fn bit_errors_on_one_node_lose_no_acknowledged_write() -> Result<()> {
             let (cluster, leader) = (&scenario.cluster, scenario.find_leader()?);
             scenario.write_turns().await?;
             let locations = (0..4).flat_map(|group| scenario.list_locations(group));
-            let is_on_leader = |copy: &Location| copy.holder().is_some_and(|id| id.0 as usize == leader + 1);
+            let is_on_leader =
+                |copy: &Location| copy.holder().is_some_and(|id| id.0 as usize == leader + 1);
             locations.filter(is_on_leader).for_each(|location| cluster.flip_bit(leader, location));
             ensure!(!cluster.is_healthy(), "no copy was damaged");
             if is_metadata_corrupt {
