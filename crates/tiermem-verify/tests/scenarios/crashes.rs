@@ -194,8 +194,6 @@ macro_rules! define_crash_tests {
             before_cutover: concat!(stringify!($operation), ".before_cutover"),
             during_cutover: concat!(stringify!($operation), ".before_cutover>Log.after_write"),
             after_cutover: concat!(stringify!($operation), ".after_cutover"),
-            before_release: concat!(stringify!($operation), ".before_release"),
-            after_release: concat!(stringify!($operation), ".after_release"),
             $($name: $step),*
         });
     };
@@ -221,26 +219,39 @@ define_crash_tests!(commit, Commit, {
     before_reply: "Commit.before_reply",
 });
 define_crash_tests!(explicit_move, migration Move, {
+    before_release: "Move.before_release",
+    after_release: "Move.after_release",
     after_first_catch_up: "Move.after_copy>Move.after_copy",
     after_second_catch_up: "Move.after_copy>Move.after_copy>Move.after_copy",
 });
 define_crash_tests!(demotion, migration Demotion, {
+    before_release: "Demotion.before_release",
+    after_release: "Demotion.after_release",
     before_segment_fence: "Segment.before_fence",
     before_segment_delete: "Segment.before_delete",
     after_segment_delete: "Segment.after_delete",
 });
-define_crash_tests!(promotion, migration Promotion, { after_holder_write: "Holder.after_write" });
+define_crash_tests!(promotion, migration Promotion, {
+    before_release: "Promotion.before_release",
+    after_release: "Promotion.after_release",
+    after_holder_write: "Holder.after_write",
+});
 define_crash_tests!(dram_promotion, DramPromotion, {
     before_load: "Dram.before_load",
     after_load: "Dram.after_load",
     after_insert: "Dram.after_insert",
 });
-define_crash_tests!(repair, migration Repair, { after_holder_copy: "Holder.after_copy" });
+define_crash_tests!(repair, migration Repair, {
+    before_release: "Repair.before_release",
+    after_release: "Repair.after_release",
+    after_holder_copy: "Holder.after_copy",
+});
 define_crash_tests!(space_relief, SpaceRelief, {
     after_copy: "SpaceRelief.after_copy",
     during_cutover: "SpaceRelief.before_cutover>Log.after_write",
     after_cutover: "SpaceRelief.after_cutover",
 });
+// A compacted copy replaces the old one as it is staged, so a compaction has no release entry.
 define_crash_tests!(segment_compaction, migration SegmentCompaction, {
     after_holder_copy: "Holder.after_copy",
 });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
-use tiermem_proto::{ErrorKind, Location, Tier, api};
+use tiermem_proto::{ErrorKind, Location, NodeId, Tier, api};
 use tiermem_verify::history::CommitOutcome;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
 use tiermem_verify::workload::Store;
@@ -65,6 +65,28 @@ fn corrupt_warm_copy_is_repaired_from_the_pack() -> Result<()> {
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn bit_flip_in_an_open_segment_blocks_neither_commits_nor_repair() -> Result<()> {
+    run_script(async |scenario| {
+        let leader = scenario.find_leader()?;
+        scenario.commit(0, scenario.build_append()).await?;
+        scenario.move_group(0, Tier::Nvme).await?;
+        let is_on_leader = |copy: &Location| copy.holder() == Some(NodeId(leader as u32 + 1));
+        let location = scenario.list_locations(0).into_iter().find(is_on_leader);
+        let location = location.context("the leader has no copy")?;
+        scenario.cluster.flip_bit(leader, location);
+        // The segment keeps a reference while the repair waits.
+        let breakpoint = scenario.breakpoints.set("Repair.before_begin");
+        scenario.read(0).await?;
+        let hit = breakpoint.wait_for_hit().await?;
+        let client = scenario.connect_directly(leader)?;
+        let outcome = scenario.workload.commit(&client, 1, scenario.build_append()).await;
+        ensure!(matches!(outcome, CommitOutcome::Applied { .. }), "outcome: {outcome:?}");
+        drop(hit);
+        wait_for_repair(scenario, location).await
+    })
 }
 
 #[test]

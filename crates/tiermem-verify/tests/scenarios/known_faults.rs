@@ -183,7 +183,9 @@ fn space_rule_and_age_rule_do_not_undo_each_other() -> Result<()> {
                 matches!(outcome, CommitOutcome::Applied { .. })
             };
             wait_until("space relief makes room for a commit", 60, is_applied).await?;
+eprintln!("TRACE {group} {:?} {:?} {:?}", scenario.cluster.get_elapsed_time(), scenario.cluster.collect_statuses().iter().map(|s| s.nvme_bytes>>10).collect::<Vec<_>>(), scenario.get_replica_status(1,1).map(|s| (s.fresh_bytes>>10,s.warm_bytes>>10,s.cold_bytes>>10)));
         }
+for _ in 0..20 { sleep_seconds(3).await; eprintln!("TRACE {:?} {:?} {:?}", scenario.cluster.get_elapsed_time(), scenario.cluster.collect_statuses().iter().map(|s| s.nvme_bytes>>10).collect::<Vec<_>>(), scenario.get_replica_status(1,1).map(|s| (s.fresh_bytes>>10,s.warm_bytes>>10,s.cold_bytes>>10)));}
         sleep_seconds(120).await;
         let mut move_counts = Vec::new();
         for group in 0..GROUP_COUNT {
