@@ -234,7 +234,12 @@ impl SegmentStore {
             }
             Ok(payloads)
         };
-        self.finish_read(segment, read_extents.await)
+        let result = self.finish_read(segment, read_extents.await);
+        // Shards accept no new reference to a damaged segment, so it must take no further write.
+        if matches!(result, Err(StorageError::Corrupt(_))) && self.get_summary(segment)?.is_open {
+            self.seal_open_segments().await?;
+        }
+        result
     }
 
     /// Lists all segments in ID order.
