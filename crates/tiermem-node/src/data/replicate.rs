@@ -86,6 +86,17 @@ impl Node {
         let bytes = measure_writes(writes);
         let mut holders = self.list_holders(shard);
         holders.retain(|holder| !excluded.contains(holder));
+        // The copies of a commit that is then refused would take the space that relief frees.
+        let has_space = |holder: &&NodeId| self.get_peer_health(**holder).available_bytes >= bytes;
+        let spacious_count = holders.iter().filter(has_space).count();
+        if spacious_count < copy_count && holders.len() >= copy_count {
+            let message = format!(
+                "the NVMe tier is full: {spacious_count} nodes of shard {} have \
+                 required_bytes={bytes}, but the write needs {copy_count}",
+                shard.id
+            );
+            return Err(Error::new(ErrorKind::TierFull, message));
+        }
         // The leader keeps a copy for its reads, and the others share the rest evenly.
         holders.sort_by_cached_key(|holder| {
             let health = self.get_peer_health(*holder);
