@@ -11,7 +11,7 @@ use tiermem_verify::workload::Store;
 
 use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
 
-/// Gives group 0 one payload with a local copy and an archive copy, and returns these and the holder.
+/// Gives group 0 one warm payload. Returns its local copy, its archive copy and its holder.
 async fn create_warm_payload(scenario: &Scenario) -> Result<(Location, Location, usize)> {
     scenario.commit(0, scenario.build_append()).await?;
     scenario.move_group(0, Tier::Archive).await?;

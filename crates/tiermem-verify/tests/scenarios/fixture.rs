@@ -44,11 +44,14 @@ pub fn run_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<(
 
 /// Runs `script`, then ends all faults and checks the redundancy, a new commit and the history.
 pub fn run_script_with_options(
-    options: ClusterOptions,
+    mut options: ClusterOptions,
     script: impl AsyncFnOnce(&Scenario) -> Result<()>,
 ) -> Result<()> {
     let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
     let _ = subscriber.without_time().with_test_writer().try_init();
+    if let Ok(offset) = std::env::var("TIERMEM_SEED_OFFSET") {
+        options.seed += offset.parse::<u64>().context("TIERMEM_SEED_OFFSET is not a number")?;
+    }
     run_scenario(options, async |cluster| {
         let scenario = Scenario {
             workload: Arc::new(Workload::new(WorkloadOptions {

@@ -183,15 +183,22 @@ fn space_rule_and_age_rule_do_not_undo_each_other() -> Result<()> {
                 matches!(outcome, CommitOutcome::Applied { .. })
             };
             wait_until("space relief makes room for a commit", 60, is_applied).await?;
-eprintln!("TRACE {group} {:?} {:?} {:?}", scenario.cluster.get_elapsed_time(), scenario.cluster.collect_statuses().iter().map(|s| s.nvme_bytes>>10).collect::<Vec<_>>(), scenario.get_replica_status(1,1).map(|s| (s.fresh_bytes>>10,s.warm_bytes>>10,s.cold_bytes>>10)));
         }
-for _ in 0..20 { sleep_seconds(3).await; eprintln!("TRACE {:?} {:?} {:?}", scenario.cluster.get_elapsed_time(), scenario.cluster.collect_statuses().iter().map(|s| s.nvme_bytes>>10).collect::<Vec<_>>(), scenario.get_replica_status(1,1).map(|s| (s.fresh_bytes>>10,s.warm_bytes>>10,s.cold_bytes>>10)));}
+        let list_move_counts = async || {
+            let mut move_counts = Vec::new();
+            for group in 0..GROUP_COUNT {
+                move_counts.push(scenario.stat_group(group).await?.archive_move_count);
+            }
+            anyhow::Ok(move_counts)
+        };
+        // A group may return once, if the tier is less than half full after the last commit.
+        sleep_seconds(30).await;
+        let move_counts = list_move_counts().await?;
+        let is_bounded = move_counts.contains(&1) && move_counts.iter().all(|count| *count <= 2);
+        ensure!(is_bounded, "archive_move_count: {move_counts:?}");
+        // Two weeks of aging time exceed every residency, and demote nothing by age.
         sleep_seconds(120).await;
-        let mut move_counts = Vec::new();
-        for group in 0..GROUP_COUNT {
-            move_counts.push(scenario.stat_group(group).await?.archive_move_count);
-        }
-        ensure!(move_counts.iter().max() == Some(&1), "archive_move_count: {move_counts:?}");
+        ensure!(list_move_counts().await? == move_counts, "groups keep changing their tier");
         Ok(())
     })
 }

@@ -1,5 +1,8 @@
 //! Scripted runs of the simulation. Each is deterministic, and ends with recovery, a final read of
 //! every group and the history check.
+//!
+//! `TIERMEM_SEED_OFFSET=N` runs the scripts with other latencies, holders and torn writes, and
+//! `RUST_LOG=debug` prints the events of a failed one.
 
 #![cfg(debug_assertions)]
 

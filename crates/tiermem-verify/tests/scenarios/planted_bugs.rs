@@ -3,28 +3,43 @@
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::Tier;
 use tiermem_proto::fault::{self, Bug};
+use tiermem_verify::simulation::run_seed;
 
 use crate::fixture::{Scenario, run_script};
 use crate::promotions::Change;
 use crate::{commits, known_faults, membership, promotions};
 
-/// Checks that `run_checks` passes, and with `bug` fails with a message that contains `expected`.
-fn check_detection(bug: Bug, expected: &str, run_checks: impl Fn() -> Result<()>) -> Result<()> {
-    run_checks().context("the checks fail without the bug")?;
+/// The rarest bug fails about one seed in twenty. Any change of the code changes which ones.
+const MAX_SEED_COUNT: u64 = 256;
+
+/// Runs `run_checks` with `bug`, and returns the message of its failure.
+fn run_with_bug<T>(bug: Bug, run_checks: impl FnOnce() -> Result<T>) -> Option<String> {
     fault::plant(Some(bug));
     let result = run_checks();
     fault::plant(None);
-    let message = format!("{:#}", result.err().with_context(|| format!("{bug:?} was not caught"))?);
-    ensure!(message.contains(expected), "expected {expected:?} in: {message}");
-    Ok(())
+    result.err().map(|error| format!("{error:#}"))
 }
 
+/// Checks that `script` passes, and with `bug` fails with a message that contains `expected`.
 fn check_script(
     bug: Bug,
     expected: &str,
     script: impl AsyncFn(&Scenario) -> Result<()>,
 ) -> Result<()> {
-    check_detection(bug, expected, || run_script(&script))
+    run_script(&script).context("the script fails without the bug")?;
+    let message = run_with_bug(bug, || run_script(&script));
+    let message = message.with_context(|| format!("{bug:?} was not caught"))?;
+    ensure!(message.contains(expected), "expected {expected:?} in: {message}");
+    Ok(())
+}
+
+/// Finds the first seed that fails with `expected` under `bug`, and checks that it passes without.
+fn check_seeds(bug: Bug, expected: &str) -> Result<()> {
+    let is_caught =
+        |seed: &u64| run_with_bug(bug, || run_seed(*seed)).is_some_and(|m| m.contains(expected));
+    let seed = (0..MAX_SEED_COUNT).find(is_caught);
+    let seed = seed.with_context(|| format!("none of {MAX_SEED_COUNT} seeds caught {bug:?}"))?;
+    run_seed(seed).with_context(|| format!("seed {seed} fails without the bug")).map(drop)
 }
 
 #[test]
@@ -37,6 +52,7 @@ fn script_catches_skipped_fsync() -> Result<()> {
     check_script(Bug::SkippedFsync, "is not durable", Scenario::write_turns)
 }
 
+/// Random runs miss this bug: it changes only the placement, which no history records.
 #[test]
 fn script_catches_unchecked_epoch() -> Result<()> {
     check_script(Bug::UncheckedEpoch, "fenced attempt took effect", promotions::overtake_promotion)
@@ -68,4 +84,39 @@ fn script_catches_vote_after_restart() -> Result<()> {
 #[test]
 fn script_catches_no_deduplication() -> Result<()> {
     check_script(Bug::NoDeduplication, "P3 exactly-once appends", commits::lose_reply)
+}
+
+#[test]
+fn random_runs_catch_two_copies() -> Result<()> {
+    check_seeds(Bug::TwoCopies, "too few copies")
+}
+
+#[test]
+fn random_runs_catch_skipped_fsync() -> Result<()> {
+    check_seeds(Bug::SkippedFsync, "is not durable")
+}
+
+#[test]
+fn random_runs_catch_early_release() -> Result<()> {
+    check_seeds(Bug::EarlyRelease, "is not durable")
+}
+
+#[test]
+fn random_runs_catch_unconfirmed_read() -> Result<()> {
+    check_seeds(Bug::UnconfirmedRead, "P2 no stale reads")
+}
+
+#[test]
+fn random_runs_catch_dram_keyed_by_name() -> Result<()> {
+    check_seeds(Bug::DramKeyedByName, "P4 whole-group snapshots")
+}
+
+#[test]
+fn random_runs_catch_vote_after_restart() -> Result<()> {
+    check_seeds(Bug::VoteAfterRestart, "in the terms")
+}
+
+#[test]
+fn random_runs_catch_no_deduplication() -> Result<()> {
+    check_seeds(Bug::NoDeduplication, "P3 exactly-once appends")
 }
