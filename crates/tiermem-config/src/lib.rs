@@ -1,6 +1,7 @@
 //! The configuration file of tiermem. Every key is optional, and an unknown key is an error.
 
 mod file;
+mod scheduler;
 mod validation;
 
 use std::time::Duration;
@@ -9,6 +10,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 pub use file::ConfigError;
+pub use scheduler::{SchedulerConfig, SchedulerMode};
 
 /// The whole file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub struct Config {
     pub archive: ArchiveConfig,
     /// Placement.
     pub policy: PolicyConfig,
+    /// The pacing of background work.
+    pub scheduler: SchedulerConfig,
     /// Prices in US dollars.
     pub prices: Prices,
     /// Replication and failure handling.

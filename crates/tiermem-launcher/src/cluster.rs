@@ -1,6 +1,7 @@
 //! The life cycle of a local cluster.
 
 use std::net::TcpListener;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
 
@@ -56,7 +57,7 @@ impl LocalCluster {
         let directory = Directory::open(options.data_directory.as_deref())?;
         directory.remove_manifest()?;
         let mut layout = directory.read_layout()?;
-        let config = match options.config.take() {
+        let mut config = match options.config.take() {
             Some(config) => config,
             None if layout.phase == Phase::Created => Config::default(),
             None => Config::load(directory.path().join(CONFIG_FILE))?,
@@ -70,6 +71,8 @@ impl LocalCluster {
         }
         check_compatibility(&layout, &options, &config)?;
         let node_count = options.node_count.unwrap_or(layout.node_ports.len().max(MIN_NODE_COUNT));
+        let shared_count = NonZeroU32::new(node_count as u32);
+        config.scheduler.nodes_per_disk = config.scheduler.nodes_per_disk.or(shared_count);
         let (nodes, reservations) = (Vec::new(), Vec::new());
         let mut cluster =
             Self { nodes, archive: None, reservations, directory, layout, options, config };

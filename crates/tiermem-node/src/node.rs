@@ -78,6 +78,7 @@ impl Node {
         let segment_options = SegmentOptions { node: id, boot, capacity_bytes };
         let segments =
             SegmentStore::open(environment.disk.clone(), segment_options, &tasks).await?;
+        segments.scheduler().apply_config(&config.scheduler);
         let (inbox, receiver) = tokio::sync::mpsc::unbounded_channel();
         let seed = std::array::from_fn(|index| boot.0[index % boot.0.len()]);
         let node = Arc::new(Self {

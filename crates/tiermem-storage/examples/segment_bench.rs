@@ -11,6 +11,7 @@ use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use futures::future::try_join_all;
 use rand::Rng;
+use tiermem_config::{SchedulerConfig, SchedulerMode};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{AgingTime, BootId, GroupKey, NodeId, PayloadId};
 use tiermem_storage::disk::DirectDisk;
@@ -155,7 +156,9 @@ async fn measure_flood(
     let checksum = small.payload.checksum;
     let mut locations = Vec::new();
     for store in stores {
-        store.scheduler().set_enabled(!arguments.no_scheduler);
+        let mode =
+            if arguments.no_scheduler { SchedulerMode::Off } else { SchedulerMode::Feedback };
+        store.scheduler().apply_config(&SchedulerConfig { mode, ..SchedulerConfig::default() });
         locations.push(store.write(vec![small.clone(); 4096], Priority::Foreground).await?);
         store.seal_open_segments().await?;
     }

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tiermem_config::{SchedulerConfig, SchedulerMode};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -76,7 +77,7 @@ pub struct Scheduler {
 type Rank = (Instant, u64);
 
 struct State {
-    is_enabled: bool,
+    mode: SchedulerMode,
     controller: RateController,
     waiters: BTreeMap<Rank, Arc<Notify>>,
     arrival_count: u64,
@@ -95,7 +96,7 @@ impl Default for Scheduler {
     fn default() -> Self {
         let now = Instant::now();
         let state = State {
-            is_enabled: true,
+            mode: SchedulerMode::Feedback,
             controller: RateController::new(now),
             waiters: BTreeMap::new(),
             arrival_count: 0,
@@ -124,12 +125,11 @@ impl Scheduler {
         self.state.lock().controller.record_latency(class, latency, Instant::now());
     }
 
-    /// Turns admission control on or off. It is on by default. Off, background work runs as fast
-    /// as it can and foreground p99 suffers, so turn it off only to measure that; see
-    /// `journal/io-scheduler.md`.
-    pub fn set_enabled(&self, is_enabled: bool) {
+    /// Selects the mode, and this node's share of the rate.
+    pub fn apply_config(&self, config: &SchedulerConfig) {
         let mut state = self.state.lock();
-        state.is_enabled = is_enabled;
+        state.mode = config.mode;
+        state.controller.apply_config(config);
         state.notify_first_waiter();
     }
 
@@ -184,12 +184,13 @@ impl Scheduler {
 
 impl State {
     fn try_admit(&mut self, rank: Rank, bytes: u64, in_flight_bytes: u64) -> Decision {
-        if self.is_enabled && self.waiters.keys().next() != Some(&rank) {
+        let is_enabled = self.mode != SchedulerMode::Off;
+        if is_enabled && self.waiters.keys().next() != Some(&rank) {
             return Decision::WaitForNotification;
         }
         let now = Instant::now();
         let (rate, in_flight_limit) = match self.controller.get_admission(now) {
-            _ if !self.is_enabled => (None, u64::MAX),
+            _ if !is_enabled => (None, u64::MAX),
             Admission::Unlimited => (None, IDLE_IN_FLIGHT_BYTES),
             Admission::Limited { bytes_per_second } => (Some(bytes_per_second), CHUNK_BYTES),
             Admission::Paused => return Decision::WaitUntil(now + MAX_SLEEP),

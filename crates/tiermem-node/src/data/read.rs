@@ -8,7 +8,8 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, DEFAULT_TENANT, Error, GroupKey, PayloadId, Result, api, limits};
 use tiermem_shard::query::{self, Slice};
-use tiermem_storage::scheduler::Priority;
+use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
+use tokio::time::Instant;
 
 use super::group::get_serving_tier;
 use super::pins::Pin;
@@ -58,6 +59,7 @@ async fn read(
     may_stream: bool,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
     limits::validate_read(request)?;
+    let start_time = Instant::now();
     let group = GroupKey::new(DEFAULT_TENANT, &request.namespace, &request.group);
     let shard = node.find_led_shard(&group)?;
     let touch_time = (!request.no_touch).then(|| node.get_aging_time());
@@ -86,7 +88,15 @@ async fn read(
         }
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;
+        // The latency of other reads depends on their size or on the archive, not on interference.
+        let is_latency_signal = data_bytes <= CHUNK_BYTES
+            && !slices.iter().any(|slice| migration::is_only_in_archive(&slice.payload));
         if let Some(parts) = reader.fetch(slices).await? {
+            if is_latency_signal {
+                node.segments
+                    .scheduler()
+                    .record_latency(LatencyClass::Request, start_time.elapsed());
+            }
             record_touch(&reader);
             fill_response(&mut response, parts.into());
             return Ok((response, None));

@@ -72,7 +72,7 @@ pub(crate) fn is_cached_on_read(payload: &PayloadRecord) -> bool {
     is_cacheable(payload.kind, payload.size) || is_only_in_archive(payload)
 }
 
-fn is_only_in_archive(payload: &PayloadRecord) -> bool {
+pub(crate) fn is_only_in_archive(payload: &PayloadRecord) -> bool {
     payload.locations.iter().all(|location| location.pack().is_some())
 }
 

@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tiermem_config::{SchedulerConfig, SchedulerMode};
 use tokio::time::Instant;
 
 const MIN_WINDOW: Duration = Duration::from_millis(100);
@@ -27,8 +28,8 @@ const MAX_WINDOW_SAMPLE_COUNT: usize = 128;
 const GAIN: f64 = 0.15;
 /// Limits the decrease after one window, because many latency spikes have other causes.
 const MIN_RATE_FACTOR: f64 = 0.75;
-/// The floor, as a fraction of the measured throughput of one background request.
-const FLOOR_FRACTION: f64 = 0.1;
+/// On a slow disk, the floor is this fraction of the measured throughput of one background request.
+const MAX_FLOOR_FRACTION: f64 = 0.5;
 const MIN_FLOOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// A window is quiet if recent background traffic is below this fraction of the floor.
 const QUIET_FRACTION: f64 = 0.25;
@@ -108,7 +109,11 @@ impl ClassState {
 
 pub(super) struct RateController {
     classes: [(LatencyClass, ClassState); 3],
-    /// In bytes per second, as are the next two fields.
+    is_fixed: bool,
+    /// The nodes that share the disk.
+    node_count: f64,
+    /// `scheduler.rate`, in bytes per second, as are the next three fields.
+    disk_rate: f64,
     rate: f64,
     /// The smoothed throughput of one background request.
     request_throughput: f64,
@@ -126,7 +131,10 @@ impl RateController {
         let classes = [LatencyClass::Read, LatencyClass::Write, LatencyClass::Request];
         Self {
             classes: classes.map(|class| (class, ClassState::default())),
-            rate: MIN_FLOOR_BYTES_PER_SECOND,
+            is_fixed: false,
+            node_count: 1.0,
+            disk_rate: SchedulerConfig::default().rate.as_u64() as f64,
+            rate: 0.0,
             request_throughput: 0.0,
             recent_traffic: 0.0,
             window_start: now,
@@ -137,8 +145,19 @@ impl RateController {
         }
     }
 
+    pub fn apply_config(&mut self, config: &SchedulerConfig) {
+        self.is_fixed = config.mode == SchedulerMode::Fixed;
+        self.node_count = config.nodes_per_disk.map_or(1.0, |count| count.get().into());
+        self.disk_rate = config.rate.as_u64() as f64;
+    }
+
     pub fn get_floor(&self) -> f64 {
-        (self.request_throughput * FLOOR_FRACTION).max(MIN_FLOOR_BYTES_PER_SECOND)
+        let (configured_rate, node_count) = (self.disk_rate / self.node_count, self.node_count);
+        let limit = self.request_throughput * MAX_FLOOR_FRACTION / node_count;
+        match self.is_fixed {
+            true => configured_rate,
+            false => configured_rate.min(limit.max(MIN_FLOOR_BYTES_PER_SECOND)),
+        }
     }
 
     pub fn get_rate(&self) -> f64 {
@@ -186,7 +205,7 @@ impl RateController {
         let elapsed = now - self.window_start;
         let sample_count: usize = self.classes.iter().map(|(_, state)| state.sample_count).sum();
         let is_complete = self.is_probing || sample_count >= WINDOW_SAMPLE_COUNT;
-        if elapsed < if is_complete { MIN_WINDOW } else { MAX_WINDOW } {
+        if self.is_fixed || elapsed < if is_complete { MIN_WINDOW } else { MAX_WINDOW } {
             return;
         }
         let seconds = elapsed.as_secs_f64();

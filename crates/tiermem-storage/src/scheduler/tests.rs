@@ -93,7 +93,7 @@ async fn only_background_work_under_load_waits() {
     assert_eq!(run_under_load(scheduler, measure_wait(Priority::Foreground)).await, 0);
     let wait_ms = run_under_load(scheduler, measure_wait(Priority::Repair)).await;
     assert!((400..=1100).contains(&wait_ms), "wait_ms={wait_ms}");
-    scheduler.set_enabled(false);
+    scheduler.apply_config(&SchedulerConfig { mode: SchedulerMode::Off, ..Default::default() });
     assert_eq!(run_under_load(scheduler, measure_wait(Priority::Scrub)).await, 0);
 }
 
