@@ -51,6 +51,23 @@ impl ClusterArguments {
         timeout: Duration,
         benchmark: impl AsyncFnOnce(&Cluster) -> Result<T>,
     ) -> Result<T> {
+        let config = self.config.as_ref().map(Config::load).transpose()?;
+        self.run_with_config(config, timeout, benchmark)
+    }
+
+    /// Loads `--config` for a command that configures the servers itself.
+    pub fn load_local_config(&self) -> Result<Config> {
+        ensure!(self.endpoints.is_none(), "this command starts its own cluster; omit --endpoints");
+        Ok(self.config.as_ref().map(Config::load).transpose()?.unwrap_or_default())
+    }
+
+    /// [`Self::run_with_cluster`] with `config` instead of `--config`.
+    pub fn run_with_config<T>(
+        &self,
+        config: Option<Config>,
+        timeout: Duration,
+        benchmark: impl AsyncFnOnce(&Cluster) -> Result<T>,
+    ) -> Result<T> {
         let server_cpu_count = if self.endpoints.is_some() { Some(0) } else { self.server_cpus };
         let cpus = affinity::assign_cpus(&affinity::list_allowed_cpus()?, server_cpu_count)?;
         affinity::pin_current_thread(&cpus.generator_cpus)?;
@@ -59,7 +76,7 @@ impl ClusterArguments {
             .enable_all()
             .build()?;
         runtime.block_on(async {
-            let mut cluster = run_until_signal(self.open_cluster(&cpus, timeout)).await?;
+            let mut cluster = run_until_signal(self.open_cluster(config, &cpus, timeout)).await?;
             let result = benchmark(&cluster).await;
             if let Some(Err(error)) = cluster.local.as_mut().map(LocalCluster::check_alive) {
                 eprintln!("warning: {error}");
@@ -68,11 +85,16 @@ impl ClusterArguments {
         })
     }
 
-    async fn open_cluster(&self, cpus: &CpuAssignment, timeout: Duration) -> Result<Cluster> {
+    async fn open_cluster(
+        &self,
+        config: Option<Config>,
+        cpus: &CpuAssignment,
+        timeout: Duration,
+    ) -> Result<Cluster> {
         let (endpoints, local) = match &self.endpoints {
             Some(endpoints) => (endpoints.clone(), None),
             None => {
-                let local = LocalCluster::start(self.create_options(cpus)?).await?;
+                let local = LocalCluster::start(self.create_options(config, cpus)?).await?;
                 (local.endpoints().join(","), Some(local))
             }
         };
@@ -83,8 +105,11 @@ impl ClusterArguments {
         Ok(Cluster { client: client.with_timeout(timeout), local, hardware })
     }
 
-    fn create_options(&self, cpus: &CpuAssignment) -> Result<ClusterOptions> {
-        let config = self.config.as_ref().map(Config::load).transpose()?;
+    fn create_options(
+        &self,
+        config: Option<Config>,
+        cpus: &CpuAssignment,
+    ) -> Result<ClusterOptions> {
         let binary = match &self.tiermem_binary {
             Some(binary) => binary.clone(),
             None => std::env::current_exe()?.with_file_name("tiermem"),

@@ -14,6 +14,7 @@ mod replay;
 mod schedule;
 mod tasks;
 mod turn;
+mod wave;
 
 use std::io::Write;
 
@@ -27,6 +28,8 @@ use serde::Serialize;
 pub enum Command {
     /// Measure the throughput and latency of agent turns
     Turn(turn::TurnArguments),
+    /// Measure the latency of recalls during a demotion wave
+    Wave(wave::WaveArguments),
     /// Replay and verify an operation trace
     Replay(replay::ReplayArguments),
 }
@@ -37,6 +40,7 @@ impl Command {
     pub fn run(self, output: &mut dyn Write) -> Result<()> {
         match self {
             Self::Turn(arguments) => turn::run_benchmark(&arguments, output),
+            Self::Wave(arguments) => wave::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),
         }
     }

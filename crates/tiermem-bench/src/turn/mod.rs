@@ -19,11 +19,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use crate::cluster::{self, Cluster, ClusterArguments, run_until_signal};
-use generator::{Load, generate_load};
+pub(crate) use generator::{Load, generate_load};
 use report::TurnReport;
 use store::Store;
-use tiermem_store::TiermemStore;
-use workload::Workload;
+pub(crate) use tiermem_store::TiermemStore;
+pub(crate) use workload::Workload;
 
 /// The options of `turn`.
 #[derive(Debug, clap::Args)]
@@ -56,7 +56,7 @@ pub struct TurnArguments {
     cluster: ClusterArguments,
 }
 
-fn parse_rate(text: &str) -> Result<f64> {
+pub(crate) fn parse_rate(text: &str) -> Result<f64> {
     let rate = text.parse()?;
     ensure!((0.01..=1e7).contains(&rate), "the rate must be between 0.01 and 10,000,000");
     Ok(rate)

@@ -1,7 +1,9 @@
 //! The tiermem driver. Each group has its own namespace, as the conversation of one user has.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bytes::Bytes;
-use tiermem_client::{Client, ErrorKind, Group, Kind, Put};
+use tiermem_client::{Client, ErrorKind, Group, Kind, Put, Tier};
 
 use super::store::{Commit, CommitError, Recall, Store};
 
@@ -12,6 +14,8 @@ const TRACE: &str = "trace";
 /// The groups of one run.
 pub struct TiermemStore {
     groups: Vec<Group>,
+    recall_count: AtomicU64,
+    disk_recall_count: AtomicU64,
 }
 
 impl TiermemStore {
@@ -20,7 +24,13 @@ impl TiermemStore {
     pub fn new(client: &Client, group_count: usize) -> Self {
         let run_id: u64 = rand::random();
         let create_group = |index| client.group(format!("bench-{run_id:016x}-{index}"), "turns");
-        Self { groups: (0..group_count).map(create_group).collect() }
+        let groups = (0..group_count).map(create_group).collect();
+        Self { groups, recall_count: 0.into(), disk_recall_count: 0.into() }
+    }
+
+    /// Counts all recalls, and those of groups whose serving tier was not DRAM.
+    pub fn get_recall_counts(&self) -> (u64, u64) {
+        (self.recall_count.load(Relaxed), self.disk_recall_count.load(Relaxed))
     }
 }
 
@@ -39,6 +49,8 @@ impl Store for TiermemStore {
         let read = self.groups[group_index].read().objects([STATE, VECTOR_PAGE]);
         let read = read.objects(&blob_name).trace_tail(TRACE, record_count as u64);
         let mut snapshot = read.send().await?;
+        self.recall_count.fetch_add(1, Relaxed);
+        self.disk_recall_count.fetch_add((snapshot.tier != Tier::Dram).into(), Relaxed);
         let trace = snapshot.traces.remove(TRACE).unwrap_or_default();
         let mut take_data =
             |name: &str| -> Option<Bytes> { snapshot.objects.remove(name).map(|o| o.data) };

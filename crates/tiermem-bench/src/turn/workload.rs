@@ -107,6 +107,11 @@ impl<S: Store> Workload<S> {
         run_concurrently(UNTIMED_CONCURRENCY, visits).await
     }
 
+    /// The system under test.
+    pub fn get_store(&self) -> &S {
+        &self.store
+    }
+
     /// Draws the next turn.
     pub fn draw_turn(&self, rng: &mut impl Rng) -> Turn {
         Turn {

@@ -1,0 +1,120 @@
+//! The files beside the turn groups: the cohort that the wave demotes, and a year of history.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand_distr::LogNormal;
+use tiermem_client::{Client, Group, Kind, Put};
+
+use crate::failures::FailureLog;
+use crate::payload::{MIN_PAYLOAD_BYTES, PayloadCodec, WriteId};
+use crate::tasks::run_concurrently;
+
+pub const MEAN_FILE_BYTES: u64 = 167_000;
+const MAX_FILE_BYTES: usize = 16 << 20;
+/// The standard deviation of the logarithm of a size: the median is a third of the mean, and the
+/// largest 1% of the files hold a fifth of the bytes.
+const SIZE_SIGMA: f64 = 1.5;
+const UNTIMED_CONCURRENCY: usize = 48;
+
+/// One group of blobs, named by their indexes.
+pub struct FileGroup {
+    group: Group,
+    codec: PayloadCodec,
+    pub sizes: Vec<usize>,
+    pub idle_time: Duration,
+}
+
+/// Draws heavy-tailed sizes with a mean near `mean_bytes` until their sum reaches `total_bytes`.
+pub fn draw_sizes(total_bytes: u64, mean_bytes: u64, rng: &mut impl Rng) -> Vec<usize> {
+    let location = (mean_bytes as f64).ln() - SIZE_SIGMA * SIZE_SIGMA / 2.0;
+    let distribution = LogNormal::new(location, SIZE_SIGMA).expect("SIZE_SIGMA is finite");
+    let (mut sizes, mut drawn_bytes) = (Vec::new(), 0);
+    while drawn_bytes < total_bytes {
+        let size = (rng.sample(distribution) as usize).clamp(MIN_PAYLOAD_BYTES, MAX_FILE_BYTES);
+        drawn_bytes += size as u64;
+        sizes.push(size);
+    }
+    sizes
+}
+
+fn identify_file(file_index: usize) -> WriteId {
+    WriteId { commit: file_index as u64, index: 0 }
+}
+
+impl FileGroup {
+    /// Describes the only group of `namespace`; [`import_groups`] stores it.
+    pub fn new(
+        client: &Client,
+        seed: u64,
+        namespace: String,
+        sizes: Vec<usize>,
+        idle_time: Duration,
+    ) -> Arc<Self> {
+        let codec = PayloadCodec::new(seed, &namespace);
+        Arc::new(Self { group: client.group(namespace, "files"), codec, sizes, idle_time })
+    }
+
+    async fn import_files(self: Arc<Self>) -> Result<()> {
+        let mut commit = self.group.commit().idle_time(self.idle_time);
+        for (file_index, size) in self.sizes.iter().enumerate() {
+            let data = self.codec.generate(identify_file(file_index), *size);
+            commit = commit.put_with(file_index.to_string(), Put::new(data).kind(Kind::Blob));
+        }
+        commit.await.with_context(|| format!("cannot import {}", self.group.namespace()))?;
+        Ok(())
+    }
+
+    /// Reads and verifies one file, and returns the time at which the answer arrived.
+    pub async fn read_file(
+        &self,
+        file_index: usize,
+        wrong_answers: &FailureLog,
+    ) -> Result<Instant> {
+        let describe_file = || format!("file {file_index} of {}", self.group.namespace());
+        let data = self.group.get(&file_index.to_string()).await.with_context(describe_file)?;
+        let end_time = Instant::now();
+        let actual = data.map(|data| (data.len(), self.codec.identify(&data)));
+        let expected = Some((self.sizes[file_index], Some(identify_file(file_index))));
+        if actual != expected {
+            let file = describe_file();
+            wrong_answers.record_failure(format!("{file} is {actual:?}, expected {expected:?}"));
+        }
+        Ok(end_time)
+    }
+}
+
+/// The payload bytes of `groups`.
+pub fn count_bytes<'a>(groups: impl IntoIterator<Item = &'a Arc<FileGroup>>) -> u64 {
+    groups.into_iter().flat_map(|group| &group.sizes).sum::<usize>() as u64
+}
+
+/// The objects of `groups`.
+pub fn count_files(groups: &[Arc<FileGroup>]) -> u64 {
+    groups.iter().map(|group| group.sizes.len() as u64).sum()
+}
+
+/// Stores `groups` with their idle times.
+pub async fn import_groups(groups: &[Arc<FileGroup>]) -> Result<()> {
+    run_concurrently(UNTIMED_CONCURRENCY, groups.iter().cloned().map(FileGroup::import_files)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn sizes_are_heavy_tailed_with_the_expected_mean() {
+        let mut sizes =
+            draw_sizes(10_000_000_000, MEAN_FILE_BYTES, &mut SmallRng::seed_from_u64(1));
+        sizes.sort_unstable();
+        let mean_bytes = sizes.iter().sum::<usize>() / sizes.len();
+        assert!((160_000..174_000).contains(&mean_bytes), "mean_bytes={mean_bytes}");
+        assert!(sizes[sizes.len() / 2] < mean_bytes / 2);
+        assert!(sizes[sizes.len() - 1] > mean_bytes * 50);
+    }
+}
