@@ -1,13 +1,13 @@
 //! Finds missing and corrupt segments, and reports them so that the shard leaders repair them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::{FileId, Result, SegmentId};
 use tiermem_shard::{Command, query};
-use tiermem_storage::StorageError;
 use tiermem_storage::scheduler::Priority;
+use tiermem_storage::{DirectoryEntry, StorageError};
 
 use super::{list_data_shards, list_references, propose};
 use crate::node::Node;
@@ -66,20 +66,22 @@ async fn check_shard(
 /// The end of the last payload that the segment still has.
 async fn measure_valid_length(node: &Node, segment: SegmentId) -> Result<u64> {
     match node.segments.read_directory(segment, Priority::Repair).await {
-        Ok(entries) => {
-            let ends =
-                entries.iter().map(|entry| entry.extent.offset + u64::from(entry.extent.size));
-            Ok(ends.max().unwrap_or(0))
-        }
+        Ok(entries) => Ok(find_end_offset(&entries)),
         Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => Ok(0),
         Err(error) => Err(error.into()),
     }
 }
 
+fn find_end_offset(entries: &[DirectoryEntry]) -> u64 {
+    let ends = entries.iter().map(|entry| entry.extent.offset + u64::from(entry.extent.size));
+    ends.max().unwrap_or(0)
+}
+
 /// Reads every closed segment once in each `scrub_interval`.
 pub(super) async fn run_scrub(node: Arc<Node>) {
     let interval = node.config.nvme.scrub_interval;
-    let mut damaged = BTreeSet::new();
+    // The valid length of each segment that has not been compared with its references yet.
+    let mut valid_lengths = BTreeMap::new();
     loop {
         let mut segments = node.segments.list_segments();
         segments.retain(|segment| !segment.is_open);
@@ -92,30 +94,36 @@ pub(super) async fn run_scrub(node: Arc<Node>) {
         }
         for segment in segments {
             tokio::time::sleep(pause.min(MAX_SCRUB_PAUSE * 60)).await;
-            match node.segments.verify(segment.id, Priority::Scrub).await {
+            let valid_length = match node.segments.verify(segment.id, Priority::Scrub).await {
+                Ok(entries) => find_end_offset(&entries),
                 Err(error @ StorageError::Corrupt(_)) => {
                     tracing::warn!(%error, "the scrub found a corrupt segment");
-                    damaged.insert(FileId::Segment(segment.id));
+                    0
                 }
                 // It has no effect if the segment was released and deleted in the meantime.
-                Err(StorageError::NotFound(_)) => drop(damaged.insert(FileId::Segment(segment.id))),
-                _ => {}
-            }
-            if !damaged.is_empty() && report_damage(&node, &damaged).await.is_ok() {
-                damaged.clear();
+                Err(StorageError::NotFound(_)) => 0,
+                Err(_) => continue,
+            };
+            valid_lengths.insert(FileId::Segment(segment.id), valid_length);
+            if report_damage(&node, &valid_lengths).await.is_ok() {
+                valid_lengths.clear();
             }
         }
     }
 }
 
-async fn report_damage(node: &Arc<Node>, files: &BTreeSet<FileId>) -> Result<()> {
+/// Marks the files to which a shard refers beyond their valid length.
+async fn report_damage(node: &Arc<Node>, valid_lengths: &BTreeMap<FileId, u64>) -> Result<()> {
     for shard in list_data_shards(node) {
         let mut referenced = Vec::new();
-        for file in files {
+        for (file, valid_length) in valid_lengths {
             let record = node.check_index(query::get_file(&shard.take_snapshot().rows, *file))?;
-            referenced.extend(record.filter(|record| !record.is_damaged).map(|_| *file));
+            if record.is_some_and(|record| !record.is_damaged && record.length > *valid_length) {
+                referenced.push(*file);
+            }
         }
         if !referenced.is_empty() {
+            tracing::warn!(shard = %shard.id, files = ?referenced, "segments have lost payloads");
             propose(node, shard.id, Command::MarkDamaged(referenced)).await?;
         }
     }

@@ -277,11 +277,16 @@ impl SegmentStore {
     }
 
     /// Reads a whole closed segment and fails with `Corrupt` if a header or a payload before its
-    /// torn tail fails its checksum.
-    pub async fn verify(&self, segment: SegmentId, priority: Priority) -> Result<()> {
+    /// torn tail fails its checksum. Returns the intact payloads: a truncated file, or damage in
+    /// the last batch, looks like a torn tail, so the caller must compare them with its references.
+    pub async fn verify(
+        &self,
+        segment: SegmentId,
+        priority: Priority,
+    ) -> Result<Vec<DirectoryEntry>> {
         let length = self.get_closed_length(segment)?;
         let result = Scanner::new(&self.files, segment, length, priority).scan_batches().await;
-        self.finish_read(segment, result).map(drop)
+        self.finish_read(segment, result)
     }
 
     /// Deletes a closed segment. The caller must have committed releases for every key in it.

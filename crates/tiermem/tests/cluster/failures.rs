@@ -8,7 +8,7 @@ use futures::future::join_all;
 use crate::support::workload::{
     commit_turns, create_agents, run_under_load, verify_all, wait_for_progress,
 };
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, generate_data, wait_until};
 
 #[tokio::test]
 async fn any_two_nodes_can_be_killed() {
@@ -125,4 +125,28 @@ async fn commits_and_local_reads_continue_without_archive() {
     commit_turns(&agents, 2).await;
     cluster.launch_healthy().await;
     verify_all(&agents).await;
+}
+
+/// The file alone looks like one with a torn tail, and no read touches it.
+#[tokio::test]
+async fn scrub_replaces_a_truncated_segment() {
+    let scrub_interval = std::time::Duration::from_secs(1);
+    let mut cluster = TestCluster::start_with(|c| c.nvme.scrub_interval = scrub_interval).await;
+    let (group, data) = (cluster.client.group("user", "idle"), generate_data(1, 100_000));
+    group.commit().put("state", data.clone()).await.unwrap();
+    // The restart closes the segments, and its check has passed once the cluster is healthy.
+    cluster.kill_all();
+    cluster.launch_healthy().await;
+
+    let directories = cluster.nodes().iter().map(|node| node.data_directory().join("segments"));
+    let path = directories
+        .flat_map(|directory| std::fs::read_dir(directory).unwrap())
+        .map(|entry| entry.unwrap().path())
+        .find(|path| {
+            std::fs::read(path).is_ok_and(|file| file.windows(data.len()).any(|w| w == data))
+        })
+        .unwrap();
+    std::fs::File::options().write(true).open(&path).unwrap().set_len(50_000).unwrap();
+    wait_until("the segment is replaced", async || path.exists(), |exists| !exists).await;
+    assert_eq!(group.get("state").await.unwrap(), Some(data));
 }
