@@ -50,7 +50,7 @@ impl Validator {
                 for (name, kind) in puts.chain(appends) {
                     let previous = *kinds.entry(name.clone()).or_insert(kind);
                     ensure!(
-                        previous == kind,
+                        (previous == Kind::Trace) == (kind == Kind::Trace),
                         "object {name:?} changes from kind {previous:?} to {kind:?} without a delete"
                     );
                 }
@@ -92,11 +92,12 @@ mod tests {
     }
 
     #[test]
-    fn kind_may_change_after_a_delete() {
+    fn put_may_change_the_kind_and_a_trace_may_follow_a_delete() {
         let lines = [
             create_record("header", json!({})),
             create_record("preload", json!({})),
             String::new(),
+            create_record("commit", json!({"puts": [{"object": "a", "kind": "blob", "size": 32}]})),
             create_record("commit", json!({"deletes": ["a"]})),
             create_record("commit", json!({"appends": [{"object": "a", "record_sizes": [32]}]})),
         ];
