@@ -323,7 +323,9 @@ impl LocalCluster {
     fn find_recovering_node(&self, status: &ClusterStatus) -> Option<&Process> {
         let has_rejoined = |node: &NodeStatus| {
             let is_retired = matches!(node.state.as_str(), "drained" | "lost");
-            is_retired || node.reachable && node.replicas.iter().all(|replica| replica.active)
+            // A node reports a cluster ID only once it is reachable and has stored its membership.
+            is_retired
+                || !node.cluster_id.is_empty() && node.replicas.iter().all(|replica| replica.active)
         };
         self.nodes.iter().filter(|process| process.is_running()).find(|process| {
             !status.nodes.iter().any(|node| node.name == process.name() && has_rejoined(node))
