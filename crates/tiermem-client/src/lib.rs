@@ -43,3 +43,4 @@ pub use read::{ReadBuilder, Snapshot};
 pub use request_id::{format_request_id, parse_request_id};
 pub use tiermem_proto::api::{NameRange, Object, RangeRead, RequestId, StatResponse, Trace};
 pub use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api, limits};
+pub use upload::REPLAY_LIMIT_BYTES;

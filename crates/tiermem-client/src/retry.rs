@@ -69,7 +69,12 @@ impl RetryState {
                 self.may_be_applied |= self.semantics != Semantics::Read;
                 return self.retry_after(Error::unavailable(reason));
             }
-            Failure::Aborted(error) => return Decision::Fail(self.qualify_error(error)),
+            Failure::Aborted(mut error) => {
+                if let (ErrorKind::Unavailable, Some(cause)) = (error.kind(), &self.last_error) {
+                    error.message = format!("{error}; the previous attempt failed: {cause}");
+                }
+                return Decision::Fail(self.qualify_error(error));
+            }
             Failure::Rejected(error) if error.detail.recorded => return Decision::Fail(error),
             Failure::Rejected(error) => error,
         };

@@ -21,7 +21,7 @@ const MAX_UNARY_BYTES: usize = 2 << 20;
 /// The size of a data part.
 pub(crate) const PART_BYTES: usize = limits::MAX_PAYLOAD_BYTES;
 /// How much of a source is kept in memory so that a failed attempt can be repeated.
-const REPLAY_LIMIT_BYTES: usize = 64 << 20;
+pub const REPLAY_LIMIT_BYTES: usize = 64 << 20;
 
 /// The data parts of a commit, repeatable from the start while they fit the replay limit.
 struct Upload {

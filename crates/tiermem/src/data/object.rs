@@ -1,7 +1,7 @@
 //! `put` and `get`. Both stream in bounded memory.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,11 +9,15 @@ use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::TryStreamExt;
 use tiermem_client::api::ObjectRead;
-use tiermem_client::{Kind, Put, limits};
+use tiermem_client::{
+    CommitBuilder, CommitResult, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, limits,
+};
 
 use crate::address::Address;
 use crate::connection::Connection;
 use crate::output::{print_diagnostic, print_line, write_stdout};
+
+const MAX_UPLOAD_ATTEMPTS: usize = 5;
 
 /// The arguments of `put`.
 #[derive(Args)]
@@ -52,42 +56,81 @@ fn parse_metadata(text: &str) -> Result<(String, String)> {
 }
 
 /// Treats `-` as the standard stream.
-fn select_file(path: Option<PathBuf>) -> Option<PathBuf> {
-    path.filter(|path| path != Path::new("-"))
+fn select_file(path: Option<&Path>) -> Option<&Path> {
+    path.filter(|path| *path != Path::new("-"))
 }
 
-async fn open_source(path: &Path, object_name: &str) -> Result<Put> {
+fn open_source(path: &Path, object_name: &str) -> Result<File> {
     let describe_failure = || format!("cannot read the file {path:?}");
-    let file = tokio::fs::File::open(path).await.with_context(describe_failure)?;
-    let metadata = file.metadata().await.with_context(describe_failure)?;
+    let file = File::open(path).with_context(describe_failure)?;
+    let metadata = file.metadata().with_context(describe_failure)?;
     ensure!(!metadata.is_dir(), "{path:?} is a directory, not a file");
     limits::validate_object_size(object_name, metadata.len())?;
-    Ok(Put::from_reader(file))
+    Ok(file)
 }
 
 impl PutArguments {
     /// Stores the object and prints the new version of its group.
     pub async fn run(self) -> Result<()> {
         let (group, name) = self.address.resolve_object(&self.connection.create_client()?)?;
-        let (put, default_kind) = match (self.value, select_file(self.file)) {
-            (Some(value), _) => (Put::new(value), Kind::State),
-            (None, Some(path)) => (open_source(&path, name).await?, Kind::Blob),
-            (None, None) => (Put::from_reader(tokio::io::stdin()), Kind::State),
+        let commit = |put| self.build_commit(&group, name, put, Kind::State);
+        let result = match (&self.value, select_file(self.file.as_deref())) {
+            (Some(value), _) => commit(Put::new(value.clone())).await?,
+            (None, Some(path)) => self.upload_file(&group, name, path).await?,
+            (None, None) => commit(Put::from_reader(tokio::io::stdin())).await?,
         };
-        let mut put = put.kind(self.kind.unwrap_or(default_kind));
-        for (key, value) in self.metadata {
-            put = put.metadata(key, value);
-        }
-        let put = if self.if_absent { put.if_absent() } else { put };
-        let mut commit = group.commit().put_with(name, put);
-        if let Some(version) = self.if_version {
-            commit = commit.if_version(version);
-        }
-        let result = commit.await?;
         if !result.skipped.is_empty() {
             print_diagnostic(format_args!("'{}' exists and is unchanged", self.address));
         }
         print_line(result.version)
+    }
+
+    /// The client repeats an upload only within its replay limit. Beyond that, a regular file is
+    /// opened again, so that a change of leader does not fail the command.
+    async fn upload_file(&self, group: &Group, name: &str, path: &Path) -> Result<CommitResult> {
+        let (mut attempt_count, mut request_id) = (0, None);
+        loop {
+            let mut file = open_source(path, name)?;
+            let put = Put::from_reader(tokio::fs::File::from_std(file.try_clone()?));
+            let mut commit = self.build_commit(group, name, put, Kind::Blob);
+            if let Some(request_id) = request_id {
+                commit = commit.request_id(request_id);
+            }
+            let error = match commit.await {
+                Ok(result) => return Ok(result),
+                Err(error) => error,
+            };
+            attempt_count += 1;
+            // The limit counts encoded parts, which are slightly larger than their data.
+            let replayable_bytes = (REPLAY_LIMIT_BYTES - limits::MAX_PAYLOAD_BYTES) as u64;
+            let is_repeatable = attempt_count < MAX_UPLOAD_ATTEMPTS
+                && matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+                && file.stream_position().is_ok_and(|position| position > replayable_bytes);
+            if !is_repeatable {
+                return Err(error.into());
+            }
+            print_diagnostic(format_args!("restarting the upload: {error}"));
+            request_id = error.detail.request_id.or(request_id);
+        }
+    }
+
+    fn build_commit(
+        &self,
+        group: &Group,
+        name: &str,
+        put: Put,
+        default_kind: Kind,
+    ) -> CommitBuilder {
+        let mut put = put.kind(self.kind.unwrap_or(default_kind));
+        for (key, value) in &self.metadata {
+            put = put.metadata(key, value);
+        }
+        let put = if self.if_absent { put.if_absent() } else { put };
+        let commit = group.commit().put_with(name, put);
+        match self.if_version {
+            Some(version) => commit.if_version(version),
+            None => commit,
+        }
     }
 }
 
@@ -125,13 +168,13 @@ impl GetArguments {
             download.object.kind() != Kind::Trace,
             "'{address}' is a trace; use `tiermem tail`"
         );
-        let Some(path) = select_file(output) else {
+        let Some(path) = select_file(output.as_deref()) else {
             while let Some(chunk) = download.try_next().await.context("the output is incomplete")? {
                 write_stdout(&chunk)?;
             }
             return Ok(());
         };
-        let mut file = File::create(&path).with_context(|| format!("cannot create {path:?}"))?;
+        let mut file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
         let describe_failure = || format!("the file {path:?} is incomplete");
         while let Some(chunk) = download.try_next().await.with_context(describe_failure)? {
             file.write_all(&chunk).with_context(describe_failure)?;

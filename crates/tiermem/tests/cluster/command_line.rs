@@ -4,7 +4,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
 use crate::support::command::{CommandLine, expect_failure, expect_success};
-use crate::support::{TIMEOUT, TestCluster, assert_contains, generate_data};
+use crate::support::{TIMEOUT, TestCluster, assert_contains, generate_data, wait_until};
 
 async fn start_cluster() -> (TestCluster, CommandLine) {
     let cluster = TestCluster::start().await;
@@ -47,6 +47,24 @@ async fn objects_round_trip() {
     drop(child.stdout.take());
     let output = child.wait_with_output().await.unwrap();
     assert!(output.status.success() && output.stderr.is_empty(), "closed stdout: {output:?}");
+}
+
+#[tokio::test]
+async fn put_of_large_file_survives_crash_beyond_replay_limit() {
+    let (mut cluster, cli) = start_cluster().await;
+    let (data, path) = (generate_data(1, 160 << 20), cluster.data_directory().join("video"));
+    std::fs::write(&path, &data).unwrap();
+    let mut put = cli.create_command(&["put", "bela/trip/video", "--if-version=0"]);
+    let put = put.arg(path).spawn().unwrap();
+    let get_bytes = async || cluster.get_status().await.unwrap().nvme.unwrap().physical_bytes;
+    let limit = 3 * tiermem_client::REPLAY_LIMIT_BYTES as u64;
+    wait_until("the upload passes the replay limit", get_bytes, |bytes| *bytes > limit).await;
+    cluster.kill_all();
+    cluster.launch_healthy().await;
+    let output = put.wait_with_output().await.unwrap();
+    println!("{}", String::from_utf8_lossy(&output.stderr));
+    expect_success(output);
+    assert!(expect_success(cli.run(&["get", "bela/trip/video"], b"").await) == data);
 }
 
 #[tokio::test]

@@ -1,8 +1,9 @@
 //! Reads and commits during migrations.
 
 use futures::future::join_all;
-use tiermem_client::{Kind, Put, Tier};
+use tiermem_client::Tier;
 
+use crate::support::command::CommandLine;
 use crate::support::workload::{Agent, commit_turns, run_under_load, verify_all};
 use crate::support::{TestCluster, generate_data};
 
@@ -73,8 +74,10 @@ async fn large_streamed_value_round_trips_on_nvme_and_archive() {
     let group = cluster.client.group("bela", "video");
     // Larger than one gRPC message, and not a multiple of the payload size.
     let data = generate_data(1, 80_000_001);
-    let put = Put::from_reader(std::io::Cursor::new(data.clone())).kind(Kind::Blob);
-    group.commit().put_with("clip", put).await.unwrap();
+    let path = cluster.data_directory().join("clip");
+    std::fs::write(&path, &data).unwrap();
+    let cli = CommandLine { endpoints: cluster.endpoints().join(",") };
+    cli.get_text(&["put", "bela/video/clip", path.to_str().unwrap()]).await;
     for tier in [Tier::Nvme, Tier::Archive] {
         group.move_to(tier).await.unwrap();
         let range = group.read().byte_range("clip", 1_048_000, 3 << 20).no_touch().await.unwrap();
