@@ -107,6 +107,9 @@ impl RetryState {
             Some(error) if error.kind() == ErrorKind::Internal => {
                 Error::internal(format!("{summary}: {error}"))
             }
+            Some(error) if error.kind() == ErrorKind::NotLeader => Error::unavailable(format!(
+                "{summary}: the shard has no reachable leader; `tiermem status` shows why"
+            )),
             Some(error) => Error::unavailable(format!("{summary}: {error}")),
         })
     }
