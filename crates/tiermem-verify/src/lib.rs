@@ -6,5 +6,6 @@
 
 pub mod chaos;
 pub mod history;
+pub mod model;
 pub mod simulation;
 pub mod workload;

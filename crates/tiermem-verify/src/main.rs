@@ -3,6 +3,7 @@
 mod commands {
     pub mod chaos;
     pub mod failover;
+    pub mod model;
     pub mod record;
     pub mod simulate;
 }
@@ -16,6 +17,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Explores every state of a bounded model of the restart rule or of the cutover.
+    Model(commands::model::Arguments),
     /// Runs seeds of the deterministic simulation.
     Simulate(commands::simulate::Arguments),
     /// Injects random faults into a local cluster of real processes, and checks the history.
@@ -28,6 +31,7 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Model(arguments) => commands::model::run(&arguments),
         Command::Simulate(arguments) => commands::simulate::run(&arguments),
         Command::Chaos(arguments) => commands::chaos::run(&arguments),
         Command::Record(arguments) => commands::record::run(arguments),

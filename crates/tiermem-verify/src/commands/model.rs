@@ -1,0 +1,71 @@
+//! `tiermem-verify model`
+
+use std::num::NonZero;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use tiermem_verify::model::cutover::{self, CutoverModel};
+use tiermem_verify::model::restart::{self, RestartModel};
+use tiermem_verify::model::{Report, check_model};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of search threads.
+    #[arg(long, global = true, default_value = "4")]
+    threads: NonZero<usize>,
+    /// The model [default: both, with their default bounds]
+    #[command(subcommand)]
+    model: Option<ModelCommand>,
+}
+
+#[derive(clap::Parser, Clone, Copy, Debug)]
+enum ModelCommand {
+    /// Checks elections, commits and reads under restarts with older or empty disks.
+    Restart {
+        #[command(flatten, next_help_heading = "Bounds")]
+        bounds: restart::Bounds,
+        /// Removes a rule, to show the counterexample that it prevents.
+        #[arg(long, value_name = "RULE", help_heading = "Variants")]
+        without: Option<restart::Rule>,
+    },
+    /// Checks concurrent migration attempts and the deletion of packs and segments.
+    Cutover {
+        #[command(flatten, next_help_heading = "Bounds")]
+        bounds: cutover::Bounds,
+        /// Removes a rule, to show the counterexample that it prevents.
+        #[arg(long, value_name = "RULE", help_heading = "Variants")]
+        without: Option<cutover::Rule>,
+    },
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let parse_defaults = |name| clap::Parser::parse_from(["model", name]);
+    let commands = match arguments.model {
+        Some(command) => vec![command],
+        None => vec![parse_defaults("restart"), parse_defaults("cutover")],
+    };
+    for command in commands {
+        println!("{command:?}");
+        let (start_time, thread_count) = (Instant::now(), arguments.threads.get());
+        let report = match command {
+            ModelCommand::Restart { bounds, without } => {
+                check_model(RestartModel::new(bounds, without)?, thread_count)
+            }
+            ModelCommand::Cutover { bounds, without } => {
+                check_model(CutoverModel { bounds, removed_rule: without }, thread_count)
+            }
+        };
+        let Report { state_count, max_depth, counterexamples, unreached_properties } = report;
+        println!("{state_count} states, depth {max_depth}, {:.1?}", start_time.elapsed());
+        for (property, actions) in &counterexamples {
+            println!("violated: {property}");
+            (1..).zip(actions).for_each(|(step, action)| println!("{step:4}. {action}"));
+        }
+        ensure!(counterexamples.is_empty(), "the model has a counterexample");
+        for property in unreached_properties {
+            println!("not reached within these bounds: {property}");
+        }
+        println!("all safety properties hold");
+    }
+    Ok(())
+}

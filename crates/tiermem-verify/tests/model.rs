@@ -1,0 +1,101 @@
+//! The model checks with small bounds, and a counterexample for each removed rule.
+
+use tiermem_verify::model::cutover::{self, CutoverModel};
+use tiermem_verify::model::restart::{self, RestartModel};
+use tiermem_verify::model::{Report, check_model};
+
+const THREAD_COUNT: usize = 2;
+const RESTART_BOUNDS: restart::Bounds = restart::Bounds {
+    elections: 1,
+    entries: 1,
+    restarts: 0,
+    data_losses: 2,
+    older_disks_only: false,
+    replacement: false,
+};
+const CUTOVER_BOUNDS: cutover::Bounds =
+    cutover::Bounds { attempts: 2, overwrites: 1, restarts: 0, releases: 1 };
+
+fn check_restart(bounds: restart::Bounds, removed_rule: Option<restart::Rule>) -> Report {
+    check_model(RestartModel::new(bounds, removed_rule).unwrap(), THREAD_COUNT)
+}
+
+fn check_cutover(bounds: cutover::Bounds, removed_rule: Option<cutover::Rule>) -> Report {
+    check_model(CutoverModel { bounds, removed_rule }, THREAD_COUNT)
+}
+
+/// Asserts that all `reports` are safe, and that one of them reaches each `sometimes` property.
+fn assert_safe(reports: &[Report]) {
+    for report in reports {
+        assert!(report.counterexamples.is_empty(), "{report:#?}");
+    }
+    assert!(reports.iter().any(|report| report.unreached_properties.is_empty()), "{reports:#?}");
+}
+
+#[test]
+fn restart_rule_is_safe_with_two_data_losses() {
+    let older_disks = restart::Bounds { older_disks_only: true, ..RESTART_BOUNDS };
+    let bounds = [
+        restart::Bounds { restarts: 1, ..RESTART_BOUNDS },
+        restart::Bounds { entries: 2, ..older_disks },
+        restart::Bounds { elections: 2, entries: 0, ..RESTART_BOUNDS },
+    ];
+    assert_safe(&bounds.map(|bounds| check_restart(bounds, None)));
+}
+
+#[test]
+fn each_removed_restart_rule_has_a_counterexample() {
+    use restart::{COMMITTED_ENTRIES_SURVIVE, NO_STALE_READ, ONE_LEADER_PER_TERM, Rule};
+    let one_entry = restart::Bounds { data_losses: 1, older_disks_only: true, ..RESTART_BOUNDS };
+    let two_elections = restart::Bounds { elections: 2, entries: 0, ..one_entry };
+    let cases = [
+        (Rule::RecoveringVote, one_entry, COMMITTED_ENTRIES_SURVIVE),
+        (Rule::RecoveringVote, two_elections, ONE_LEADER_PER_TERM),
+        (Rule::RecoveringAcknowledgement, one_entry, COMMITTED_ENTRIES_SURVIVE),
+        (Rule::RecoveringReadConfirmation, one_entry, NO_STALE_READ),
+        (Rule::TermIncrease, two_elections, ONE_LEADER_PER_TERM),
+        (Rule::InstanceBinding, two_elections, ONE_LEADER_PER_TERM),
+    ];
+    for (rule, bounds, expected) in cases {
+        let report = check_restart(bounds, Some(rule));
+        assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
+    }
+}
+
+#[test]
+fn three_older_disks_have_a_counterexample() {
+    let bounds = restart::Bounds { data_losses: 3, older_disks_only: true, ..RESTART_BOUNDS };
+    let report = check_restart(bounds, None);
+    assert!(!report.counterexamples.is_empty(), "{report:#?}");
+}
+
+#[test]
+fn bounds_beyond_the_capacity_are_refused() {
+    let result = RestartModel::new(restart::Bounds { elections: 4, ..RESTART_BOUNDS }, None);
+    assert_eq!(result.err().unwrap().to_string(), "elections=4 exceeds 3");
+}
+
+#[test]
+fn cutover_with_deletion_is_safe() {
+    let bounds = [
+        cutover::Bounds { overwrites: 0, ..CUTOVER_BOUNDS },
+        cutover::Bounds { releases: 0, ..CUTOVER_BOUNDS },
+        cutover::Bounds { attempts: 1, restarts: 1, ..CUTOVER_BOUNDS },
+    ];
+    assert_safe(&bounds.map(|bounds| check_cutover(bounds, None)));
+}
+
+#[test]
+fn each_removed_cutover_rule_has_a_counterexample() {
+    use cutover::{FENCED_ATTEMPTS_HAVE_NO_EFFECT, PAYLOADS_ARE_DURABLE, Rule};
+    let cases = [
+        (Rule::SegmentFence, PAYLOADS_ARE_DURABLE),
+        (Rule::PackFence, PAYLOADS_ARE_DURABLE),
+        (Rule::ReleaseAfterCutover, PAYLOADS_ARE_DURABLE),
+        (Rule::EpochCheck, FENCED_ATTEMPTS_HAVE_NO_EFFECT),
+    ];
+    for (rule, expected) in cases {
+        let report = check_cutover(CUTOVER_BOUNDS, Some(rule));
+        assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
+    }
+}
