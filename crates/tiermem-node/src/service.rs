@@ -25,6 +25,8 @@ pub struct NodeService {
     pub(crate) genesis: OnceLock<Genesis>,
     /// Serializes the ways to become a member.
     pub(crate) admission: tokio::sync::Mutex<()>,
+    /// The peer address of a member whose heartbeat arrived before this node had a cluster.
+    pub(crate) heartbeat_sender: parking_lot::Mutex<Option<String>>,
 }
 
 impl NodeService {
@@ -39,6 +41,7 @@ impl NodeService {
             node: OnceLock::new(),
             genesis: OnceLock::new(),
             admission: tokio::sync::Mutex::default(),
+            heartbeat_sender: parking_lot::Mutex::default(),
         });
         service.resume_or_join().await?;
         Ok(service)
@@ -165,6 +168,9 @@ impl NodeService {
                 Response::Map(cluster::submit(self.get_node()?, command).await?)
             }
             Request::Member { cluster_id, to, request } => {
+                if let (None, MemberRequest::Heartbeat { info, .. }) = (self.node.get(), &request) {
+                    *self.heartbeat_sender.lock() = Some(info.peer_address.clone());
+                }
                 let node = self.get_node()?;
                 if (cluster_id, to) != (node.cluster.cluster_id, node.id) {
                     return Err(Error::unavailable(format!(

@@ -1,7 +1,8 @@
 //! How a node becomes a member: from its own disk, by `init`, or through a seed.
 //!
 //! Only `init` creates replicas with state, and only on the boots that it has named. A node that
-//! finds its name in the map of a seed starts with empty replicas.
+//! finds its name in the map of a seed starts with empty replicas. Its seeds may all have
+//! been replaced, so it also asks a member that sends it a heartbeat.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,7 @@ impl NodeService {
         let service = self.clone();
         self.environment.tasks.spawn(async move {
             for seed in service.options.seed_addresses.iter().cycle() {
+                let seed = &service.find_calling_member().await.unwrap_or_else(|| seed.clone());
                 match service.join_through(seed).await {
                     _ if service.node.get().is_some() => return,
                     Err(error) if error.kind() == ErrorKind::InvalidArgument => {
@@ -89,6 +91,16 @@ impl NodeService {
             map: self.get_map().ok(),
             genesis: self.genesis.get().cloned(),
         }
+    }
+
+    /// Returns the sender of the latest heartbeat, if its map lists this node at this address.
+    /// Another cluster may still send heartbeats to an earlier user of the address.
+    async fn find_calling_member(&self) -> Option<String> {
+        let address = self.heartbeat_sender.lock().take()?;
+        let map = self.fetch_description(&address).await.ok()?.map?;
+        let record = &map.nodes[&map.find_node(&self.options.info.name)?];
+        let is_lost = matches!(record.state, NodeState::Lost { .. });
+        (record.info == self.options.info && !is_lost).then_some(address)
     }
 
     async fn join_through(&self, seed: &str) -> Result<()> {

@@ -14,6 +14,7 @@ use crate::node::Node;
 use crate::peer::{HeartbeatReply, MemberRequest};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Counts the intervals without a heartbeat. It counts its own rounds instead of reading a clock,
@@ -25,6 +26,7 @@ pub(crate) struct FailureDetector {
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(run_heartbeats(node.clone()));
+    node.tasks.spawn(run_rotating_heartbeats(node.clone()));
     node.tasks.spawn(run_control_leader(node.clone()));
 }
 
@@ -74,6 +76,19 @@ async fn run_heartbeats(node: Arc<Node>) {
             )));
         }
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+/// Sends a heartbeat to each node in turn, so that one with an empty directory learns of a member.
+/// The nodes start at different indexes, so each receives about one in each interval.
+async fn run_rotating_heartbeats(node: Arc<Node>) {
+    for round in node.id.0 as usize.. {
+        tokio::time::sleep(ROTATION_INTERVAL).await;
+        let map = node.get_map();
+        let target = map.nodes.keys().nth(round % map.nodes.len()).copied();
+        if let Some(target) = target.filter(|target| *target != node.id) {
+            let _ = send_heartbeat(&node, target).await;
+        }
     }
 }
 

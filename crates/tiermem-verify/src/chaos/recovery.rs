@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use tiermem_launcher::LaunchError;
 use tiermem_proto::api::{ClusterStatus, DeclareLostRequest};
 
 use super::nemesis::{FILLER_NAMESPACE, Nemesis};
@@ -49,7 +50,8 @@ impl Nemesis {
                     self.longest_recovery = self.longest_recovery.max(start.elapsed());
                     return Ok(());
                 }
-                Err(error @ tiermem_launcher::LaunchError::Exited { .. }) => bail!(error),
+                Err(error @ LaunchError::Exited { .. }) => bail!(error),
+                Err(LaunchError::Timeout { detail, .. }) => detail,
                 Err(error) => error.to_string(),
             };
             if start.elapsed() > RECOVERY_TIMEOUT {

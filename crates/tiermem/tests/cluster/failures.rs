@@ -150,3 +150,22 @@ async fn scrub_replaces_a_truncated_segment() {
     wait_until("the segment is replaced", async || path.exists(), |exists| !exists).await;
     assert_eq!(group.get("state").await.unwrap(), Some(data));
 }
+
+#[tokio::test]
+async fn erased_node_rejoins_after_all_its_seeds_were_replaced() {
+    let timeout = std::time::Duration::from_secs(3);
+    let mut cluster = TestCluster::start_with(|c| c.cluster.failure_timeout = timeout).await;
+    cluster.client.group("user", "group").commit().put("state", "value").await.unwrap();
+    for pair in [[1, 2], [3, 4]] {
+        for index in pair {
+            cluster.add_node(Default::default()).await.unwrap();
+            cluster.node_mut(index).erase().unwrap();
+        }
+        cluster.wait_until_healthy().await.unwrap();
+    }
+    cluster.node_mut(0).erase().unwrap();
+    cluster.node_mut(0).restart().await.unwrap();
+    cluster.wait_until_healthy().await.unwrap();
+    let value = cluster.create_client().group("user", "group").get("state").await.unwrap();
+    assert_eq!(value.unwrap(), "value");
+}
