@@ -232,6 +232,10 @@ impl Replica {
                 self.peers.values_mut().for_each(Peer::reset_reports);
             }
         }
+        if self.raw.raft.election_elapsed > ELECTION_TICKS.end {
+            // A learner never campaigns, so raft-rs would keep a silent leader for ever.
+            self.raw.raft.leader_id = raft::INVALID_ID;
+        }
         self.observe_role();
         if self.is_leader() {
             self.forward_acknowledgements();
