@@ -21,6 +21,8 @@ enum Operation {
     Promotion,
     DramPromotion,
     Repair,
+    /// A repair that must move copies to other nodes, and so has old ones to release.
+    Replacement,
     SpaceRelief,
     SegmentCompaction,
     PackCompaction,
@@ -29,9 +31,9 @@ enum Operation {
 /// What happens to the machine at the failpoint, and to one more holder.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Crash {
-    PowerLoss,
-    DoublePowerLoss,
-    DoubleDiskLoss,
+    PowerCut,
+    DoublePowerCut,
+    DoubleWipe,
 }
 
 /// Writes group 0, and brings it into the state from which `operation` starts.
@@ -63,6 +65,10 @@ async fn start_operation(scenario: &Scenario, operation: Operation) -> Result<()
             scenario.cluster.wipe(leader);
             scenario.cluster.power_on(leader);
         }
+        Operation::Replacement => {
+            scenario.cluster.destroy(leader);
+            scenario.cluster.add_machine();
+        }
         Operation::SpaceRelief => {
             // Three copies take more than 80% of five disks of 4 MiB.
             let commits: Vec<_> = (1..28).map(|_| scenario.build_puts(&[(2, 200_000)])).collect();
@@ -84,13 +90,16 @@ async fn wait_for_completion(scenario: &Scenario, operation: Operation) -> Resul
     let measure_archive = || scenario.cluster.archive.list_objects().iter().map(|o| o.size).sum();
     let list_nvme_sizes = || scenario.cluster.collect_statuses().into_iter().map(|s| s.nvme_bytes);
     if matches!(operation, Operation::Promotion | Operation::DramPromotion) {
-        // A touch that was not persisted is lost with the leader.
+        // DRAM and the touches that were not persisted are lost with each change of leader.
+        scenario.wait_for_preferred_leader().await?;
         scenario.touch(0).await?;
     }
     let is_complete = async || {
         let Ok(stat) = scenario.stat_group(0).await else { return false };
         match operation {
-            Operation::Commit | Operation::Repair => scenario.cluster.is_healthy(),
+            Operation::Commit | Operation::Repair | Operation::Replacement => {
+                scenario.cluster.is_healthy()
+            }
             Operation::Move | Operation::Demotion => {
                 stat.cold_bytes == stat.logical_bytes && list_nvme_sizes().all(|size| size == 0)
             }
@@ -145,20 +154,26 @@ async fn crash_at_step(
     }
     prepare_operation(scenario, operation).await?;
     let hit = run_to_step(scenario, operation, step).await?;
-    let mut candidates = scenario.list_holders(0).into_iter().chain(0..5);
+    let is_repair = matches!(operation, Operation::Repair | Operation::Replacement);
+    let candidates = scenario.list_holders(0).into_iter().chain(0..5);
+    let mut candidates = candidates.filter(|index| !cluster.get_machine(*index).is_destroyed());
     let other = candidates.find(|index| *index != hit.machine).context("no other machine")?;
     match crash {
-        Crash::PowerLoss => cluster.power_off(hit.machine),
-        Crash::DoublePowerLoss => {
+        Crash::PowerCut => cluster.power_off(hit.machine),
+        Crash::DoublePowerCut => {
             [hit.machine, other].into_iter().for_each(|i| cluster.power_off(i))
         }
         // The repair follows the loss of a disk, which counts as the first of the two.
-        Crash::DoubleDiskLoss if operation == Operation::Repair => cluster.wipe(hit.machine),
-        Crash::DoubleDiskLoss => [hit.machine, other].into_iter().for_each(|i| cluster.wipe(i)),
+        Crash::DoubleWipe if is_repair => cluster.wipe(hit.machine),
+        Crash::DoubleWipe => [hit.machine, other].into_iter().for_each(|i| cluster.wipe(i)),
     }
     drop(hit);
-    if (operation, crash) != (Operation::Repair, Crash::DoublePowerLoss) {
+    if !is_repair || crash != Crash::DoublePowerCut {
         ensure!(scenario.read(0).await?.version != 0, "the group is absent after the crash");
+    }
+    if (operation, crash) == (Operation::Replacement, Crash::DoublePowerCut) {
+        // Two voters remain active, so the shard waits for `declare_lost` of the destroyed one.
+        cluster.recover().await?;
     }
     scenario.wait_until_healthy().await?;
     scenario.join_tasks().await?;
@@ -170,7 +185,7 @@ async fn crash_at_step(
 }
 
 fn check_crashes(operation: Operation, step: &str) -> Result<()> {
-    let crashes = [Crash::PowerLoss, Crash::DoublePowerLoss, Crash::DoubleDiskLoss];
+    let crashes = [Crash::PowerCut, Crash::DoublePowerCut, Crash::DoubleWipe];
     for (seed, crash) in (0..).zip(crashes) {
         let mut options = ClusterOptions::new(seed);
         if operation == Operation::SpaceRelief {
@@ -241,10 +256,12 @@ define_crash_tests!(dram_promotion, DramPromotion, {
     after_load: "Dram.after_load",
     after_insert: "Dram.after_insert",
 });
-define_crash_tests!(repair, migration Repair, {
+define_crash_tests!(repair, migration Repair, { after_holder_copy: "Holder.after_copy" });
+define_crash_tests!(replacement, Replacement, {
+    after_copy: "Repair.after_copy",
+    during_cutover: "Repair.before_cutover>Log.after_write",
     before_release: "Repair.before_release",
     after_release: "Repair.after_release",
-    after_holder_copy: "Holder.after_copy",
 });
 define_crash_tests!(space_relief, SpaceRelief, {
     after_copy: "SpaceRelief.after_copy",

@@ -66,6 +66,7 @@ pub fn run_script_with_options(
             cluster,
             tasks: RefCell::default(),
         };
+        scenario.wait_for_preferred_leader().await?;
         script(&scenario).await?;
         scenario.wait_until_healthy().await?;
         scenario.write_turn(GROUP_COUNT - 1).await?;
@@ -101,6 +102,18 @@ impl Scenario {
     pub async fn wait_until_healthy(&self) -> Result<()> {
         self.cluster.heal();
         self.cluster.wait_until_healthy(Duration::from_secs(60)).await
+    }
+
+    /// Afterwards, only a fault changes the leader of the data shard.
+    pub async fn wait_for_preferred_leader(&self) -> Result<()> {
+        let is_preferred = async || {
+            let service = self.find_leader().and_then(|leader| self.get_service(leader));
+            let routing = service.and_then(|service| Ok(service.get_routing()?));
+            routing.is_ok_and(|routing| {
+                routing.shards[0].leader_id == routing.shards[0].replica_ids[0]
+            })
+        };
+        wait_until("the preferred node leads", 10, is_preferred).await
     }
 
     pub fn find_leader(&self) -> Result<usize> {

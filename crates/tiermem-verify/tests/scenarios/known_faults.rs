@@ -234,7 +234,13 @@ fn bit_errors_on_one_node_lose_no_acknowledged_write() -> Result<()> {
 pub async fn read_from_new_leader(scenario: &Scenario) -> Result<()> {
     let old_leader = scenario.find_leader()?;
     scenario.write_turns().await?;
-    scenario.write_turn(0).await?;
+    let breakpoint = scenario.breakpoints.set("Commit.before_reply");
+    scenario.spawn_commit(0, scenario.build_turn());
+    let hit = breakpoint.wait_for_hit().await?;
+    // No follower learns that the entry is committed.
+    scenario.cluster.partition(&[old_leader]);
+    drop(hit);
+    scenario.join_tasks().await?;
     let get_applied_index = |machine| {
         let status = scenario.get_replica_status(machine, DATA_SHARD);
         status.map(|status| status.applied_index).context("the machine has no replica")

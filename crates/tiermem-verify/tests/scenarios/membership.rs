@@ -219,10 +219,13 @@ fn removed_replicas_cannot_revive_an_old_configuration() -> Result<()> {
             ensure_unavailable(scenario, side, 5).await?;
             scenario.write_turn(0).await?;
         }
-        scenario.wait_until_healthy().await?;
-        let are_removed =
-            async || (0..3).all(|index| scenario.get_replica_status(index, DATA_SHARD).is_none());
-        wait_until("the removed replicas delete themselves", 30, are_removed).await
+        // A late message may create an empty replica, which answers with the tombstone.
+        let are_removed = async || {
+            (0..3).all(|index| {
+                scenario.get_replica_status(index, DATA_SHARD).is_none_or(|s| s.applied_index == 0)
+            })
+        };
+        wait_until("the removed replicas delete their state", 30, are_removed).await
     })
 }
 
