@@ -128,7 +128,8 @@ pub async fn measure_failover(
     for fault in (0..options.trial_count).flat_map(|_| &options.faults) {
         let outages = run_trial(&mut testbed, *fault, &trial, &mut random).await?;
         let Trial { longest_call, errors, .. } = std::mem::take(&mut *trial.lock());
-        eprintln!("{fault:?}: {outages:.0?}, longest call {longest_call:.0?}");
+        let outages_ms: Vec<_> = outages.iter().map(Duration::as_millis).collect();
+        eprintln!("{fault:?}: {outages_ms:?} ms, longest call {} ms", longest_call.as_millis());
         let report = reports.entry(*fault).or_default();
         report.outages.extend(outages);
         report.longest_call = report.longest_call.max(longest_call);

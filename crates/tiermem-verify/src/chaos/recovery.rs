@@ -58,6 +58,8 @@ impl Nemesis {
                 bail!("not healthy {RECOVERY_TIMEOUT:?} after the last fault: {problem}");
             }
             match self.testbed.cluster.get_status().await {
+                // A new node cannot join without a control quorum, and knows nothing of the shards.
+                Ok(status) if status.cluster_id.is_empty() => {}
                 Ok(status) if !needs_all_members(&status) => last_quorum_time = Instant::now(),
                 Ok(status) if last_quorum_time.elapsed() > OPERATOR_DELAY => {
                     self.declare_destroyed_nodes_lost(&status).await?;
