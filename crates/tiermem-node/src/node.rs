@@ -58,7 +58,7 @@ pub(crate) struct Node {
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
-    /// Every shard of which this boot has had a replica, and so may have stored payloads.
+    /// Every shard of which this boot has had a replica, or has stored a payload.
     pub served_shards: Mutex<BTreeSet<ShardId>>,
     peer_contacts: Mutex<BTreeMap<NodeId, (Instant, u64)>>,
     next_payload_sequence: AtomicU64,

@@ -268,3 +268,34 @@ fn data_path_works_while_the_control_group_is_down() -> Result<()> {
         Ok(())
     })
 }
+
+/// The leader may still refer to the payload after the holder has rejoined, so its segment needs
+/// a committed release of that shard.
+#[test]
+fn holder_without_a_replica_deletes_no_segment_without_a_release() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+        let holder = followers[0];
+        cluster.wipe_metadata(holder);
+        cluster.power_on(holder);
+        while !scenario.get_service(holder).is_ok_and(|s| s.get_node_status().node_id != 0) {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        let write = scenario.breakpoints.set_on_machine("Holder.after_write", Some(holder));
+        let deletion = scenario.breakpoints.set_on_machine("Segment.before_delete", Some(holder));
+        // The leader needs this holder, and its write arrives before its next Raft message.
+        followers[1..3].iter().for_each(|follower| cluster.power_off(*follower));
+        let commit = scenario.build_turn();
+        // The shard has no quorum until the end, so any outcome is valid.
+        scenario.spawn_client(|workload, client| async move {
+            workload.commit(&client, 0, commit).await;
+        });
+        write.wait_for_hit().await?;
+        cluster.partition(&[holder]);
+        ensure!(scenario.get_replica_status(holder, DATA_SHARD).is_none(), "it has a replica");
+        followers[1..3].iter().for_each(|follower| cluster.power_on(*follower));
+        let is_deleting = deletion.wait_for_hit().await.is_ok();
+        ensure!(!is_deleting, "it deletes a segment without a release");
+        Ok(())
+    })
+}
