@@ -1,8 +1,9 @@
 //! The model checks with small bounds, and a counterexample for each removed rule.
 
+use stateright::{Model, Path};
 use tiermem_verify::model::cutover::{self, CutoverModel};
 use tiermem_verify::model::restart::{self, RestartModel};
-use tiermem_verify::model::{Report, check_model};
+use tiermem_verify::model::{Report, SearchOrder, check_model};
 
 const THREAD_COUNT: usize = 2;
 const RESTART_BOUNDS: restart::Bounds = restart::Bounds {
@@ -13,15 +14,21 @@ const RESTART_BOUNDS: restart::Bounds = restart::Bounds {
     older_disks_only: false,
     replacement: false,
 };
+const REPLACEMENT_BOUNDS: restart::Bounds =
+    restart::Bounds { entries: 2, older_disks_only: true, replacement: true, ..RESTART_BOUNDS };
 const CUTOVER_BOUNDS: cutover::Bounds =
     cutover::Bounds { attempts: 2, overwrites: 1, restarts: 0, releases: 1 };
 
 fn check_restart(bounds: restart::Bounds, removed_rule: Option<restart::Rule>) -> Report {
-    check_model(RestartModel::new(bounds, removed_rule).unwrap(), THREAD_COUNT)
+    check_model(
+        RestartModel::new(bounds, removed_rule).unwrap(),
+        SearchOrder::BreadthFirst,
+        THREAD_COUNT,
+    )
 }
 
 fn check_cutover(bounds: cutover::Bounds, removed_rule: Option<cutover::Rule>) -> Report {
-    check_model(CutoverModel { bounds, removed_rule }, THREAD_COUNT)
+    check_model(CutoverModel { bounds, removed_rule }, SearchOrder::BreadthFirst, THREAD_COUNT)
 }
 
 /// Asserts that all `reports` are safe, and that one of them reaches each `sometimes` property.
@@ -60,6 +67,43 @@ fn each_removed_restart_rule_has_a_counterexample() {
         let report = check_restart(bounds, Some(rule));
         assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
     }
+}
+
+#[test]
+fn replacement_of_a_voter_is_safe() {
+    let bounds = restart::Bounds { data_losses: 0, ..REPLACEMENT_BOUNDS };
+    assert_safe(&[check_restart(bounds, None)]);
+}
+
+/// The search for this counterexample takes millions of states, so the test replays it.
+#[test]
+fn tombstone_prevents_an_election_in_the_old_configuration() {
+    use restart::Action::{Append, ApplyConfiguration, Campaign, Propose, Remove, Restart, Vote};
+    use restart::{Configuration, Disk, Rule};
+    let commit_change = |entry| {
+        let appends = [5, 4, 2, 3].map(|replica| Append { replica, election: 0, entry });
+        [&[Propose { election: 0, changes_configuration: true }], &appends[..]].concat()
+    };
+    let vote = |replica| Vote { replica, election: 1 };
+    let actions = [
+        vec![Campaign { replica: 0, term: 2, configuration: Configuration::Old }, vote(1)],
+        commit_change(1),
+        vec![ApplyConfiguration { election: 0 }],
+        commit_change(2),
+        [2, 3].map(|replica| Restart { replica, disk: Disk::Older }).to_vec(),
+        vec![Remove, vote(2), vote(3), vote(4)],
+    ]
+    .concat();
+    // Returns whether the property holds afterwards, or `None` if an action is not enabled.
+    let replay_actions = |removed_rule, actions: &[restart::Action]| {
+        let model = RestartModel::new(REPLACEMENT_BOUNDS, removed_rule).unwrap();
+        let path = Path::from_actions(&model, model.init_states().pop().unwrap(), actions)?;
+        let property = model.property(restart::COMMITTED_ENTRIES_SURVIVE);
+        Some((property.condition)(&model, path.last_state()))
+    };
+    assert_eq!(replay_actions(Some(Rule::Tombstone), &actions), Some(false));
+    assert_eq!(replay_actions(None, &actions[..actions.len() - 1]), Some(true));
+    assert_eq!(replay_actions(None, &actions), None);
 }
 
 #[test]

@@ -6,13 +6,16 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use tiermem_verify::model::cutover::{self, CutoverModel};
 use tiermem_verify::model::restart::{self, RestartModel};
-use tiermem_verify::model::{Report, check_model};
+use tiermem_verify::model::{Report, SearchOrder, check_model};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number of search threads.
     #[arg(long, global = true, default_value = "4")]
     threads: NonZero<usize>,
+    /// The order of the search.
+    #[arg(long, global = true, default_value = "depth-first")]
+    order: SearchOrder,
     /// The model [default: both, with their default bounds]
     #[command(subcommand)]
     model: Option<ModelCommand>,
@@ -44,15 +47,16 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Some(command) => vec![command],
         None => vec![parse_defaults("restart"), parse_defaults("cutover")],
     };
+    let (order, thread_count) = (arguments.order, arguments.threads.get());
     for command in commands {
         println!("{command:?}");
-        let (start_time, thread_count) = (Instant::now(), arguments.threads.get());
+        let start_time = Instant::now();
         let report = match command {
             ModelCommand::Restart { bounds, without } => {
-                check_model(RestartModel::new(bounds, without)?, thread_count)
+                check_model(RestartModel::new(bounds, without)?, order, thread_count)
             }
             ModelCommand::Cutover { bounds, without } => {
-                check_model(CutoverModel { bounds, removed_rule: without }, thread_count)
+                check_model(CutoverModel { bounds, removed_rule: without }, order, thread_count)
             }
         };
         let Report { state_count, max_depth, counterexamples, unreached_properties } = report;

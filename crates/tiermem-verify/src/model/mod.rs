@@ -27,15 +27,35 @@ pub struct Report {
     pub unreached_properties: Vec<&'static str>,
 }
 
-/// Explores `model` breadth-first on `thread_count` threads.
-pub fn check_model<M>(model: M, thread_count: usize) -> Report
+/// The order in which states are explored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum SearchOrder {
+    /// Finds short counterexamples, but keeps a whole level of states in memory.
+    BreadthFirst,
+    /// Keeps little more than a hash of each state in memory.
+    DepthFirst,
+}
+
+/// Explores `model` on `thread_count` threads.
+pub fn check_model<M>(model: M, order: SearchOrder, thread_count: usize) -> Report
 where
     M: Model + Send + Sync + 'static,
     M::State: Clone + Hash + PartialEq + Send + Sync + 'static,
     M::Action: Clone + Debug + PartialEq,
 {
     let builder = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
-    let checker = builder.spawn_bfs().join();
+    match order {
+        SearchOrder::BreadthFirst => create_report(&builder.spawn_bfs().join()),
+        SearchOrder::DepthFirst => create_report(&builder.spawn_dfs().join()),
+    }
+}
+
+fn create_report<M>(checker: &impl Checker<M>) -> Report
+where
+    M: Model,
+    M::State: Clone + PartialEq,
+    M::Action: Clone + Debug + PartialEq,
+{
     let mut discoveries = checker.discoveries();
     let (mut counterexamples, mut unreached_properties) = (BTreeMap::new(), Vec::new());
     for property in checker.model().properties() {

@@ -190,12 +190,20 @@ fn has_one_leader_per_term(state: &State) -> bool {
     leaders().all(|leader| leaders().filter(|other| other.term == leader.term).count() == 1)
 }
 
-/// Whether the committed entries form one log, and each leader has the commits of earlier terms.
+/// Whether the committed entries form one log, a node that is not lost has that log, and each
+/// leader has the entries that were first committed in an earlier term.
 fn keeps_committed_entries(state: &State) -> bool {
-    let leaders = || state.list_elections().iter().filter(|election| election.is_won);
-    state.get_last_entry(state.history.committed).log == state.history.committed
-        && leaders().all(|earlier| {
-            leaders()
-                .all(|later| later.term <= earlier.term || later.log.includes(earlier.committed))
+    let committed = state.history.committed;
+    let replicas = &state.replicas;
+    let is_complete = |leader: &state::Election| {
+        let mut entries = state.history.entries.iter();
+        entries.all(|entry| {
+            entry
+                .commit_term
+                .is_none_or(|term| leader.term <= term || leader.log.includes(entry.log))
         })
+    };
+    state.get_last_entry(committed).log == committed
+        && replicas.iter().any(|replica| !replica.is_lost && replica.log.includes(committed))
+        && state.list_elections().iter().filter(|election| election.is_won).all(is_complete)
 }

@@ -62,6 +62,8 @@ pub(super) struct Entry {
     pub log: Log,
     /// The configuration after that log is applied.
     pub configuration: Configuration,
+    /// The term of the leader that committed it first.
+    pub commit_term: Option<u8>,
 }
 
 /// The campaign of one boot in one term, and the leadership that follows it.

@@ -209,7 +209,7 @@ impl RestartModel {
                 };
                 record.log.0 |= 1 << history.entry_count;
                 history.entries[usize::from(history.entry_count)] =
-                    Entry { term: record.term, log: record.log, configuration };
+                    Entry { term: record.term, log: record.log, configuration, commit_term: None };
                 history.entry_count += 1;
             }
             Action::Append { replica, election, entry } => {
@@ -329,6 +329,9 @@ impl RestartModel {
         if let Some(entry) = committed_entry {
             record.committed = history.entries[usize::from(entry)].log;
             history.committed.0 |= record.committed.0;
+            for entry in (1..=entry).filter(|entry| record.committed.contains(*entry)) {
+                history.entries[usize::from(entry)].commit_term.get_or_insert(record.term);
+            }
         }
         history.is_stale_read_served |= is_read_confirmed;
         history.elections[index] = record;
