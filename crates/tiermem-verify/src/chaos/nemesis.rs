@@ -219,6 +219,8 @@ impl Nemesis {
                 let index = self.claim_machine(&nodes).await?;
                 self.imaged_node.take_if(|imaged| *imaged == index);
                 self.testbed.replace_node(index).await?;
+                // Unlike the clients of the traffic, it makes too few calls to learn of new nodes.
+                self.client = self.testbed.cluster.create_client().with_timeout(CALL_TIMEOUT);
             }
             Fault::SegmentBitFlip => return self.damage_file(&nodes, "segments", false).await,
             Fault::SegmentTruncation => return self.damage_file(&nodes, "segments", true).await,
