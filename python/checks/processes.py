@@ -1,0 +1,159 @@
+"""A `tiermem up` cluster whose processes are restarted through the commands of cluster.json."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+RECOVERY_TIMEOUT = 120.0
+# At this time_scale, a group leaves DRAM after 0.9 s and NVMe after 5.4 s.
+CONFIG = """
+dram.capacity = "16 MiB"
+nvme = {{ capacity = "{nvme_capacity}", scrub_interval = "20s" }}
+archive.emulator = {{ latency_min = "40ms", latency_p99 = "80ms" }}
+policy = {{ hot_window = "10d", upload_delay = "20d", time_scale = 1000000 }}
+cluster = {{ failure_timeout = "3s", log_retention = "256 KiB" }}
+"""
+
+
+class LivenessError(Exception):
+    """The cluster did not make the progress that docs/guarantees.md states."""
+
+
+def wait_until(description: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT
+    while not condition():
+        if time.monotonic() > deadline:
+            raise LivenessError(f"timeout of {RECOVERY_TIMEOUT} s while waiting for {description}")
+        time.sleep(0.1)
+
+
+@dataclass
+class Server:
+    name: str
+    pid: int
+    endpoint: str
+    data_directory: Path
+    log: Path
+    command: list[str]
+    child: subprocess.Popen[bytes] | None = None
+
+    def is_running(self) -> bool:
+        if self.child:
+            return self.child.poll() is None
+        try:
+            return (
+                os.fsencode(self.data_directory) in Path(f"/proc/{self.pid}/cmdline").read_bytes()
+            )
+        except OSError:
+            return False
+
+    def send_signal(self, number: signal.Signals) -> None:
+        if self.is_running():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+    def wait_for_exit(self) -> None:
+        if self.child:
+            self.child.wait()
+        else:
+            wait_until(f"the exit of {self.name}", lambda: not Path(f"/proc/{self.pid}").exists())
+
+    def start_process(self) -> None:
+        with self.log.open("ab") as log:
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+        self.pid = self.child.pid
+
+    def empty_directory(self) -> None:
+        for path in self.data_directory.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def kill_servers(servers: list[Server]) -> None:
+    for server in servers:
+        server.send_signal(signal.SIGKILL)
+    for server in servers:
+        server.wait_for_exit()
+
+
+def start_servers(servers: list[Server]) -> None:
+    for server in servers:
+        server.start_process()
+
+
+class Cluster:
+    """With `filesystem_size`, each node gets a tmpfs of its own, which needs root."""
+
+    def __init__(
+        self,
+        cleanup: contextlib.ExitStack,
+        binary: Path,
+        output_directory: Path,
+        node_count: int,
+        nvme_capacity: str,
+        filesystem_size: str | None,
+    ) -> None:
+        self.binary, self.directory = binary, output_directory / "cluster"
+        self.status: dict[str, Any] = {}
+        config = output_directory / "config.toml"
+        config.write_text(CONFIG.format(nvme_capacity=nvme_capacity))
+        base_port = random.SystemRandom().randrange(10_000, 29_900)
+        command = [str(binary), "up", "--data-dir", str(self.directory), "--config", str(config)]
+        command += ["--base-port", str(base_port), "--nodes", str(node_count)]
+        with (output_directory / "up.log").open("wb") as log:
+            launcher = subprocess.Popen(command, stdout=log, stderr=log)
+        cleanup.callback(launcher.wait)
+        cleanup.callback(launcher.terminate)
+        manifest_path = self.directory / "cluster.json"
+        wait_until("cluster.json", lambda: manifest_path.exists() or launcher.poll() is not None)
+        manifest = json.loads(manifest_path.read_text())
+        *self.nodes, self.archive = servers = [
+            Server(
+                item["name"],
+                item["pid"],
+                item["endpoint"],
+                Path(item["data_dir"]),
+                Path(item["log"]),
+                item["command"],
+            )
+            for item in [*manifest["nodes"], manifest["archive"]]
+        ]
+        self.endpoints = [node.endpoint for node in self.nodes]
+        try:
+            if filesystem_size:
+                self._mount_filesystems(cleanup, filesystem_size)
+        finally:
+            cleanup.callback(kill_servers, servers)
+
+    def _mount_filesystems(self, cleanup: contextlib.ExitStack, size: str) -> None:
+        kill_servers(self.nodes)
+        for node in self.nodes:
+            original = node.data_directory.rename(self.directory / "original")
+            node.data_directory.mkdir()
+            mount = ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs"]
+            subprocess.run([*mount, node.data_directory], check=True)
+            cleanup.callback(subprocess.run, ["umount", str(node.data_directory)])
+            shutil.copytree(original, node.data_directory, dirs_exist_ok=True)
+            shutil.rmtree(original)
+        start_servers(self.nodes)
+
+    def is_healthy(self) -> bool:
+        command = [str(self.binary), "status", "--json", "--endpoints", ",".join(self.endpoints)]
+        process = subprocess.run(command, capture_output=True, timeout=60)
+        self.status = json.loads(process.stdout) if process.returncode == 0 else {}
+        return bool(self.status.get("healthy"))
+
+    def wait_until_healthy(self) -> None:
+        try:
+            wait_until("a healthy status", self.is_healthy)
+        except LivenessError as error:
+            (self.directory.parent / "status.json").write_text(json.dumps(self.status, indent=1))
+            raise LivenessError(f"{error}: {self.status.get('problems')}") from None
