@@ -14,7 +14,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::mvcc_stream::MvccStream;
-use lsm_tree::{AbstractTree, InternalValue, Memtable, SeqNo, Tree, ValueType};
+use lsm_tree::{AbstractTree, SeqNo, Tree};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
@@ -65,7 +65,7 @@ impl LsmIndex {
         let tree = open_tree(directory)?;
         let errors = Arc::new(ErrorReporter { directory: directory.into(), tasks: tasks.clone() });
         let view = Arc::new(View {
-            active: Arc::new(Memtable::new(0)),
+            active: Arc::default(),
             sealed: None,
             tables: Arc::new(TableSet::capture(&tree)),
             errors: errors.clone(),
@@ -139,16 +139,9 @@ impl Index for LsmIndex {
             let latest = self.shared.latest.read();
             (latest.view.clone(), latest.sequence)
         };
-        let previous_bytes = view.active.size();
-        for (key, value) in batch {
-            view.active.insert(match value {
-                Some(value) => {
-                    InternalValue::from_components(key, value, sequence, ValueType::Value)
-                }
-                None => InternalValue::new_tombstone(key, sequence),
-            });
-        }
-        if previous_bytes < MEMTABLE_BYTES && view.active.size() >= MEMTABLE_BYTES {
+        let previous_bytes = view.active.memtable.size();
+        view.active.insert(batch, sequence);
+        if previous_bytes < MEMTABLE_BYTES && view.active.memtable.size() >= MEMTABLE_BYTES {
             let _ = self.flush_requests.send(FlushRequest::Automatic);
         }
         *self.shared.latest.write() = Arc::new(Snapshot { view, sequence: sequence + 1 });
@@ -200,7 +193,7 @@ impl Shared {
                 Ok(FlushRequest::Automatic) | Err(RecvTimeoutError::Timeout) => None,
             };
             self.free_retired_views();
-            if reply.is_none() && self.get_view().active.size() < MEMTABLE_BYTES {
+            if reply.is_none() && self.get_view().active.memtable.size() < MEMTABLE_BYTES {
                 continue;
             }
             let result = self.write_tables(|| self.flush_memtables());
@@ -218,17 +211,17 @@ impl Shared {
     fn flush_memtables(&self) -> lsm_tree::Result<()> {
         // A flush that found no space has left its memtable sealed.
         self.flush_sealed_memtable()?;
-        if !self.get_view().active.is_empty() {
+        if !self.get_view().active.memtable.is_empty() {
             self.replace_view(|view| {
-                view.sealed = Some(std::mem::replace(&mut view.active, Arc::new(Memtable::new(0))));
+                view.sealed = Some(std::mem::take(&mut view.active));
             });
         }
         self.flush_sealed_memtable()
     }
 
     fn flush_sealed_memtable(&self) -> lsm_tree::Result<()> {
-        let Some(memtable) = self.get_view().sealed.clone() else { return Ok(()) };
-        let newest_versions = MvccStream::new(memtable.iter().map(Ok));
+        let Some(sealed) = self.get_view().sealed.clone() else { return Ok(()) };
+        let newest_versions = MvccStream::new(sealed.memtable.iter().map(Ok));
         let (tables, _) = self.tree.flush_to_tables(newest_versions)?.unwrap_or_default();
         let _publication = self.publication.lock();
         self.tree.register_tables(&tables, None, None, &[], SeqNo::MAX)?;

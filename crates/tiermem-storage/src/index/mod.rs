@@ -9,6 +9,7 @@ mod scan;
 mod tests;
 mod transaction;
 mod view;
+mod write_buffer;
 
 use std::sync::Arc;
 

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
-use lsm_tree::{AbstractTree, InternalValue, Memtable, SeqNo, Table, Tree};
+use lsm_tree::{AbstractTree, InternalValue, SeqNo, Table, Tree};
 
 use super::lsm_files::ErrorReporter;
 use super::scan::{ScanRange, merge_sources};
+use super::write_buffer::WriteBuffer;
 use super::{Direction, IndexRead, Rows};
 use crate::Result;
 
@@ -53,9 +54,9 @@ impl TableSet {
 #[derive(Clone)]
 pub(super) struct View {
     /// Receives the writes.
-    pub active: Arc<Memtable>,
+    pub active: Arc<WriteBuffer>,
     /// Is being flushed.
-    pub sealed: Option<Arc<Memtable>>,
+    pub sealed: Option<Arc<WriteBuffer>>,
     /// The durable part.
     pub tables: Arc<TableSet>,
     /// Stops the node after a failed read.
@@ -75,10 +76,10 @@ impl IndexRead for Snapshot {
         let Self { view, sequence } = self;
         let buffered =
             view.active.get(key, *sequence).or_else(|| view.sealed.as_ref()?.get(key, *sequence));
-        let item = match buffered {
-            Some(item) => Some(item),
-            None => view.tables.get(key, *sequence).map_err(|error| view.errors.report(error))?,
-        };
+        if let Some(value) = buffered {
+            return Ok(value);
+        }
+        let item = view.tables.get(key, *sequence).map_err(|error| view.errors.report(error))?;
         Ok(item.filter(|item| !item.is_tombstone()).map(|item| item.value.into()))
     }
 
@@ -92,7 +93,7 @@ impl IndexRead for Snapshot {
         let View { active, sealed, tables, errors } = &*self.view;
         let memtables = std::iter::once(active).chain(sealed);
         let sources: Vec<_> = memtables
-            .map(|memtable| range.scan_memtable(memtable, self.sequence))
+            .map(|buffer| range.scan_memtable(&buffer.memtable, self.sequence))
             .chain(tables.runs.iter().map(|run| range.scan_run(run)))
             .collect();
         Box::new(merge_sources(sources, direction).filter_map(|item| match item {
