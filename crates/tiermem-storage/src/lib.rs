@@ -10,6 +10,7 @@ mod error;
 mod failure;
 pub mod index;
 pub mod log;
+mod pacer;
 pub mod pack;
 mod payload;
 pub mod scheduler;
@@ -18,5 +19,6 @@ mod tasks;
 
 pub use error::{Result, StorageError};
 pub use failure::is_recovering_metadata;
+pub use pacer::BatchPacer;
 pub use payload::{DirectoryEntry, Extent, Payload};
 pub use tasks::Tasks;

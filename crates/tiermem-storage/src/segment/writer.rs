@@ -23,7 +23,7 @@ use super::format::{self, FrameKind, Header};
 use super::part::Part;
 use crate::disk::{Durability, FileName};
 use crate::scheduler::Priority;
-use crate::{Result, StorageError};
+use crate::{BatchPacer, Result, StorageError};
 
 /// The batches of one segment that may be in flight.
 const PIPELINE_DEPTH: usize = 2;
@@ -78,6 +78,7 @@ pub(super) struct Writer {
     /// Completes when the last closed segment, and so every earlier one, has its directory.
     last_close: Option<oneshot::Receiver<()>>,
     last_write_time: Instant,
+    pacer: BatchPacer,
 }
 
 impl Writer {
@@ -93,6 +94,7 @@ impl Writer {
             in_flight: FuturesOrdered::new(),
             last_close: None,
             last_write_time: Instant::now(),
+            pacer: BatchPacer::default(),
         };
         files.tasks.spawn(writer.run(receiver));
         sender
@@ -104,10 +106,14 @@ impl Writer {
         tokio::pin!(idle_timer);
         loop {
             let can_submit = self.in_flight.len() < PIPELINE_DEPTH;
+            let receive_batch = async {
+                self.pacer.wait_for_next_batch().await;
+                receiver.recv_many(&mut messages, usize::MAX).await
+            };
             tokio::select! {
                 biased;
                 Some(batch) = self.in_flight.next() => self.complete_batch(batch),
-                count = receiver.recv_many(&mut messages, usize::MAX), if can_submit => {
+                count = receive_batch, if can_submit => {
                     if count == 0 {
                         return;
                     }
@@ -161,6 +167,7 @@ impl Writer {
         if requests.is_empty() {
             return;
         }
+        self.pacer.record_batch(requests.len());
         if self.segment.is_none() {
             match self.files.create_segment().await {
                 Ok(id) => self.segment = Some(OpenSegment::new(id)),
