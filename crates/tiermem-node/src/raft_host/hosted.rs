@@ -21,6 +21,8 @@ use crate::node::Node;
 
 /// A caller stops waiting for a quorum after this many ticks.
 const MAX_WAIT_TICKS: u64 = 200;
+/// Bounds the time for which applying blocks the event loop.
+const MAX_DEFERRED_COMMANDS: usize = 32;
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
 
@@ -40,6 +42,10 @@ pub(super) struct HostedReplica {
     /// The term in which the waiters were added.
     led_term: Option<u64>,
     tick_count: u64,
+    /// Committed commands of a follower, which are applied together.
+    deferred_commands: Vec<CommittedCommand>,
+    /// The tick in which commands were last applied.
+    applied_tick: u64,
     queued_proposals: Vec<(Bytes, Reply<Outcome>)>,
     proposals: VecDeque<Waiter<Outcome>>,
     reads: VecDeque<Waiter<ShardSnapshot>>,
@@ -57,7 +63,7 @@ impl HostedReplica {
             range: range.unwrap_or_default(),
             inbox: node.inbox.clone(),
             index: node.environment.index.clone(),
-            view: RwLock::new(create_view(&replica, row.keyspace, None)),
+            view: RwLock::new(create_view(&replica, &row, None)),
             final_snapshot: OnceLock::new(),
         });
         node.shards.write().insert(id, shard.clone());
@@ -69,6 +75,8 @@ impl HostedReplica {
             is_downloading: false,
             led_term: None,
             tick_count: 0,
+            deferred_commands: Vec::new(),
+            applied_tick: 0,
             queued_proposals: Vec::new(),
             proposals: VecDeque::new(),
             reads: VecDeque::new(),
@@ -136,10 +144,23 @@ impl HostedReplica {
         }
     }
 
+    /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
+    /// they are applied together. A change of the members or a tick ends the wait.
+    fn can_defer_commands(&self) -> bool {
+        !self.replica.is_leader()
+            && self.led_term.is_none()
+            && self.applied_tick == self.tick_count
+            && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
+            && self.replica.applied().membership == self.row.applied.membership
+    }
+
     /// Applies `commands`, publishes the new state, and answers the callers that waited for it.
     pub fn apply(&mut self, node: &Arc<Node>, commands: Vec<CommittedCommand>) -> Result<()> {
         let mut replies = Vec::new();
-        if self.replica.applied().index != self.row.applied.index {
+        self.deferred_commands.extend(commands);
+        if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands() {
+            self.applied_tick = self.tick_count;
+            let commands = std::mem::take(&mut self.deferred_commands);
             let index = &node.environment.index;
             let rows = self.row.keyspace.open(index.snapshot());
             let mut transaction = Transaction::new(&rows);
@@ -189,6 +210,7 @@ impl HostedReplica {
         }
         tracing::info!(shard = %self.shard.id, index = state.index, "installed a snapshot");
         self.row.applied = state;
+        self.deferred_commands.clear();
         let previous = std::mem::replace(&mut self.row.keyspace, keyspace);
         node.environment.index.write(vec![self.row.to_row(self.shard.id)]);
         self.observe_term(node);
@@ -198,7 +220,7 @@ impl HostedReplica {
 
     fn publish(&mut self, node: &Arc<Node>) {
         let mut view = self.shard.view.write();
-        *view = create_view(&self.replica, self.row.keyspace, view.leadership.take());
+        *view = create_view(&self.replica, &self.row, view.leadership.take());
         let needs_engine = view.leadership.is_none()
             && self.shard.id != ShardId::CONTROL
             && self.led_term == Some(self.row.applied.term);
@@ -223,12 +245,12 @@ impl Drop for HostedReplica {
 
 fn create_view(
     replica: &Replica,
-    keyspace: KeyspaceId,
+    row: &ReplicaRow,
     leadership: Option<Arc<Leadership>>,
 ) -> ShardView {
     ShardView {
-        keyspace,
-        applied: replica.applied().clone(),
+        keyspace: row.keyspace,
+        applied: row.applied.clone(),
         leader: replica.leader(),
         term: replica.term(),
         standing: replica.standing(),
