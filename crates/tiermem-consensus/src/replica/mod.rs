@@ -238,9 +238,6 @@ impl Replica {
         }
         self.observe_role();
         if self.is_leader() {
-            if self.reads.confirmed < self.reads.started {
-                self.raw.ping();
-            }
             self.forward_acknowledgements();
             self.reconfigure(desired_voters);
         }

@@ -11,7 +11,7 @@ use tiermem_proto::{Membership, NodeId};
 use super::{PendingUpdate, Replica};
 use crate::configuration::Change;
 use crate::message::{Body, RaftMessage};
-use crate::{Envelope, Standing, Tombstone};
+use crate::{Envelope, Tombstone};
 
 /// What the driver must do after [`Replica::poll`].
 #[derive(Debug, Default)]
@@ -107,34 +107,8 @@ impl Replica {
         {
             reads.started += 1;
             reads.indexes.push_back((reads.started, self.raw.raft.raft_log.committed));
-            let queued_count = self.raw.raft.msgs.len();
             self.raw.ping();
-            if let Some(witnesses) = self.choose_read_witnesses() {
-                let messages = &mut self.raw.raft.msgs;
-                let is_spare =
-                    |message: &mut Message| !witnesses.contains(&NodeId(message.to as u32));
-                messages.extract_if(queued_count.., is_spare).for_each(drop);
-            }
         }
-    }
-
-    /// Chooses two peers that make a quorum with this leader: those that confirmed the latest
-    /// rounds. If one fails, the next tick asks all peers.
-    fn choose_read_witnesses(&self) -> Option<[NodeId; 2]> {
-        let membership = &self.applied.membership;
-        if self.standing() != Standing::Active || !membership.outgoing_voters.is_empty() {
-            return None;
-        }
-        let mut peers: Vec<_> = (self.peers.iter())
-            .filter(|(node, _)| membership.voters.contains(node) && self.is_peer_active(**node))
-            .map(|(node, peer)| {
-                (peer.read_round.get().map(|(_, round)| round), *node < self.options.node, *node)
-            })
-            .collect();
-        peers.sort_unstable_by_key(|(round, wraps, node)| {
-            (std::cmp::Reverse(*round), *wraps, *node)
-        });
-        peers.first_chunk().map(|peers| peers.map(|(_, _, node)| node))
     }
 
     fn process_ready(&mut self) -> Result<(), DecodeError> {
