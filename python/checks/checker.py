@@ -67,6 +67,8 @@ def split_by_group(events: list[Event]) -> dict[tuple[str, str], list[Event]]:
                 group_events.append(replace(event, end_time=float("inf")) if is_unknown else event)
             elif event.error:
                 continue
+            elif event.operation == "nvme_full" and namespace == "holds":
+                group_events.append(event)
             elif event.operation == "list_groups" and namespace == event.namespace:
                 if name.startswith(event.request) or name in event.result:
                     is_valid = name.startswith(event.request)
@@ -86,7 +88,8 @@ def is_mutation(event: Event) -> bool:
 def is_observation(event: Event) -> bool:
     if event.operation == "commit":
         return event.error == "ConflictError"
-    return event.operation != "delete_namespace" and event.error in ("", "NotFoundError")
+    is_answered = event.error in ("", "NotFoundError")
+    return is_answered and event.operation not in ("delete_namespace", "nvme_full")
 
 
 def matches_state(event: Event, state: State) -> bool:
@@ -179,16 +182,21 @@ def check_linearizability(group_events: list[Event]) -> str | None:
 
 def check_holds(events: list[Event]) -> str | None:
     """After a move of a group that has one client, `stat` shows that tier until the next touch."""
-    held_tier = None
+    held_tier, move_time = None, 0.0
+    full_periods = [event for event in events if event.operation == "nvme_full"]
     for event in sorted(events, key=lambda event: event.start_time):
         if event.namespace != "holds":
             return None
         if event.operation == "move":
-            held_tier = None if event.error else event.request
+            held_tier, move_time = None if event.error else event.request, event.start_time
         elif event.operation in ("commit", "download"):
             held_tier = None
         elif event.operation == "stat" and not event.error:
-            # A hold in DRAM may end with an eviction or a change of leader.
-            if held_tier not in (None, "dram", event.result.tier):
+            # docs/placement.md exempts a hold in DRAM, and one on NVMe that is 95% full.
+            is_exempt = held_tier == "nvme" and any(
+                period.start_time < event.end_time and move_time < period.end_time
+                for period in full_periods
+            )
+            if held_tier not in (None, "dram", event.result.tier) and not is_exempt:
                 return f"the hold in {held_tier} ended without a touch: {format_event(event)}"
     return None

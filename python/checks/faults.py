@@ -10,7 +10,7 @@ import time
 import urllib.request
 from collections.abc import Callable
 
-from history import Commit, Read
+from history import Commit, Event, Read
 from processes import Cluster, LivenessError, Server, kill_servers, start_servers, wait_until
 from recorder import Recorder
 from workload import NAMESPACES, Workload
@@ -19,34 +19,42 @@ from tiermem import ObjectRead
 
 
 class FaultInjector:
-    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
+    def __init__(self, cluster: Cluster, recorder: Recorder, scenario: str, seed: int) -> None:
         self.cluster, self.recorder = cluster, recorder
-        self.random = random.Random(seed)
+        self.scenario, self.random = scenario, random.Random(seed)
+        self.can_be_full = scenario in ("tier-full", "disk-full")
+        if scenario == "tier-full":
+            # The largest values exceed nvme.capacity, so the tier can fill at any time.
+            recorder.events.append(Event("nvme_full", "", "", None, 0))
         self.workload = Workload(recorder, f"{seed}-faults", cluster.binary)
+        self.backup_directory = cluster.directory.parent / "backups"
         # Corruption counts until it is found, so afterwards only the same two nodes lose data.
         self.loss_candidates = cluster.nodes
 
-    def get_faults(self, scenario: str) -> list[Callable[[], None]]:
+    def get_faults(self) -> list[Callable[[], None]]:
         crashes = [self.kill_one, self.kill_two, self.kill_all, self.pause_nodes, self.kill_archive]
         losses = [self.empty_directories, self.roll_back_directories, self.kill_all_and_empty_two]
         return {
             "crash": [*crashes, self.degrade_archive, self.restart_in_sequence],
-            "loss": [*losses, self.kill_two],
+            "loss": [*losses, self.empty_pairs_in_sequence, self.hide_only_current_node],
+            "membership": [self.drain_node, self.kill_all_and_declare_two_lost, self.kill_two],
             "corruption": [self.corrupt_segments, self.corrupt_any_files, *losses],
             "tier-full": [self.fill_tiers, self.kill_two, self.kill_all],
-            "disk-full": [self.fill_two_filesystems, self.fill_all_filesystems, self.kill_two],
-        }[scenario]
+            "disk-full": [
+                self.fill_two_filesystems,
+                self.fill_all_filesystems,
+                self.kill_all_while_full,
+                self.kill_two,
+            ],
+        }[self.scenario]
 
     def _sleep(self) -> None:
         time.sleep(self.random.uniform(0.2, 5))
 
     def _probe_service(self) -> None:
-        """Require a commit in each namespace."""
+        """Require a commit in each namespace. A full tier must free space without an operator."""
         for namespace in NAMESPACES[:-1]:
-            address, value = (namespace, "probe"), self.workload.create_value(100)
-            commit = self.recorder.record_commit(address, Commit(puts={"a": value}))
-            if commit.error:
-                raise LivenessError(f"a commit failed with {commit.error}: {commit.message}")
+            self._wait_for_commit(namespace, 100)
 
     def _restart_after_probe(self, servers: list[Server]) -> None:
         kill_servers(servers)
@@ -114,22 +122,70 @@ class FaultInjector:
     def kill_all_and_empty_two(self) -> None:
         self._lose_data(self.random.sample(self.loss_candidates, 2), self.cluster.nodes)
 
-    def roll_back_directories(self) -> None:
-        nodes = self.random.sample(self.loss_candidates, 2)
-        backups = self.cluster.directory.parent / "backups"
+    def empty_pairs_in_sequence(self) -> None:
+        """Rely on the first healthy status, while no archive copy can hide a missed repair."""
+        self._set_archive_faults({"full": True})
+        time.sleep(3)
+        nodes = self.random.sample(self.cluster.nodes, 5)
+        for pair in (nodes[:2], nodes[2:4], [nodes[4], nodes[0]]):
+            self._lose_data(pair, pair)
+            self.cluster.wait_until_healthy()
+        self._set_archive_faults({})
+
+    def hide_only_current_node(self) -> None:
+        """Run two lagging and two rolled-back or empty nodes while the current one is paused."""
+        *lagging_nodes, hidden_node = self.random.sample(self.cluster.nodes, 3)
+        others = [node for node in self.cluster.nodes if node not in [*lagging_nodes, hidden_node]]
+        nodes = self.random.sample(others, 2)
+        self._back_up_directories(self.random.choice([nodes, nodes[:1], []]))
+        kill_servers(lagging_nodes)
+        self._probe_service()
+        time.sleep(2)
+        hidden_node.send_signal(signal.SIGSTOP)
+        kill_servers(nodes)
+        self._restore_directories(nodes)
+        start_servers([*lagging_nodes, *nodes])
+        time.sleep(6)
+        hidden_node.send_signal(signal.SIGCONT)
+
+    def _back_up_directories(self, nodes: list[Server]) -> None:
         kill_servers(nodes)
         for node in nodes:
-            shutil.copytree(node.data_directory, backups / node.name)
+            shutil.copytree(node.data_directory, self.backup_directory / node.name)
         start_servers(nodes)
         self.cluster.wait_until_healthy()
+
+    def _restore_directories(self, nodes: list[Server]) -> None:
+        """A node without a backup is left empty."""
+        for node in nodes:
+            node.empty_directory()
+            if (backup := self.backup_directory / node.name).exists():
+                shutil.copytree(backup, node.data_directory, dirs_exist_ok=True)
+                shutil.rmtree(backup)
+
+    def roll_back_directories(self) -> None:
+        nodes = self.random.sample(self.loss_candidates, 2)
+        self._back_up_directories(nodes)
         self._sleep()
         killed_nodes = self.random.choice([nodes, self.cluster.nodes])
         kill_servers(killed_nodes)
-        for node in nodes:
-            node.empty_directory()
-            shutil.copytree(backups / node.name, node.data_directory, dirs_exist_ok=True)
-        shutil.rmtree(backups)
+        self._restore_directories(nodes)
         start_servers(killed_nodes)
+
+    def drain_node(self) -> None:
+        node = self.random.choice(self.cluster.nodes)
+        self.cluster.run_operator_command("drain", node.name)
+        kill_servers([node])
+        self.cluster.nodes.remove(node)
+
+    def kill_all_and_declare_two_lost(self) -> None:
+        nodes = self.random.sample(self.cluster.nodes, 2)
+        kill_servers(self.cluster.nodes)
+        for node in nodes:
+            self.cluster.nodes.remove(node)
+        start_servers(self.cluster.nodes)
+        self._sleep()
+        self.cluster.run_operator_command("declare-lost", *(node.name for node in nodes))
 
     def _corrupt_files(self, pattern: str) -> None:
         nodes = self.loss_candidates = self.random.sample(self.loss_candidates, 2)
@@ -168,12 +224,15 @@ class FaultInjector:
         wait_until("TierFullError", is_refused)
         return addresses
 
-    def _wait_for_commit(self) -> None:
+    def _wait_for_commit(self, namespace: str, size: int) -> None:
         def is_accepted() -> bool:
-            commit = Commit(puts={"a": self.workload.create_value(2**20)})
-            return not self.recorder.record_commit(("filler", "probe"), commit).error
+            commit = Commit(puts={"a": self.workload.create_value(size)})
+            event = self.recorder.record_commit((namespace, "probe"), commit)
+            if event.error and not (event.error == "TierFullError" and self.can_be_full):
+                raise LivenessError(f"a commit failed with {event.error}: {event.message}")
+            return not event.error
 
-        wait_until("a commit after space was freed", is_accepted)
+        wait_until(f"free space for {size} bytes in {namespace}", is_accepted)
 
     def fill_tiers(self) -> None:
         self._set_archive_faults({"full": True})
@@ -185,10 +244,11 @@ class FaultInjector:
             if read.error or deletion.error:
                 raise LivenessError(f"with full tiers: {read.message} {deletion.message}")
         self._set_archive_faults({})
-        self._wait_for_commit()
+        self._wait_for_commit("filler", 2**20)
 
-    def _fill_filesystems(self, nodes: list[Server]) -> None:
+    def _fill_filesystems(self, nodes: list[Server], killed_nodes: list[Server]) -> None:
         paths = [node.data_directory / "ballast" for node in nodes]
+        self.recorder.events.append(period := Event("nvme_full", "", "", None, time.monotonic()))
         deadline = time.monotonic() + 6
         while time.monotonic() < deadline:
             for path in paths:
@@ -204,12 +264,19 @@ class FaultInjector:
             time.sleep(0.05)
         if len(nodes) <= 2:
             self._probe_service()
+        kill_servers(killed_nodes)
         for path in paths:
             path.unlink()
-        self._wait_for_commit()
+        start_servers(killed_nodes)
+        self._wait_for_commit("filler", 2**20)
+        self.cluster.wait_until_healthy()
+        period.end_time = time.monotonic()
 
     def fill_two_filesystems(self) -> None:
-        self._fill_filesystems(self.random.sample(self.cluster.nodes, 2))
+        self._fill_filesystems(self.random.sample(self.cluster.nodes, 2), [])
 
     def fill_all_filesystems(self) -> None:
-        self._fill_filesystems(self.cluster.nodes)
+        self._fill_filesystems(self.cluster.nodes, [])
+
+    def kill_all_while_full(self) -> None:
+        self._fill_filesystems(self.cluster.nodes, self.cluster.nodes)

@@ -114,6 +114,8 @@ class Cluster:
         cleanup.callback(launcher.terminate)
         manifest_path = self.directory / "cluster.json"
         wait_until("cluster.json", lambda: manifest_path.exists() or launcher.poll() is not None)
+        if not manifest_path.exists():
+            raise RuntimeError(f"`up` failed: {(output_directory / 'up.log').read_text()}")
         manifest = json.loads(manifest_path.read_text())
         *self.nodes, self.archive = servers = [
             Server(
@@ -144,6 +146,13 @@ class Cluster:
             shutil.copytree(original, node.data_directory, dirs_exist_ok=True)
             shutil.rmtree(original)
         start_servers(self.nodes)
+
+    def run_operator_command(self, *arguments: str) -> None:
+        options = ["--endpoints", ",".join(self.endpoints), "--timeout", "60s"]
+        command = [str(self.binary), "node", *arguments, *options]
+        process = subprocess.run(command, capture_output=True, text=True, timeout=300)
+        if process.returncode != 0:
+            raise LivenessError(f"node {arguments} failed: {process.stderr}")
 
     def is_healthy(self) -> bool:
         command = [str(self.binary), "status", "--json", "--endpoints", ",".join(self.endpoints)]

@@ -26,11 +26,11 @@ from workload import CLIENT_ROLES, TRACE_NAMES, run_client
 
 from tiermem import RangeRead
 
-SCENARIOS = ["crash", "loss", "corruption", "tier-full", "disk-full"]
+SCENARIOS = ["crash", "loss", "corruption", "membership", "tier-full", "disk-full"]
 
 
-def inject_faults(injector: FaultInjector, scenario: str, round_count: int) -> None:
-    cluster, faults = injector.cluster, injector.get_faults(scenario)
+def inject_faults(injector: FaultInjector, round_count: int) -> None:
+    cluster, faults = injector.cluster, injector.get_faults()
     for _ in range(round_count):
         for inject_fault in injector.random.sample(faults, len(faults)):
             time.sleep(2)
@@ -62,7 +62,8 @@ def record_run(arguments: argparse.Namespace, scenario: str, output_directory: P
             cleanup,
             arguments.binary.resolve(),
             output_directory,
-            arguments.nodes,
+            # Each round of membership faults removes three nodes.
+            arguments.nodes + (3 * arguments.rounds if scenario == "membership" else 0),
             nvme_capacity="64 MiB" if scenario == "tier-full" else "2 GiB",
             filesystem_size="1g" if scenario == "disk-full" else None,
         )
@@ -75,7 +76,7 @@ def record_run(arguments: argparse.Namespace, scenario: str, output_directory: P
             clients.append(context.Process(target=run_client, args=parameters))
             clients[-1].start()
             cleanup.callback(clients[-1].kill)
-        inject_faults(FaultInjector(cluster, recorder, arguments.seed), scenario, arguments.rounds)
+        inject_faults(FaultInjector(cluster, recorder, scenario, arguments.seed), arguments.rounds)
         stop_signal.set()
         for client in clients:
             client.join(300)
