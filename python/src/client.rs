@@ -10,8 +10,8 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use tiermem_client::api::trace_read::Start;
 use tiermem_client::api::{
-    ListGroupsRequest, ListNamespacesRequest, MoveRequest, ObjectRead, ReadRequest, StatRequest,
-    TraceRead,
+    ExplainRequest, ListGroupsRequest, ListNamespacesRequest, MoveRequest, ObjectRead, ReadRequest,
+    StatRequest, TraceRead,
 };
 use tiermem_client::{
     ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, format_request_id,
@@ -19,7 +19,9 @@ use tiermem_client::{
 };
 
 use crate::call::Call;
-use crate::convert::{convert_error, export_object, export_snapshot, import_bytes};
+use crate::convert::{
+    convert_error, export_explanation, export_object, export_snapshot, export_stat, import_bytes,
+};
 use crate::process::ProcessLocal;
 use crate::transfer::{Download, Upload};
 
@@ -207,19 +209,14 @@ impl Client {
 
     fn stat(&self, py: Python<'_>, address: Address) -> PyResult<Call> {
         let (client, (namespace, group)) = (self.get_client(py)?, address);
-        Ok(Call::new(async move {
-            let stat = client.stat(StatRequest { namespace, group }).await?;
-            let counts = (
-                stat.object_count,
-                stat.logical_bytes,
-                stat.fresh_bytes,
-                stat.warm_bytes,
-                stat.cold_bytes,
-                stat.archive_move_count,
-                stat.dram_move_count,
-            );
-            Ok((stat.version, stat.tier, stat.idle_time_us, counts))
-        }))
+        let request = StatRequest { namespace, group };
+        Ok(Call::new(async move { client.stat(request).await.map(export_stat) }))
+    }
+
+    fn explain(&self, py: Python<'_>, address: Address) -> PyResult<Call> {
+        let (client, (namespace, group)) = (self.get_client(py)?, address);
+        let request = ExplainRequest { namespace, group };
+        Ok(Call::new(async move { client.explain(request).await.map(export_explanation) }))
     }
 
     fn move_group(&self, py: Python<'_>, address: Address, tier: i32) -> PyResult<Call> {

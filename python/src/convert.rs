@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
-use tiermem_client::api::ReadResponse;
+use tiermem_client::api::{ExplainResponse, ReadResponse, StatResponse};
 use tiermem_client::{Bytes, Error, Object, format_request_id};
 
 /// Smaller values are copied, which is cheaper than releasing a reference from another thread.
@@ -64,4 +64,32 @@ pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {
     });
     let objects = export_objects(response.objects);
     (response.version, response.tier, objects, ranges.collect(), traces.collect())
+}
+
+type StatTuple = (u64, i32, u64, (u64, u64, u64, u64, u64, u32, u32));
+type ExplanationTuple = (StatTuple, String, String, [f64; 3], Vec<(i32, u64)>, Option<u64>);
+
+pub fn export_stat(stat: StatResponse) -> StatTuple {
+    let counts = (
+        stat.object_count,
+        stat.logical_bytes,
+        stat.fresh_bytes,
+        stat.warm_bytes,
+        stat.cold_bytes,
+        stat.archive_move_count,
+        stat.dram_move_count,
+    );
+    (stat.version, stat.tier, stat.idle_time_us, counts)
+}
+
+pub fn export_explanation(response: ExplainResponse) -> ExplanationTuple {
+    let cost = response.monthly_cost.unwrap_or_default();
+    (
+        export_stat(response.stat.unwrap_or_default()),
+        response.reason,
+        response.description,
+        [cost.dram, cost.nvme, cost.archive],
+        response.moves.iter().map(|planned| (planned.tier, planned.delay_us)).collect(),
+        response.upload_delay_us,
+    )
 }

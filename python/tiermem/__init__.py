@@ -23,6 +23,8 @@ from ._errors import (
 from ._group import AsyncGroup, Group
 from ._reader import AsyncObjectReader, ObjectReader
 from ._types import (
+    PlannedMove,
+    Explanation,
     CommitResult,
     GroupStat,
     Kind,
@@ -47,6 +49,7 @@ __all__ = [
     "Client",
     "CommitResult",
     "ConflictError",
+    "Explanation",
     "Group",
     "GroupStat",
     "InvalidArgumentError",
@@ -59,6 +62,7 @@ __all__ = [
     "ObjectReader",
     "OutcomeUnknownError",
     "PermissionDeniedError",
+    "PlannedMove",
     "Put",
     "RangePage",
     "RangeRead",

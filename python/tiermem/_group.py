@@ -19,7 +19,10 @@ from ._operation import (
 )
 from ._reader import AsyncObjectReader, ChunkBuffer, ObjectReader
 from ._types import (
+    PlannedMove,
+    Explanation,
     KINDS,
+    TIER_NAMES,
     TIERS,
     BytesLike,
     CommitResult,
@@ -243,8 +246,32 @@ def download(
 
 def stat(self: GroupBase) -> Operation[GroupStat]:
     """Describe the group. This is not a touch."""
-    version, tier, idle_time_us, counts = yield from run_call(self._client.stat(self._address))
+    return _create_stat((yield from run_call(self._client.stat(self._address))))
+
+
+def _create_stat(fields: _native.Stat) -> GroupStat:
+    version, tier, idle_time_us, counts = fields
     return GroupStat(version, TIERS[tier], timedelta(microseconds=idle_time_us), *counts)
+
+
+def explain(self: GroupBase) -> Operation[Explanation]:
+    """Report where the group is, why, what it costs and when it moves. This is not a touch.
+
+    Raises:
+        NotFoundError: The group does not exist.
+    """
+    fields = yield from run_call(self._client.explain(self._address))
+    stat, reason, description, costs, moves, upload_us = fields
+    return Explanation(
+        TIER_NAMES[stat[1] - 1],
+        _create_stat(stat),
+        reason,
+        description,
+        sum(costs),
+        dict(zip(TIER_NAMES, costs, strict=True)),
+        [PlannedMove(TIER_NAMES[tier - 1], timedelta(microseconds=us)) for tier, us in moves],
+        None if upload_us is None else timedelta(microseconds=upload_us),
+    )
 
 
 def move(self: GroupBase, tier: Tier) -> Operation[None]:
@@ -270,6 +297,7 @@ class Group(GroupBase):
     get = make_blocking(get)
     download = make_blocking(download)
     stat = make_blocking(stat)
+    explain = make_blocking(explain)
     move = make_blocking(move)
     delete = make_blocking(delete)
 
@@ -289,6 +317,7 @@ class AsyncGroup(GroupBase):
     get = make_async(get)
     download = make_async(download)
     stat = make_async(stat)
+    explain = make_async(explain)
     move = make_async(move)
     delete = make_async(delete)
 

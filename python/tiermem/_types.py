@@ -11,7 +11,8 @@ BytesLike: TypeAlias = bytes | bytearray | memoryview
 
 # Indexed by the numbers of the gRPC enums.
 KINDS: tuple[Kind, ...] = ("state", "vector", "blob", "trace")
-TIERS: tuple[Tier | None, ...] = (None, "dram", "nvme", "archive")
+TIER_NAMES: tuple[Tier, ...] = ("dram", "nvme", "archive")
+TIERS: tuple[Tier | None, ...] = (None, *TIER_NAMES)
 
 
 class Readable(Protocol):
@@ -185,3 +186,33 @@ class GroupStat:
     cold_bytes: int
     archive_move_count: int
     dram_move_count: int
+
+
+@dataclass(slots=True)
+class PlannedMove:
+    """A change of the serving tier to `tier`. `delay` is zero if it is due or running."""
+
+    tier: Tier
+    delay: timedelta
+
+
+@dataclass(slots=True)
+class Explanation:
+    """The placement of a group. Delays are aging time, and assume that it is not touched.
+
+    Attributes:
+        reason: The rule that decides the tier, as a stable identifier such as "recall_window".
+        description: The same rule as a sentence.
+        monthly_cost: The storage rent in US dollars, without requests.
+        moves: The changes of the serving tier, in order.
+        upload_delay: The time until the next upload that leaves the serving tier unchanged.
+    """
+
+    tier: Tier
+    stat: GroupStat
+    reason: str
+    description: str
+    monthly_cost: float
+    monthly_cost_by_tier: dict[Tier, float]
+    moves: list[PlannedMove]
+    upload_delay: timedelta | None

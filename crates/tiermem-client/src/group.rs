@@ -1,6 +1,9 @@
 //! The handle to one sibling group.
 
-use crate::api::{CommitRequest, MoveRequest, ObjectRead, ReadRequest, StatRequest};
+use crate::api::{
+    CommitRequest, ExplainRequest, ExplainResponse, MoveRequest, ObjectRead, ReadRequest,
+    StatRequest,
+};
 use crate::{Bytes, Client, CommitBuilder, Download, ReadBuilder, Result, StatResponse, Tier};
 
 /// A sibling group: the unit of atomicity and of migration. The handle holds no state.
@@ -66,6 +69,12 @@ impl Group {
     pub async fn stat(&self) -> Result<StatResponse> {
         let (namespace, group) = (self.namespace.clone(), self.name.clone());
         self.client.stat(StatRequest { namespace, group }).await
+    }
+
+    /// Reports where the group is, why, what it costs and when it moves. It is not a touch.
+    pub async fn explain(&self) -> Result<ExplainResponse> {
+        let (namespace, group) = (self.namespace.clone(), self.name.clone());
+        self.client.explain(ExplainRequest { namespace, group }).await
     }
 
     /// Migrates the group and returns after the cutover. The placement holds until the next touch.

@@ -26,6 +26,7 @@ mod download;
 mod group;
 mod listing;
 mod peer;
+mod placement;
 mod read;
 mod request_id;
 mod retry;

@@ -99,6 +99,11 @@ impl NodeService {
         data::move_group(self.get_node()?, request).await
     }
 
+    /// Serves `Memory.Explain`.
+    pub async fn explain(&self, request: &api::ExplainRequest) -> Result<api::ExplainResponse> {
+        data::explain(self.get_node()?, request).await
+    }
+
     /// Serves `Memory.ListGroups`.
     pub async fn list_groups(&self, request: &api::ListGroupsRequest) -> Result<api::NamePage> {
         data::list_groups(self.get_node()?, request).await

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use tiermem_config::Prices;
-use tiermem_shard::LOCAL_COPY_COUNT;
+use tiermem_proto::api::explain_response::MonthlyCost;
+use tiermem_shard::{LOCAL_COPY_COUNT, Usage};
 
 use crate::PACK_BYTES;
+use crate::space::count_local_bytes;
 
 /// The months over which the cost of a move is spread.
 pub(crate) const HORIZON_MONTHS: f64 = 12.0;
@@ -73,6 +75,16 @@ pub fn estimate_monthly_cost(state: State, prices: &Prices, inputs: &Inputs) -> 
         State::Fresh => fresh,
         State::Warm => warm,
         State::Cold => archive + inputs.reads_per_month * prices.archive_get / 1e6,
+    }
+}
+
+/// Computes the rent of the existing copies of a group, of which `dram_bytes` are in DRAM.
+pub fn compute_monthly_rent(prices: &Prices, usage: Usage, dram_bytes: u64) -> MonthlyCost {
+    let compute_rent = |bytes: u64, price: f64| bytes as f64 / 1e9 * price;
+    MonthlyCost {
+        dram: compute_rent(dram_bytes, prices.dram),
+        nvme: compute_rent(count_local_bytes(usage), prices.nvme),
+        archive: compute_rent(usage.warm_bytes + usage.cold_bytes, prices.archive),
     }
 }
 

@@ -13,7 +13,7 @@ use crate::history::MIN_RESIDENCY;
 use crate::job::SAMPLE_ROW_COUNT;
 use crate::planner::Topology;
 use crate::space::Pressure;
-use crate::{DemotionCause, History, Job, Policy, Purpose};
+use crate::{DemotionCause, History, Job, Policy, Purpose, Reason};
 
 /// How often a group that space relief demoted checks for free space.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
@@ -38,6 +38,14 @@ pub enum Decision {
     Migrate(Job),
     /// Nothing is to do before the due time, which is in the future.
     Wait(Schedule),
+}
+
+/// The decision between NVMe and the archive.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TierPlan {
+    pub reason: Reason,
+    /// The time from which the group belongs on the other tier, or should be checked for that.
+    pub move_time: AgingTime,
 }
 
 /// The payloads of a group that still need an upload or have surplus copies.
@@ -78,7 +86,7 @@ pub fn evaluate_group(
     let mut history = History::decode(&record.placement.history)?;
     let (usage, now) = (record.usage, context.now);
     let mut unsettled = Unsettled::default();
-    let is_move_due = compute_move_time(record, &history, context) <= now;
+    let is_move_due = plan_tier(record, &history, context).move_time <= now;
     let job = match record.placement.tier {
         DurableTier::Archive if is_move_due => {
             Some(Job::promote(group, record, Purpose::Promotion))
@@ -127,23 +135,33 @@ pub(crate) fn get_upload_cutoff(context: &Context<'_>) -> Option<AgingTime> {
     context.policy.get_upload_delay().map(|delay| context.now - delay / 8 * 7)
 }
 
-/// The time from which the group belongs on the other tier, or should be checked for that.
-fn compute_move_time(record: &GroupRecord, history: &History, context: &Context<'_>) -> AgingTime {
+/// Decides when the group belongs on the other durable tier, and names the deciding rule.
+pub(crate) fn plan_tier(
+    record: &GroupRecord,
+    history: &History,
+    context: &Context<'_>,
+) -> TierPlan {
     let Context { policy, now, .. } = *context;
     let access_time = record.placement.last_access_time;
+    let build_plan = |reason, move_time| TierPlan { reason, move_time };
     if record.placement.hold_time.is_some() {
-        return AgingTime::NEVER;
+        return build_plan(Reason::ExplicitMove, AgingTime::NEVER);
     }
     if record.placement.tier == DurableTier::Nvme {
+        let Some(idle) = policy.find_demotion_threshold(record.logical_bytes) else {
+            return build_plan(Reason::ArchiveUnsuitable, AgingTime::NEVER);
+        };
         // A touch may be later than the persisted one by up to the granularity.
-        return policy
-            .find_demotion_threshold(record.logical_bytes)
-            .map_or(AgingTime::NEVER, |idle| {
-                history.residency_end.max(access_time + idle + policy.get_touch_granularity())
-            });
+        let cooling_time = access_time + idle + policy.get_touch_granularity();
+        let reason = match () {
+            () if now < cooling_time => Reason::RecallWindow,
+            () if now < history.residency_end => Reason::MinimumResidency,
+            () => Reason::Idle,
+        };
+        return build_plan(reason, history.residency_end.max(cooling_time));
     }
     if now.duration_since(access_time) >= policy.find_promotion_threshold(record.logical_bytes) {
-        return AgingTime::NEVER;
+        return build_plan(Reason::Idle, AgingTime::NEVER);
     }
     match history.demotion {
         Some(demotion)
@@ -152,10 +170,15 @@ fn compute_move_time(record: &GroupRecord, history: &History, context: &Context<
         {
             let check_time =
                 if context.pressure == Pressure::Low { now } else { now + SPACE_CHECK_INTERVAL };
-            check_time.max(demotion.time + MIN_RESIDENCY)
+            build_plan(Reason::SpaceRelief, check_time.max(demotion.time + MIN_RESIDENCY))
         }
-        _ => now,
+        _ => build_plan(Reason::Touched, now),
     }
+}
+
+/// Whether the NVMe tier has space for the promotion of a group.
+pub fn is_promotion_admitted(record: &GroupRecord, context: &Context<'_>) -> bool {
+    record.usage.cold_bytes == 0 || context.pressure < Pressure::High
 }
 
 /// Computes the next evaluation of a group whose placement and `unsettled` payloads are as given.
@@ -173,7 +196,7 @@ pub(crate) fn build_schedule(
         Some(_) if !is_on_nvme => now,
         _ => unsettled.get_upload_time(policy),
     };
-    let due_time = compute_move_time(record, history, context).min(upload_time);
+    let due_time = plan_tier(record, history, context).move_time.min(upload_time);
     // A busy group always changes, so it must not become due at once. A change of any other group
     // is a touch that ends a hold or a stay in the archive, or an import of old data.
     let is_busy = is_on_nvme && now.duration_since(access_time) < policy.hot_window();

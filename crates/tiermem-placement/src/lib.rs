@@ -5,6 +5,7 @@
 //!   thresholds.
 //! - [`evaluate_group`] compares the desired with the actual placement. It yields a [`Job`] or the
 //!   next due time. [`History`] damps oscillation.
+//! - [`explain_group`] reports that decision, with its reason, to a user.
 //! - [`planner`] decides which copies of one payload to add and to drop, for every kind of job.
 //! - [`Attempt`] runs a batch of jobs under one epoch.
 //! - [`dram`], [`space`] and [`packs`] select what to promote, to evict and to compact.
@@ -15,6 +16,7 @@ mod attempt;
 pub mod cost;
 pub mod dram;
 mod evaluation;
+mod explanation;
 mod history;
 mod job;
 pub mod packs;
@@ -23,7 +25,8 @@ mod policy;
 pub mod space;
 
 pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};
-pub use evaluation::{Context, Decision, evaluate_group, plan_touch};
+pub use evaluation::{Context, Decision, evaluate_group, is_promotion_admitted, plan_touch};
+pub use explanation::{Explanation, Reason, explain_group};
 pub use history::{DemotionCause, History};
 pub use job::{Job, Purpose, Scope, split_into_batches};
 pub use policy::{ArchiveLatencyFilter, Policy};

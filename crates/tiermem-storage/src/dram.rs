@@ -141,6 +141,19 @@ impl DramTier {
         state.groups.get(group).is_some_and(|entry| entry.is_resident)
     }
 
+    /// The payload bytes of `group` in this tier, whether or not it is resident.
+    pub fn count_payload_bytes(&self, group: &GroupKey) -> u64 {
+        let state = self.get_partition(group).state.lock();
+        state.groups.get(group).map_or(0, |entry| entry.payload_bytes)
+    }
+
+    /// The time until which [`Self::evict_idle`] treats `group` as used, if it is resident.
+    pub fn get_last_use_time(&self, group: &GroupKey) -> Option<AgingTime> {
+        let state = self.get_partition(group).state.lock();
+        let entry = state.groups.get(group).filter(|entry| entry.is_resident)?;
+        Some(entry.recency.0.max(entry.retention_time))
+    }
+
     /// Counts the entries of `group` into DRAM and its exits from it, in the last day of aging
     /// time. When the history is full, the oldest moves of all groups are dropped earlier.
     pub fn count_moves(&self, group: &GroupKey) -> u32 {

@@ -66,6 +66,8 @@ enum Command {
     Stat(data::StatArguments),
     /// Move a group to a tier, where it stays until its next touch
     Move(data::MoveArguments),
+    /// Print where a group is, why, what it costs and when it moves, without touching it
+    Explain(data::ExplainArguments),
 }
 
 #[derive(Subcommand)]
@@ -114,6 +116,7 @@ impl Command {
             Self::Rm(arguments) => arguments.run().await,
             Self::Stat(arguments) => arguments.run().await,
             Self::Move(arguments) => arguments.run().await,
+            Self::Explain(arguments) => arguments.run().await,
         }
     }
 }

@@ -246,6 +246,13 @@ impl Memory for MockNode {
         Err(Status::unimplemented("Stat"))
     }
 
+    async fn explain(
+        &self,
+        _: Request<tiermem_client::api::ExplainRequest>,
+    ) -> Reply<tiermem_client::api::ExplainResponse> {
+        Err(Status::unimplemented("Explain"))
+    }
+
     async fn r#move(&self, _: Request<MoveRequest>) -> Reply<MoveResponse> {
         Err(Status::unimplemented("Move"))
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Result, ShardId, Tier, api, limits};
+use tiermem_proto::{
+    AgingTime, DEFAULT_TENANT, Error, ErrorKind, GroupKey, Result, ShardId, Tier, api, limits,
+};
 use tiermem_shard::{DurableTier, GroupRecord, query};
 
 use crate::node::Node;
@@ -31,9 +33,18 @@ pub(crate) async fn stat(node: &Node, request: &api::StatRequest) -> Result<api:
         Ok(leadership) => leadership.get_last_access_time(&group, &record),
         Err(_) => record.placement.last_access_time,
     };
-    Ok(api::StatResponse {
+    Ok(describe_group(node, &group, &record, last_access_time))
+}
+
+pub(crate) fn describe_group(
+    node: &Node,
+    group: &GroupKey,
+    record: &GroupRecord,
+    last_access_time: AgingTime,
+) -> api::StatResponse {
+    api::StatResponse {
         version: record.version,
-        tier: get_serving_tier(node, &group, &record).into(),
+        tier: get_serving_tier(node, group, record).into(),
         object_count: record.object_count,
         logical_bytes: record.logical_bytes,
         idle_time_us: node.get_aging_time().duration_since(last_access_time).as_micros() as u64,
@@ -41,8 +52,22 @@ pub(crate) async fn stat(node: &Node, request: &api::StatRequest) -> Result<api:
         warm_bytes: record.usage.warm_bytes,
         cold_bytes: record.usage.cold_bytes,
         archive_move_count: record.placement.move_count,
-        dram_move_count: node.dram.count_total_moves(&group),
-    })
+        dram_move_count: node.dram.count_total_moves(group),
+    }
+}
+
+pub(crate) fn create_absent_group_error(group: &GroupKey) -> Error {
+    Error::new(ErrorKind::NotFound, format!("group {group:?} does not exist"))
+}
+
+pub(crate) async fn explain(
+    node: &Node,
+    request: &api::ExplainRequest,
+) -> Result<api::ExplainResponse> {
+    let group = resolve_group(&request.namespace, &request.group)?;
+    let shard = node.find_led_shard(&group)?;
+    shard.take_linearizable_snapshot().await?;
+    shard.get_leadership()?.explain_group(&group)
 }
 
 pub(crate) async fn move_group(

@@ -9,7 +9,10 @@ mod replicate;
 mod upload;
 
 pub(crate) use commit::delete_namespace;
-pub(crate) use group::{list_groups, list_namespaces, move_group, stat};
+pub(crate) use group::{
+    create_absent_group_error, describe_group, explain, list_groups, list_namespaces, move_group,
+    stat,
+};
 pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;
 pub(crate) use read::{read_inline, read_stream};

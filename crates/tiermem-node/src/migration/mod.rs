@@ -10,6 +10,7 @@
 //! | `touches` | Reads and commits | Persists touches |
 //! | `promotion` | Touches | Promotions to NVMe and DRAM |
 //! | `moves` | Clients | Explicit moves |
+//! | `explain` | Clients | Reports the decision for one group |
 //! | `repair` | The file table, holders | Repair, drain, segment compaction and space relief |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
@@ -22,6 +23,7 @@ mod attempt;
 mod copy;
 mod due;
 mod engine;
+mod explain;
 mod housekeeping;
 mod moves;
 mod packs;

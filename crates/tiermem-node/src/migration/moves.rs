@@ -8,6 +8,7 @@ use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
 use tiermem_shard::{DurableTier, GroupRecord};
 
 use super::engine::Engine;
+use crate::data::create_absent_group_error;
 
 const MAX_FAILURE_COUNT: u32 = 5;
 /// The pause while a repair or another move has the group. It grows with each failure.
@@ -27,9 +28,9 @@ impl Engine {
         loop {
             let job = {
                 let rows = self.shard.take_snapshot().rows;
-                let record = self.get_group(&rows, group)?.ok_or_else(|| {
-                    Error::new(ErrorKind::NotFound, format!("group {group:?} does not exist"))
-                })?;
+                let record = self
+                    .get_group(&rows, group)?
+                    .ok_or_else(|| create_absent_group_error(group))?;
                 if tier == Tier::Dram {
                     self.check_dram_capacity(group, &record)?;
                 }

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use tiermem_placement::cost::State;
 use tiermem_placement::dram::{CANDIDATE_ROW_COUNT, compute_residency, select_payloads};
-use tiermem_placement::space::Pressure;
-use tiermem_placement::{Decision, PACK_BYTES, Purpose, evaluate_group, split_into_batches};
+use tiermem_placement::{
+    Decision, PACK_BYTES, Purpose, evaluate_group, is_promotion_admitted, split_into_batches,
+};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{AgingTime, GroupKey, Result, Tier};
 use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Slot, query};
@@ -60,13 +59,10 @@ impl Engine {
     /// Promotes the groups as far as space allows. Those with a touch time then go to DRAM.
     async fn promote_to_nvme(&self, page: Vec<(GroupKey, AgingTime)>) -> Result<()> {
         let (view, mut jobs) = (self.take_view()?, Vec::new());
-        let has_space = view.get_pressure() < Pressure::High;
         let mut touch_times = BTreeMap::new();
         for (group, touch_time) in page {
             let Some(record) = self.get_group(&view.rows, &group)? else { continue };
-            let is_admitted = record.usage.cold_bytes == 0
-                || view.policy.choose_state(record.logical_bytes, Duration::ZERO, has_space)
-                    != State::Cold;
+            let is_admitted = is_promotion_admitted(&record, &view.get_context());
             let decision = evaluate_group(&view.rows, &group, &record, &view.get_context());
             match self.node.check_index(decision)? {
                 Decision::Migrate(job) if job.purpose == Purpose::Promotion && is_admitted => {

@@ -132,6 +132,12 @@ impl Memory for Gateway {
         Ok(Response::new(call.await?))
     }
 
+    async fn explain(&self, request: Request<api::ExplainRequest>) -> Reply<api::ExplainResponse> {
+        let forward = |message| self.forwarder.explain(message);
+        let call = self.dispatch(request, Effect::None, NodeService::explain, forward);
+        Ok(Response::new(call.await?))
+    }
+
     async fn list_groups(&self, request: Request<api::ListGroupsRequest>) -> Reply<api::NamePage> {
         let forward = |message| self.forwarder.list_groups_page(message);
         let call = self.dispatch(request, Effect::None, NodeService::list_groups, forward);

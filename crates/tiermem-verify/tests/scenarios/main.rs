@@ -13,5 +13,6 @@ mod devices;
 mod fixture;
 mod known_faults;
 mod membership;
+mod placement;
 mod planted_bugs;
 mod promotions;

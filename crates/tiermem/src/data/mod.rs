@@ -1,9 +1,11 @@
 //! The commands that read and write data.
 
+mod explain;
 mod group;
 mod object;
 mod trace;
 
+pub use explain::ExplainArguments;
 pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments};
 pub use object::{GetArguments, PutArguments};
 pub use trace::{AppendArguments, TailArguments};

@@ -144,3 +144,18 @@ async fn status_reports_health_and_tiers() {
     expect_failure(cli.run(&["node", "drain", "node-9"], b"").await, &["node-9"]);
     expect_failure(cli.run(&["node", "declare-lost", "node-9"], b"").await, &["node-9"]);
 }
+
+#[tokio::test]
+async fn placement_commands_report_and_steer() {
+    let (_cluster, cli) = start_cluster().await;
+    expect_failure(cli.run(&["explain", "bela/trip"], b"").await, &["bela/trip", "does not exist"]);
+    cli.get_text(&["put", "bela/trip/state", "--value=Lisbon"]).await;
+    assert_contains(
+        &cli.get_text(&["explain", "bela/trip"]).await,
+        &["to archive in 6", "a month"],
+    );
+    cli.get_text(&["move", "bela/trip", "archive"]).await;
+    let explanation = cli.get_json(&["explain", "bela/trip"]).await;
+    assert_eq!(explanation["tier"], "archive");
+    assert_eq!(explanation["reason"], "explicit_move");
+}

@@ -1,0 +1,44 @@
+//! Serves `Memory.Explain` from the view that the placement loop has.
+
+use tiermem_placement::cost::compute_monthly_rent;
+use tiermem_placement::explain_group;
+use tiermem_proto::api::explain_response::PlannedMove;
+use tiermem_proto::{AgingTime, GroupKey, Result, api};
+
+use super::Leadership;
+use crate::data::{create_absent_group_error, describe_group};
+
+impl Leadership {
+    /// Explains the placement of `group` without touching it.
+    pub fn explain_group(&self, group: &GroupKey) -> Result<api::ExplainResponse> {
+        let (node, view) = (&self.engine.node, self.engine.take_view()?);
+        let record = self.engine.get_group(&view.rows, group)?;
+        let record = record.ok_or_else(|| create_absent_group_error(group))?;
+        let access_time = self.get_last_access_time(group, &record);
+        let eviction_time =
+            node.dram.get_last_use_time(group).map(|time| time + view.policy.hot_window());
+        let context = view.get_context();
+        let explanation =
+            explain_group(&view.rows, group, &record, access_time, eviction_time, &context);
+        let explanation = node.check_index(explanation)?;
+        let compute_delay_us = |time: AgingTime| time.0.saturating_sub(view.now.0);
+        let moves = explanation.moves.iter().map(|(tier, time)| PlannedMove {
+            tier: (*tier).into(),
+            delay_us: compute_delay_us(*time),
+        });
+        let (reason, description) = explanation.reason.describe();
+        let dram_bytes = node.dram.count_payload_bytes(group);
+        Ok(api::ExplainResponse {
+            stat: Some(describe_group(node, group, &record, access_time)),
+            reason: reason.into(),
+            description: description.into(),
+            monthly_cost: Some(compute_monthly_rent(
+                view.policy.prices(),
+                record.usage,
+                dram_bytes,
+            )),
+            moves: moves.collect(),
+            upload_delay_us: explanation.upload_time.map(compute_delay_us),
+        })
+    }
+}

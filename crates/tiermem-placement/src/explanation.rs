@@ -1,0 +1,122 @@
+//! Reports the placement of a group. Reasons and times come from the functions that the placement
+//! loop calls, so an explanation cannot disagree with the loop.
+
+use tiermem_proto::{AgingTime, GroupKey, Tier};
+use tiermem_shard::{DurableTier, GroupRecord};
+use tiermem_storage::{Result, index::IndexRead};
+
+use crate::evaluation::plan_tier;
+use crate::space::Pressure;
+use crate::{Context, Decision, History, evaluate_group, is_promotion_admitted};
+
+/// The rule that decides the tier of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)] // `Reason::describe` documents each variant.
+pub enum Reason {
+    HotWindow,
+    DramResidency,
+    NotInDram,
+    RecallWindow,
+    MinimumResidency,
+    ArchiveUnsuitable,
+    Idle,
+    Touched,
+    NvmeFull,
+    SpaceRelief,
+    ExplicitMove,
+}
+
+impl Reason {
+    /// Returns the stable identifier and a description.
+    pub fn describe(self) -> (&'static str, &'static str) {
+        match self {
+            Self::HotWindow => ("hot_window", "it was touched within policy.hot_window"),
+            Self::DramResidency => (
+                "dram_residency",
+                "it has returned to DRAM within a day, so it stays beyond policy.hot_window",
+            ),
+            Self::NotInDram => (
+                "not_in_dram",
+                "it is within policy.hot_window, but was imported, evicted, is over its move \
+                 budget or has a new leader; only a touch loads it into DRAM",
+            ),
+            Self::RecallWindow => (
+                "recall_window",
+                "NVMe is the cheapest tier that meets the latency target for its idle time",
+            ),
+            Self::MinimumResidency => (
+                "minimum_residency",
+                "it has returned from the archive, and its minimum residency has not ended",
+            ),
+            Self::ArchiveUnsuitable => (
+                "archive_unsuitable",
+                "the archive misses its latency target, or costs more, at every idle time",
+            ),
+            Self::Idle => (
+                "idle",
+                "the archive is the cheapest tier that meets the latency target for its idle time",
+            ),
+            Self::Touched => ("touched", "it was touched recently, so it is being promoted"),
+            Self::NvmeFull => ("nvme_full", "its promotion waits for space on the NVMe tier"),
+            Self::SpaceRelief => (
+                "space_relief",
+                "it was demoted because the NVMe tier was full; it returns after a touch, or \
+                 when utilization is under 50%",
+            ),
+            Self::ExplicitMove => ("explicit_move", "a move holds it there until its next touch"),
+        }
+    }
+}
+
+/// Why a group is on its tier, and what happens to it unless it is touched.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Explanation {
+    /// The deciding rule.
+    pub reason: Reason,
+    /// The changes of the serving tier, in order.
+    pub moves: Vec<(Tier, AgingTime)>,
+    /// The next upload that leaves the serving tier unchanged.
+    pub upload_time: Option<AgingTime>,
+}
+
+/// Explains `group`, whose latest touch, persisted or not, was at `access_time`. If DRAM is its
+/// serving tier, `eviction_time` is when it is evicted for being idle.
+pub fn explain_group(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    access_time: AgingTime,
+    eviction_time: Option<AgingTime>,
+    context: &Context<'_>,
+) -> Result<Explanation> {
+    let plan = plan_tier(record, &History::decode(&record.placement.history)?, context);
+    let is_on_nvme = record.placement.tier == DurableTier::Nvme;
+    let is_hot = context.now.duration_since(access_time) < context.policy.hot_window();
+    let is_promotion = !is_on_nvme && plan.move_time <= context.now;
+    let reason = match plan.reason {
+        _ if is_promotion && !is_promotion_admitted(record, context) => Reason::NvmeFull,
+        Reason::ExplicitMove => plan.reason,
+        _ if eviction_time.is_some() && is_hot => Reason::HotWindow,
+        _ if eviction_time.is_some() => Reason::DramResidency,
+        _ if is_on_nvme && is_hot => Reason::NotInDram,
+        _ => plan.reason,
+    };
+    // These groups move when space returns, which has no known time.
+    let awaits_space = reason == Reason::NvmeFull
+        || (plan.reason == Reason::SpaceRelief && context.pressure != Pressure::Low);
+    let move_time = if awaits_space { AgingTime::NEVER } else { plan.move_time };
+    let eviction = eviction_time.filter(|time| *time < move_time).map(|time| (Tier::Nvme, time));
+    let other_tier = if is_on_nvme { Tier::Archive } else { Tier::Nvme };
+    let durable_move = (move_time != AgingTime::NEVER).then_some((other_tier, move_time));
+    let upload_time = match evaluate_group(index, group, record, context)? {
+        Decision::Wait(schedule) => Some(schedule.due_time).filter(|time| *time < plan.move_time),
+        Decision::Migrate(job) => {
+            (job.target.is_none() && job.needs_upload()).then_some(context.now)
+        }
+    };
+    Ok(Explanation {
+        reason,
+        moves: eviction.into_iter().chain(durable_move).collect(),
+        upload_time,
+    })
+}

@@ -1,0 +1,101 @@
+//! The calls that inspect and steer placement. The groups here are outside the checked history.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tiermem_proto::api::commit_request::Imported;
+use tiermem_proto::{Tier, api};
+use tiermem_verify::simulation::ClusterOptions;
+use tiermem_verify::workload::Store;
+
+use crate::fixture::{Scenario, run_script_with_options, sleep_seconds, wait_until};
+
+pub const NAMESPACE: &str = "placement";
+
+/// Five nodes on which a group leaves DRAM after 5 s and NVMe after `recall_seconds`.
+pub fn create_options(recall_seconds: u64) -> ClusterOptions {
+    let mut options = ClusterOptions::new(0);
+    let policy = &mut options.config.policy;
+    policy.time_scale = 1.0;
+    policy.hot_window = Duration::from_secs(5);
+    policy.upload_delay = Duration::from_secs(10);
+    policy.recall_window = Duration::from_secs(recall_seconds);
+    options
+}
+
+pub fn build_put(group: &str, name: &str, size: usize) -> api::CommitRequest {
+    let puts =
+        vec![api::Put { name: name.into(), data: vec![7; size].into(), ..Default::default() }];
+    api::CommitRequest {
+        namespace: NAMESPACE.into(),
+        group: group.into(),
+        puts,
+        ..Default::default()
+    }
+}
+
+pub async fn import_group(
+    scenario: &Scenario,
+    group: &str,
+    size: usize,
+    idle_seconds: u64,
+) -> Result<()> {
+    let imported = Some(Imported::IdleTimeUs(idle_seconds * 1_000_000));
+    scenario
+        .client
+        .commit(api::CommitRequest { imported, ..build_put(group, "state", size) })
+        .await?;
+    Ok(())
+}
+
+pub async fn explain_group(scenario: &Scenario, group: &str) -> Result<api::ExplainResponse> {
+    let request = api::ExplainRequest { namespace: NAMESPACE.into(), group: group.into() };
+    Ok(scenario.get_service(scenario.find_leader()?)?.explain(&request).await?)
+}
+
+/// Waits until `group` is on `tier` for `reason`.
+pub async fn wait_for_placement(
+    scenario: &Scenario,
+    group: &str,
+    tier: Tier,
+    reason: &str,
+) -> Result<()> {
+    let is_reached = async || {
+        let explanation = explain_group(scenario, group).await;
+        explanation.is_ok_and(|e| e.stat.unwrap_or_default().tier() == tier && e.reason == reason)
+    };
+    let result = wait_until(&format!("{group} is on {tier:?} for {reason}"), 10, is_reached).await;
+    ensure!(result.is_ok(), "{result:?}: {:?}", explain_group(scenario, group).await);
+    Ok(())
+}
+
+#[test]
+fn explain_predicts_each_move_and_is_no_touch() -> Result<()> {
+    run_script_with_options(create_options(30), async |scenario| {
+        scenario.client.commit(build_put("trip", "state", 1000)).await?;
+        let start_time = tokio::time::Instant::now();
+        let first = explain_group(scenario, "trip").await?;
+        ensure!(first.reason == "hot_window" && first.upload_delay_us.is_some(), "{first:?}");
+        let expected = [(Tier::Dram, Tier::Nvme), (Tier::Nvme, Tier::Archive)];
+        ensure!(first.moves.len() == expected.len(), "{first:?}");
+        for (planned, (source, target)) in first.moves.iter().zip(expected) {
+            ensure!(planned.tier() == target, "{first:?}");
+            let move_time = start_time + Duration::from_micros(planned.delay_us);
+            tokio::time::sleep_until(move_time - Duration::from_millis(200)).await;
+            let before = explain_group(scenario, "trip").await?;
+            ensure!(before.stat.unwrap_or_default().tier() == source, "{before:?}");
+            sleep_seconds(2).await;
+            let after = explain_group(scenario, "trip").await?;
+            ensure!(after.stat.unwrap_or_default().tier() == target, "{after:?}");
+        }
+        let last = explain_group(scenario, "trip").await?;
+        let cost = last.monthly_cost.unwrap_or_default();
+        ensure!(last.reason == "idle" && last.moves.is_empty(), "{last:?}");
+        ensure!(
+            cost.dram + cost.nvme == 0.0 && (cost.archive - 0.023e-6).abs() < 1e-15,
+            "{cost:?}"
+        );
+        import_group(scenario, "import", 1000, 6).await?;
+        wait_for_placement(scenario, "import", Tier::Nvme, "recall_window").await
+    })
+}

@@ -1,0 +1,24 @@
+"""The calls that inspect and steer placement, against a real cluster."""
+
+import asyncio
+from datetime import timedelta
+
+import pytest
+from cluster import Cluster
+
+import tiermem
+
+
+def test_explain(cluster: Cluster, group: tiermem.Group) -> None:
+    with pytest.raises(tiermem.NotFoundError):
+        group.explain()
+    group.commit(puts={"state": bytes(1000)}, idle_time=timedelta(hours=1))
+    explanation = group.explain()
+    assert (explanation.tier, explanation.reason) == ("nvme", "recall_window")
+    assert explanation.monthly_cost == pytest.approx(3 * 0.08e-6)
+    assert [(move.tier, move.delay.days) for move in explanation.moves] == [("archive", 61)]
+    assert explanation.upload_delay and explanation.upload_delay <= timedelta(hours=5)
+
+    asynchronous = tiermem.AsyncClient(cluster.endpoints, timeout=60)
+    explanation = asyncio.run(asynchronous.group(group.namespace, group.name).explain())
+    assert explanation.stat.idle_time >= timedelta(hours=1)
