@@ -10,8 +10,8 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use tiermem_client::api::trace_read::Start;
 use tiermem_client::api::{
-    ExplainRequest, ListGroupsRequest, ListNamespacesRequest, MoveRequest, ObjectRead, ReadRequest,
-    StatRequest, TraceRead,
+    ExplainRequest, ListGroupsRequest, ListNamespacesRequest, MoveRequest, ObjectRead,
+    PrefetchRequest, ReadRequest, StatRequest, TraceRead,
 };
 use tiermem_client::{
     ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, format_request_id,
@@ -217,6 +217,18 @@ impl Client {
         let (client, (namespace, group)) = (self.get_client(py)?, address);
         let request = ExplainRequest { namespace, group };
         Ok(Call::new(async move { client.explain(request).await.map(export_explanation) }))
+    }
+
+    fn prefetch(
+        &self,
+        py: Python<'_>,
+        namespace: String,
+        group: Option<String>,
+        max_bytes: Option<u64>,
+    ) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        let request = PrefetchRequest { namespace, group, max_bytes };
+        Ok(Call::new(async move { client.prefetch(request).await.map(|response| response.groups) }))
     }
 
     fn move_group(&self, py: Python<'_>, address: Address, tier: i32) -> PyResult<Call> {

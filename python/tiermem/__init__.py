@@ -23,14 +23,14 @@ from ._errors import (
 from ._group import AsyncGroup, Group
 from ._reader import AsyncObjectReader, ObjectReader
 from ._types import (
-    PlannedMove,
-    Explanation,
     CommitResult,
+    Explanation,
     GroupStat,
     Kind,
     NameRange,
     Object,
     ObjectRead,
+    PlannedMove,
     Put,
     RangePage,
     RangeRead,

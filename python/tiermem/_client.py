@@ -9,7 +9,7 @@ from datetime import timedelta
 from typing import TypeAlias, TypeVar
 
 from . import _native
-from ._arguments import check_list, check_string, convert_timeout
+from ._arguments import check_list, check_optional_integer, check_string, convert_timeout
 from ._group import AsyncGroup, Group
 from ._operation import Operation, make_async, make_blocking, run_async, run_call
 
@@ -70,6 +70,17 @@ def delete_namespace(self: ClientBase, namespace: str) -> Operation[None]:
     yield self._native.delete_namespace(check_string("namespace", namespace))
 
 
+def prefetch(
+    self: ClientBase, namespace: str, *, max_bytes: int | None = None
+) -> Operation[list[str]]:
+    """Start to promote the most recently used groups of `namespace`, and return their names.
+
+    Their total size is at most `max_bytes`, by default 64 MiB. This touches them.
+    """
+    max_bytes = check_optional_integer("max_bytes", max_bytes)
+    return run_call(self._native.prefetch(check_string("namespace", namespace), None, max_bytes))
+
+
 def create_request_id(self: ClientBase) -> Operation[str]:
     """Issue a request ID in advance, so that a commit can be retried after the caller crashes."""
     return run_call(self._native.create_request_id())
@@ -98,6 +109,7 @@ class Client(ClientBase):
     """A blocking client. Threads can share it, and a forked child reconnects by itself."""
 
     delete_namespace = make_blocking(delete_namespace)
+    prefetch = make_blocking(prefetch)
     create_request_id = make_blocking(create_request_id)
 
     def group(self, namespace: str, name: str) -> Group:
@@ -127,6 +139,7 @@ class AsyncClient(ClientBase):
     """`Client` for asyncio. It is not bound to one event loop."""
 
     delete_namespace = make_async(delete_namespace)
+    prefetch = make_async(prefetch)
     create_request_id = make_async(create_request_id)
 
     def group(self, namespace: str, name: str) -> AsyncGroup:

@@ -19,17 +19,17 @@ from ._operation import (
 )
 from ._reader import AsyncObjectReader, ChunkBuffer, ObjectReader
 from ._types import (
-    PlannedMove,
-    Explanation,
     KINDS,
     TIER_NAMES,
     TIERS,
     BytesLike,
     CommitResult,
+    Explanation,
     GroupStat,
     NameRange,
     Object,
     ObjectRead,
+    PlannedMove,
     Put,
     RangePage,
     RangeRead,
@@ -274,6 +274,18 @@ def explain(self: GroupBase) -> Operation[Explanation]:
     )
 
 
+def prefetch(self: GroupBase, *, max_bytes: int | None = None) -> Operation[bool]:
+    """Touch the group without reading it, and return while its promotion runs.
+
+    The result is false if the group was skipped for exceeding `max_bytes`, by default 64 MiB.
+
+    Raises:
+        NotFoundError: The group does not exist.
+    """
+    max_bytes = arguments.check_optional_integer("max_bytes", max_bytes)
+    return bool((yield from run_call(self._client.prefetch(*self._address, max_bytes))))
+
+
 def move(self: GroupBase, tier: Tier) -> Operation[None]:
     """Migrate the group and return after the cutover. The placement holds until the next touch.
 
@@ -298,6 +310,7 @@ class Group(GroupBase):
     download = make_blocking(download)
     stat = make_blocking(stat)
     explain = make_blocking(explain)
+    prefetch = make_blocking(prefetch)
     move = make_blocking(move)
     delete = make_blocking(delete)
 
@@ -318,6 +331,7 @@ class AsyncGroup(GroupBase):
     download = make_async(download)
     stat = make_async(stat)
     explain = make_async(explain)
+    prefetch = make_async(prefetch)
     move = make_async(move)
     delete = make_async(delete)
 

@@ -1,8 +1,8 @@
 //! The handle to one sibling group.
 
 use crate::api::{
-    CommitRequest, ExplainRequest, ExplainResponse, MoveRequest, ObjectRead, ReadRequest,
-    StatRequest,
+    CommitRequest, ExplainRequest, ExplainResponse, MoveRequest, ObjectRead, PrefetchRequest,
+    PrefetchResponse, ReadRequest, StatRequest,
 };
 use crate::{Bytes, Client, CommitBuilder, Download, ReadBuilder, Result, StatResponse, Tier};
 
@@ -75,6 +75,12 @@ impl Group {
     pub async fn explain(&self) -> Result<ExplainResponse> {
         let (namespace, group) = (self.namespace.clone(), self.name.clone());
         self.client.explain(ExplainRequest { namespace, group }).await
+    }
+
+    /// Starts to promote the group, unless it is larger than `max_bytes`, by default 64 MiB.
+    pub async fn prefetch(&self, max_bytes: Option<u64>) -> Result<PrefetchResponse> {
+        let (namespace, group) = (self.namespace.clone(), Some(self.name.clone()));
+        self.client.prefetch(PrefetchRequest { namespace, group, max_bytes }).await
     }
 
     /// Migrates the group and returns after the cutover. The placement holds until the next touch.

@@ -104,6 +104,11 @@ impl NodeService {
         data::explain(self.get_node()?, request).await
     }
 
+    /// Serves `Memory.Prefetch`.
+    pub async fn prefetch(&self, request: &api::PrefetchRequest) -> Result<api::PrefetchResponse> {
+        data::prefetch(self.get_node()?, request).await
+    }
+
     /// Serves `Memory.ListGroups`.
     pub async fn list_groups(&self, request: &api::ListGroupsRequest) -> Result<api::NamePage> {
         data::list_groups(self.get_node()?, request).await

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::api::{CommitRequest, NameRange, ReadRequest};
-use crate::{Error, ErrorKind, Kind, Result};
+use crate::{DEFAULT_TENANT, Error, ErrorKind, GroupKey, Kind, Result};
 
 /// The longest namespace, group or object name.
 pub const MAX_NAME_BYTES: u64 = 1024;
@@ -51,6 +51,16 @@ pub fn validate_bound(role: &str, name: &str) -> Result<()> {
 pub fn validate_group(namespace: &str, group: &str) -> Result<()> {
     validate_name("namespace", namespace)?;
     validate_name("group", group)
+}
+
+/// Checks the address of a namespace or of one group, and encodes the prefix of its group keys.
+pub fn encode_scope(namespace: &str, group: Option<&str>) -> Result<Vec<u8>> {
+    validate_name("namespace", namespace)?;
+    let Some(group) = group else {
+        return Ok(GroupKey::encode_prefix(DEFAULT_TENANT, namespace, ""));
+    };
+    validate_name("group", group)?;
+    Ok(GroupKey::new(DEFAULT_TENANT, namespace, group).as_bytes().to_vec())
 }
 
 /// Checks the size of the object `name`.

@@ -84,9 +84,20 @@ pub fn list_group_records(
     after: Option<&GroupKey>,
     limit: usize,
 ) -> Result<Vec<(GroupKey, GroupRecord)>> {
+    list_groups_with_prefix(index, &[], after, limit)
+}
+
+/// As [`list_group_records`], for the groups whose encoded key starts with `prefix`.
+pub fn list_groups_with_prefix(
+    index: &dyn IndexRead,
+    prefix: &[u8],
+    after: Option<&GroupKey>,
+    limit: usize,
+) -> Result<Vec<(GroupKey, GroupRecord)>> {
     let collector = get_shard_row(index)?.collector;
     let after = after.map(|group| keys::encode_group(Table::Groups, group));
-    let rows = RowRange::of_table(Table::Groups).starting_after(after).scan(index);
+    let range = Key::new(Table::Groups).with_bytes(prefix).into_prefix_range();
+    let rows = range.starting_after(after).scan(index);
     let groups = rows.map(|row| {
         let (key, value) = row?;
         let group = KeyReader::new(&key).read_group()?;

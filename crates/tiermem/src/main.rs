@@ -68,6 +68,8 @@ enum Command {
     Move(data::MoveArguments),
     /// Print where a group is, why, what it costs and when it moves, without touching it
     Explain(data::ExplainArguments),
+    /// Start to promote a group, or the most recently used groups of a namespace
+    Prefetch(data::PrefetchArguments),
 }
 
 #[derive(Subcommand)]
@@ -117,6 +119,7 @@ impl Command {
             Self::Stat(arguments) => arguments.run().await,
             Self::Move(arguments) => arguments.run().await,
             Self::Explain(arguments) => arguments.run().await,
+            Self::Prefetch(arguments) => arguments.run().await,
         }
     }
 }

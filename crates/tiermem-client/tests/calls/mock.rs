@@ -253,6 +253,13 @@ impl Memory for MockNode {
         Err(Status::unimplemented("Explain"))
     }
 
+    async fn prefetch(
+        &self,
+        _: Request<tiermem_client::api::PrefetchRequest>,
+    ) -> Reply<tiermem_client::api::PrefetchResponse> {
+        Err(Status::unimplemented("Prefetch"))
+    }
+
     async fn r#move(&self, _: Request<MoveRequest>) -> Reply<MoveResponse> {
         Err(Status::unimplemented("Move"))
     }

@@ -70,6 +70,22 @@ pub(crate) async fn explain(
     shard.get_leadership()?.explain_group(&group)
 }
 
+pub(crate) async fn prefetch(
+    node: &Node,
+    request: &api::PrefetchRequest,
+) -> Result<api::PrefetchResponse> {
+    let prefix = limits::encode_scope(&request.namespace, request.group.as_deref())?;
+    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
+    let rows = shard.take_linearizable_snapshot().await?.rows;
+    if let Some(name) = &request.group {
+        let group = resolve_group(&request.namespace, name)?;
+        let record = node.check_index(query::get_group(&rows, &group))?;
+        record.ok_or_else(|| create_absent_group_error(&group))?;
+    }
+    drop(rows);
+    shard.get_leadership()?.prefetch_groups(&prefix, request.max_bytes).await
+}
+
 pub(crate) async fn move_group(
     node: &Arc<Node>,
     request: &api::MoveRequest,

@@ -11,7 +11,7 @@ mod upload;
 pub(crate) use commit::delete_namespace;
 pub(crate) use group::{
     create_absent_group_error, describe_group, explain, list_groups, list_namespaces, move_group,
-    stat,
+    prefetch, stat,
 };
 pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;

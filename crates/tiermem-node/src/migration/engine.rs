@@ -212,6 +212,27 @@ impl Engine {
         Ok(page)
     }
 
+    /// Visits the groups whose key starts with `prefix`. Each page is from its own snapshot.
+    pub async fn visit_groups(
+        &self,
+        prefix: &[u8],
+        mut visit: impl FnMut(GroupKey, GroupRecord),
+    ) -> Result<()> {
+        let mut cursor = None;
+        loop {
+            let rows = self.shard.take_snapshot().rows;
+            let page = query::list_groups_with_prefix(&rows, prefix, cursor.as_ref(), PAGE_LENGTH);
+            drop(rows);
+            let page = self.node.check_index(page)?;
+            cursor = page.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
+            page.into_iter().for_each(|(group, record)| visit(group, record));
+            if cursor.is_none() {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// Sleeps between two passes of a loop: longer if the pass has failed or left work undone.
     pub async fn pause_after(&self, pass_name: &str, is_complete: Result<bool>) {
         if let Err(error) = &is_complete {

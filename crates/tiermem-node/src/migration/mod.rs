@@ -11,6 +11,7 @@
 //! | `promotion` | Touches | Promotions to NVMe and DRAM |
 //! | `moves` | Clients | Explicit moves |
 //! | `explain` | Clients | Reports the decision for one group |
+//! | `prefetch` | Clients | Touches groups before they are read |
 //! | `repair` | The file table, holders | Repair, drain, segment compaction and space relief |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
@@ -27,6 +28,7 @@ mod explain;
 mod housekeeping;
 mod moves;
 mod packs;
+mod prefetch;
 mod promotion;
 mod queue;
 mod repair;

@@ -138,6 +138,15 @@ impl Memory for Gateway {
         Ok(Response::new(call.await?))
     }
 
+    async fn prefetch(
+        &self,
+        request: Request<api::PrefetchRequest>,
+    ) -> Reply<api::PrefetchResponse> {
+        let forward = |message| self.forwarder.prefetch(message);
+        let call = self.dispatch(request, Effect::None, NodeService::prefetch, forward);
+        Ok(Response::new(call.await?))
+    }
+
     async fn list_groups(&self, request: Request<api::ListGroupsRequest>) -> Reply<api::NamePage> {
         let forward = |message| self.forwarder.list_groups_page(message);
         let call = self.dispatch(request, Effect::None, NodeService::list_groups, forward);

@@ -99,3 +99,31 @@ fn explain_predicts_each_move_and_is_no_touch() -> Result<()> {
         wait_for_placement(scenario, "import", Tier::Nvme, "recall_window").await
     })
 }
+
+#[test]
+fn prefetch_promotes_most_recently_used_groups_within_budget() -> Result<()> {
+    run_script_with_options(create_options(600), async |scenario| {
+        let groups = [("c", 1000), ("large", 2500), ("a", 1000), ("b", 1500)];
+        for ((group, size), age) in groups.into_iter().zip(1..) {
+            import_group(scenario, group, size, 1000 * age).await?;
+            wait_for_placement(scenario, group, Tier::Archive, "idle").await?;
+        }
+        let request = api::PrefetchRequest {
+            namespace: NAMESPACE.into(),
+            group: None,
+            max_bytes: Some(3000),
+        };
+        for _ in 0..2 {
+            let response =
+                scenario.get_service(scenario.find_leader()?)?.prefetch(&request).await?;
+            ensure!(
+                response.groups == ["c", "a"] && response.logical_bytes == 2000,
+                "{response:?}"
+            );
+            wait_for_placement(scenario, "c", Tier::Dram, "hot_window").await?;
+            wait_for_placement(scenario, "a", Tier::Dram, "hot_window").await?;
+        }
+        wait_for_placement(scenario, "large", Tier::Archive, "idle").await?;
+        wait_for_placement(scenario, "b", Tier::Archive, "idle").await
+    })
+}

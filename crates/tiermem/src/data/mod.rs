@@ -3,9 +3,11 @@
 mod explain;
 mod group;
 mod object;
+mod prefetch;
 mod trace;
 
 pub use explain::ExplainArguments;
 pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments};
 pub use object::{GetArguments, PutArguments};
+pub use prefetch::PrefetchArguments;
 pub use trace::{AppendArguments, TailArguments};

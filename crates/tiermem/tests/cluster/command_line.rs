@@ -158,4 +158,9 @@ async fn placement_commands_report_and_steer() {
     let explanation = cli.get_json(&["explain", "bela/trip"]).await;
     assert_eq!(explanation["tier"], "archive");
     assert_eq!(explanation["reason"], "explicit_move");
+
+    assert_eq!(cli.get_text(&["prefetch", "bela", "--max-bytes=5"]).await, "");
+    assert_eq!(cli.get_text(&["prefetch", "bela"]).await, "trip\n");
+    let get_stat = async || cli.get_json(&["stat", "bela/trip"]).await;
+    wait_until("the prefetched group is in DRAM", get_stat, |stat| stat["tier"] == "dram").await;
 }
