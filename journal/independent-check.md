@@ -1,0 +1,96 @@
+# An independent check of the guarantees
+
+The other checks come from one code base, `tiermem-verify`, so a misreading of the contract could
+sit in both the system and its checker. `python/checks` was written from the documents and the
+public Python package alone. It found no wrong answer and no lost write, and five gaps in the docs.
+
+## Method
+
+Seven client processes run against a `tiermem up` cluster. Five share 36 groups of up to 122 names,
+with timeouts from 50 ms to 10 s, so unknown outcomes are frequent. One moves private groups, and one
+streams values of 1 to 70 MiB. Aging is accelerated, so groups also migrate by themselves. Every
+payload derives from a unique token.
+
+Every unknown outcome of a commit is retried by request ID until it is definite; one that stays
+unknown on a healthy cluster is a violation. The checker then searches for a linearization of each
+group against a sequential model, and compares each response in full. The acknowledged versions
+order most commits, so the search branches only on deletions.
+
+## Promises
+
+| Promise | Check |
+|---|---|
+| P1: acknowledged writes survive two failures and migrations | All reads, and a final read of every group. Pairs of nodes are emptied in sequence at the first healthy status, while a full archive cannot hide a missed repair |
+| P2, P4: groups are linearizable, and a read sees one version | The search, over reads of several objects and traces, `stat`, downloads and `tiermem get` |
+| P3: traces are ordered and dense | Whole, tail and by-offset reads; `first_offsets` |
+| P5: a full tier refuses explicitly and recovers by itself | A full archive with 64 MiB of NVMe; a tmpfs for each node, filled on two or all nodes. Reads and deletes must work while the tiers are full |
+| P6: an old or empty node does not vote or answer | Two lagging and two rolled-back or empty nodes run while the current one is paused |
+| `Conflict`, `TierFull` and `Unavailable` mean no effect | The model omits the commit. A conflict needs a moment at which a condition was false |
+| A request ID applies once and returns the first result | Retries, and repetition of finished commits across faults |
+| Versions increase and are not reused after a deletion | The search follows version order |
+| Conditions, put-if-absent, range deletes, byte ranges, cursors, kinds, metadata | The model |
+| Listings and namespace deletion | Each is projected onto every group that it concerns |
+| A move holds until the next touch | `stat` after the move, after a read with `touch=False`, and much later |
+| Shards serve with two nodes or the archive down | A commit in five namespaces during the fault, with a timeout of 60 s |
+| The cluster recovers from a power cut, corruption, `drain` and `declare-lost` | A healthy status within 120 s, and no node that exited |
+
+Checked once by a script that is not kept: the limits on names, records and operations; an expired
+request ID; a listing of 2,100 groups; a cold read while the archive is down; corrupt `identity` and
+`peers` files.
+
+## Runs
+
+Dev profile, 5 to 11 nodes, on a shared 32-core machine with a load average from 70 to 380. The check
+grew during these runs. Five of them (seed 9, all scenarios but `membership`) used the server of
+commit 7e8d8ea, and the others that of c323e5c.
+
+| Scenario | Runs | Faults | Calls checked |
+|---|---|---|---|
+| `crash`: kill -9 of one, two or all nodes, SIGSTOP, a killed or faulty archive | 4 | 42 | 28,765 |
+| `loss`: emptied and rolled-back directories | 9 | 101 | 147,669 |
+| `corruption`: overwritten and truncated segments, indexes and logs | 5 | 45 | 34,527 |
+| `membership`: drains and lost nodes | 2 | 9 | 4,975 |
+| `tier-full` | 5 | 33 | 32,195 |
+| `disk-full` | 4 | 38 | 57,050 |
+
+The records hold 92,523 acknowledged commits, 12,790 refused ones, 14,406 that were resolved by
+request ID, 6,282 repeated ones and 11,278 moves. One more run never started, because a port was taken.
+
+After each passing run, the checker must reject 14 doctored copies of the record, such as a missing
+object, a stale read, a reordered trace and an applied commit marked as refused. It rejected all of
+them in all 27 passing runs.
+
+## The two runs that failed
+
+Both had seed 2. In both the check demanded more than `docs/placement.md` states, so the check was
+changed, and both seeds pass since. Neither change affects a scenario without a full tier.
+
+- **`disk-full`: eight holds on NVMe ended without a touch.** Each spanned a period in which all
+  filesystems were full, and relief ignores holds above 95%. The check now exempts a hold on NVMe that
+  overlaps a full period, which in `tier-full` is the whole run. The description of `move` had
+  omitted this exception.
+- **`tier-full`: a commit of 100 bytes got `TIER_FULL` with two nodes down.** The node's tier was
+  full, probably of the segments of a refused upload that was larger than `nvme.capacity`. A separate
+  test showed that effect: after a refused upload of 150 MiB into 64 MiB, another namespace was refused
+  for 4.4 s with two nodes down, and not at all with five up. The check now accepts `TIER_FULL` in the
+  two full scenarios if a commit succeeds within 120 s, while the nodes are still down.
+
+## Gaps in the documents, now closed
+
+- A hold on NVMe can end without a touch, as above.
+- A group whose last object was deleted still exists. The first draft of the model guessed otherwise.
+- A different commit with a used request ID returns the first result and writes nothing, even on
+  another group of the namespace. An error would be safer, but needs a digest of each request.
+- `delete_namespace` raises `OutcomeUnknownError` with an ID that Python cannot pass back.
+- A node with a corrupt `identity` file does not start.
+
+## Not checked
+
+- Network cuts, clock skew, failed fsyncs and the loss of unsynced writes: kill -9 keeps the page cache.
+- Corruption under a running node, damaged packs, a real S3 service, `--accept-data-loss`.
+- A start on a full filesystem, and any full filesystem other than tmpfs.
+- The cost model, damping, latency targets and holds in DRAM.
+- `AsyncClient`, plain gRPC, writes from the command line, and objects over 70 MiB.
+- That a namespace is deleted atomically, and that `list_namespaces` omits a deleted one before the
+  final read.
+- Narrow races: the clients made only about 40 to 170 calls a second.
