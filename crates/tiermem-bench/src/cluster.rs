@@ -68,14 +68,8 @@ impl ClusterArguments {
         timeout: Duration,
         benchmark: impl AsyncFnOnce(&Cluster) -> Result<T>,
     ) -> Result<T> {
-        let server_cpu_count = if self.endpoints.is_some() { Some(0) } else { self.server_cpus };
-        let cpus = affinity::assign_cpus(&affinity::list_allowed_cpus()?, server_cpu_count)?;
-        affinity::pin_current_thread(&cpus.generator_cpus)?;
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(cpus.generator_cpus.len().min(MAX_GENERATOR_THREAD_COUNT))
-            .enable_all()
-            .build()?;
-        runtime.block_on(async {
+        let cpus = self.assign_cpus()?;
+        create_generator_runtime(&cpus)?.block_on(async {
             let mut cluster = run_until_signal(self.open_cluster(config, &cpus, timeout)).await?;
             let result = benchmark(&cluster).await;
             if let Some(Err(error)) = cluster.local.as_mut().map(LocalCluster::check_alive) {
@@ -83,6 +77,17 @@ impl ClusterArguments {
             }
             result
         })
+    }
+
+    /// Divides the CPUs of the calling thread, which a run restricts to those of the generator.
+    pub fn assign_cpus(&self) -> Result<CpuAssignment> {
+        let server_cpu_count = if self.endpoints.is_some() { Some(0) } else { self.server_cpus };
+        affinity::assign_cpus(&affinity::list_allowed_cpus()?, server_cpu_count)
+    }
+
+    /// Returns `--data-dir`, or the parent of the temporary directory that replaces it.
+    pub fn get_storage_directory(&self) -> PathBuf {
+        self.data_dir.clone().unwrap_or_else(std::env::temp_dir)
     }
 
     async fn open_cluster(
@@ -133,6 +138,15 @@ impl ClusterArguments {
             ..ClusterOptions::new(binary)
         })
     }
+}
+
+/// Pins the calling thread to the generator's CPUs, and creates a runtime on them.
+pub fn create_generator_runtime(cpus: &CpuAssignment) -> Result<tokio::runtime::Runtime> {
+    affinity::pin_current_thread(&cpus.generator_cpus)?;
+    Ok(tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cpus.generator_cpus.len().min(MAX_GENERATOR_THREAD_COUNT))
+        .enable_all()
+        .build()?)
 }
 
 /// Fails on SIGINT or SIGTERM, so that the caller can clean up.

@@ -64,13 +64,26 @@ impl std::fmt::Display for Hardware {
     }
 }
 
-/// Reads the user and system CPU time of all threads of a process.
+/// Reads the user and system CPU time of all threads of a process and of its reaped children.
 pub fn read_cpu_time_us(pid: u32) -> Option<u64> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // The command name may contain spaces. `utime` and `stime` are the 12th and 13th fields after it.
-    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let tick_count = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;
+    // `utime`, `stime`, `cutime` and `cstime`
+    let tick_count = sum_stat_fields(pid, 11..15)?;
     Some(tick_count * 1_000_000 / rustix::param::clock_ticks_per_second())
+}
+
+/// Lists the processes whose parent is one of `parent_pids`.
+pub fn list_child_pids(parent_pids: &[u32]) -> Vec<u32> {
+    let entries = fs::read_dir("/proc").into_iter().flatten();
+    let pids = entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let is_parent = |pid: u64| parent_pids.contains(&(pid as u32));
+    pids.filter(|&pid| sum_stat_fields(pid, 1..2).is_some_and(is_parent)).collect()
+}
+
+/// `indexes` count from the field after the command name, which may contain spaces.
+fn sum_stat_fields(pid: u32, indexes: std::ops::Range<usize>) -> Option<u64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields = stat.rsplit_once(')')?.1.split_whitespace().take(indexes.end).skip(indexes.start);
+    fields.map(|field| field.parse::<u64>().ok()).sum()
 }
 
 /// Reads the bytes that a process has caused to be written to storage.

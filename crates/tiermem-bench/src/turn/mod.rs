@@ -2,6 +2,7 @@
 
 mod content;
 mod generator;
+mod peers;
 mod report;
 mod store;
 #[cfg(test)]
@@ -18,11 +19,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::cluster::{self, Cluster, ClusterArguments, run_until_signal};
+use crate::cluster::{self, ClusterArguments, run_until_signal};
+use crate::host::Hardware;
 pub(crate) use generator::{Load, generate_load};
+use peers::{Comparison, PeerArguments};
 use report::TurnReport;
 use store::Store;
 pub(crate) use tiermem_store::TiermemStore;
+use usage::Usage;
 pub(crate) use workload::Workload;
 
 /// The options of `turn`.
@@ -54,6 +58,8 @@ pub struct TurnArguments {
     json: bool,
     #[command(flatten)]
     cluster: ClusterArguments,
+    #[command(flatten)]
+    peers: PeerArguments,
 }
 
 pub(crate) fn parse_rate(text: &str) -> Result<f64> {
@@ -67,41 +73,73 @@ pub fn run_benchmark(arguments: &TurnArguments, output: &mut dyn Write) -> Resul
     // 53 bits survive JSON parsers that use floating point.
     let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
     let group_count = arguments.groups.get();
-    arguments.cluster.run_with_cluster(arguments.timeout, async |cluster| {
-        let store = TiermemStore::new(&cluster.client, group_count);
-        let workload = Workload::new(store, seed, group_count)?;
-        let run = run_workload(arguments, seed, cluster, &workload, output);
-        let result = run_until_signal(run).await;
-        if cluster.local.is_none()
-            && let Err(error) = run_until_signal(workload.delete_groups()).await
-        {
-            eprintln!("warning: cannot delete the namespaces \"bench-*\" of this run: {error:#}");
-        }
-        result
-    })
+    let cpus = arguments.cluster.assign_cpus()?;
+    let peers = peers::prepare_peers(arguments)?;
+    let (report, verdict) =
+        arguments.cluster.run_with_cluster(arguments.timeout, async |cluster| {
+            let store = TiermemStore::new(&cluster.client, group_count);
+            let workload = Workload::new(store, seed, group_count)?;
+            let result = run_until_signal(async {
+                preload_workload(arguments, seed, &workload).await?;
+                let mut tracker = None;
+                let read_usage = async || usage::read_cluster_usage(cluster, &mut tracker).await;
+                let hardware = cluster.hardware.clone();
+                measure_workload(
+                    arguments,
+                    seed,
+                    arguments.concurrency,
+                    &workload,
+                    hardware,
+                    read_usage,
+                )
+                .await
+            })
+            .await;
+            if cluster.local.is_none()
+                && let Err(error) = run_until_signal(workload.delete_groups()).await
+            {
+                eprintln!(
+                    "warning: cannot delete the namespaces \"bench-*\" of this run: {error:#}"
+                );
+            }
+            result
+        })?;
+    let mut comparison = Comparison::new(report);
+    let verdict = verdict
+        .and_then(|()| peers::measure_peers(&peers, arguments, seed, &cpus, &mut comparison));
+    crate::write_report(output, &comparison, arguments.json)?;
+    verdict
 }
 
-async fn run_workload(
+async fn preload_workload(
     arguments: &TurnArguments,
     seed: u64,
-    cluster: &Cluster,
     workload: &Arc<Workload<impl Store>>,
-    output: &mut dyn Write,
 ) -> Result<()> {
+    eprintln!("preloading {} groups with seed {seed}", arguments.groups);
+    workload.preload_groups().await
+}
+
+/// Returns the report, and a verdict that is an error if an answer was wrong or no turn completed.
+async fn measure_workload(
+    arguments: &TurnArguments,
+    seed: u64,
+    concurrency: NonZeroUsize,
+    workload: &Arc<Workload<impl Store>>,
+    hardware: Hardware,
+    read_usage: impl AsyncFnMut() -> Usage,
+) -> Result<(TurnReport, Result<()>)> {
     let TurnArguments { groups, warmup, duration, .. } = *arguments;
     let load = match arguments.rate {
         Some(rate) => Load::OpenLoop { rate },
-        None => Load::ClosedLoop { concurrency: arguments.concurrency.get() },
+        None => Load::ClosedLoop { concurrency: concurrency.get() },
     };
-    eprintln!("preloading {groups} groups with seed {seed}");
-    workload.preload_groups().await?;
-
     eprintln!("warming up for {warmup:?}, then measuring for {duration:?}");
     let start_time = Instant::now() + warmup;
     let window = start_time..start_time + duration;
     let (measurements, usage) = tokio::join!(
         generate_load(workload.clone(), load, seed, window.clone()),
-        usage::measure_usage(cluster, window)
+        usage::measure_usage(read_usage, window)
     );
     let measurements = measurements?;
 
@@ -128,10 +166,15 @@ async fn run_workload(
         generator_cpu_us_per_turn: divide_by_turns(usage.generator_cpu_time_us),
         disk_bytes_per_turn: divide_by_turns(usage.server_written_bytes),
         device_bytes_per_turn: divide_by_turns(usage.device_written_bytes),
-        hardware: cluster.hardware.clone(),
+        hardware,
     };
-    crate::write_report(output, &report, arguments.json)?;
-    ensure!(report.wrong_answers == 0, "{} answers were wrong", report.wrong_answers);
-    ensure!(turn_count > 0, "no turn completed in the measurement window of {duration:?}");
-    verification
+    let verdict = check_report(&report).and(verification);
+    Ok((report, verdict))
+}
+
+fn check_report(report: &TurnReport) -> Result<()> {
+    let TurnReport { wrong_answers, turn_count, duration_s, .. } = *report;
+    ensure!(wrong_answers == 0, "{wrong_answers} answers were wrong");
+    ensure!(turn_count > 0, "no turn completed in the measurement window of {duration_s} s");
+    Ok(())
 }

@@ -20,12 +20,14 @@ pub struct Usage {
 }
 
 /// Waits for the end of `window` and returns the usage within it.
-pub async fn measure_usage(cluster: &Cluster, window: Range<Instant>) -> Usage {
-    let mut tracker = None;
+pub async fn measure_usage(
+    mut read_usage: impl AsyncFnMut() -> Usage,
+    window: Range<Instant>,
+) -> Usage {
     sleep_until(window.start.into()).await;
-    let start = read_usage(cluster, &mut tracker).await;
+    let start = read_usage().await;
     sleep_until(window.end.into()).await;
-    let end = read_usage(cluster, &mut tracker).await;
+    let end = read_usage().await;
     let subtract = |get: fn(Usage) -> Option<u64>| get(end)?.checked_sub(get(start)?);
     Usage {
         server_cpu_time_us: subtract(|usage| usage.server_cpu_time_us),
@@ -35,7 +37,8 @@ pub async fn measure_usage(cluster: &Cluster, window: Range<Instant>) -> Usage {
     }
 }
 
-async fn read_usage(cluster: &Cluster, tracker: &mut Option<CounterTracker>) -> Usage {
+/// Reads the counters of a tiermem cluster. `tracker` starts as `None`.
+pub async fn read_cluster_usage(cluster: &Cluster, tracker: &mut Option<CounterTracker>) -> Usage {
     let generator_cpu_time_us = host::read_cpu_time_us(std::process::id());
     match &cluster.local {
         Some(local) => Usage {
