@@ -24,7 +24,10 @@ impl Report {
 pub(crate) struct Peer {
     pub instance: u64,
     pub standing: Standing,
+    pub first_contact_tick: u64,
     pub last_contact_tick: u64,
+    /// The tick of its latest heartbeat response in this term.
+    pub heartbeat_tick: Report,
     /// The fsynced log index that it acknowledged in this term, before any clamping.
     pub acknowledged: Report,
     /// The latest read round that it confirmed in this term.
@@ -34,11 +37,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn new(instance: u64) -> Self {
+    pub fn new(instance: u64, tick: u64) -> Self {
         Self {
             instance,
             standing: Standing::Empty,
-            last_contact_tick: 0,
+            first_contact_tick: tick,
+            last_contact_tick: tick,
+            heartbeat_tick: Report::default(),
             acknowledged: Report::default(),
             read_round: Report::default(),
             vote: Report::default(),
@@ -47,6 +52,6 @@ impl Peer {
 
     /// Forgets what belongs to an earlier term or role.
     pub fn reset_reports(&mut self) {
-        (self.acknowledged, self.read_round, self.vote) = Default::default();
+        (self.acknowledged, self.heartbeat_tick, self.read_round, self.vote) = Default::default();
     }
 }

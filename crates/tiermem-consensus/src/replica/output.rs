@@ -143,6 +143,9 @@ impl Replica {
         for message in ready.take_messages() {
             if message.get_msg_type() == MessageType::MsgSnapshot {
                 offered_followers.push(message.to);
+                if !self.may_offer_snapshot(NodeId(message.to as u32)) {
+                    continue;
+                }
             }
             let message = self.seal_raft_message(message);
             self.output.messages.push(message);

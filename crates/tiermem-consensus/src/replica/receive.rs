@@ -65,10 +65,10 @@ impl Replica {
     /// Starts from nothing when `from` turns out to be another instance, since its log may be
     /// shorter than before.
     fn observe_peer(&mut self, from: NodeId, instance: u64, standing: Standing) {
-        let peer = self.peers.entry(from).or_insert_with(|| Peer::new(instance));
+        let peer = self.peers.entry(from).or_insert_with(|| Peer::new(instance, self.tick_count));
         let is_replaced = peer.instance != instance;
         if is_replaced {
-            *peer = Peer::new(instance);
+            *peer = Peer::new(instance, self.tick_count);
         }
         (peer.standing, peer.last_contact_tick) = (standing, self.tick_count);
         if is_replaced {
@@ -108,6 +108,8 @@ impl Replica {
                 }
             }
             MessageKind::HeartbeatResponse if is_for_this_leader => {
+                let tick = self.tick_count;
+                self.get_peer(from).heartbeat_tick.raise(standing, tick);
                 if let Ok(round) = message.take_context()[..].try_into() {
                     self.get_peer(from).read_round.raise(standing, u64::from_le_bytes(round));
                 }
@@ -148,6 +150,17 @@ impl Replica {
                 true => Some(own_report),
                 false => get_report(self.peers.get(&node)?).get(),
             }
+        })
+    }
+
+    /// Whether `node` may be offered a snapshot. An empty replica needs a quorum that has followed
+    /// this leader since it appeared. A deposed leader could otherwise turn three empty voters into
+    /// a quorum for its old state, without an operator having accepted the loss.
+    pub(super) fn may_offer_snapshot(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            peer.standing != Standing::Empty
+                || self.compute_quorum(self.tick_count, |peer| peer.heartbeat_tick)
+                    > peer.first_contact_tick
         })
     }
 

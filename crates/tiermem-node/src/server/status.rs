@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_config::Prices;
+use tiermem_consensus::VOTER_COUNT;
+use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_proto::ShardId;
 use tiermem_proto::api::{
     ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
     TierStatus,
 };
 
-const VOTER_COUNT: usize = 5;
 const BYTES_PER_GB: f64 = 1e9;
 /// A problem names at most this many of its shards.
 const MAX_LISTED_SHARDS: usize = 12;
@@ -101,6 +102,11 @@ enum Problem {
     LostVoter(String),
     #[error("node {0} is catching up")]
     RecoveringVoter(String),
+    #[error(
+        "{0} voters are empty or lost, so acknowledged writes may be gone; restore their disks, or \
+         stop one of them and run `tiermem node declare-lost NAME --accept-data-loss`"
+    )]
+    TooManyMissingVoters(usize),
     #[error("{0} of {VOTER_COUNT} voters are active")]
     TooFewActiveVoters(usize),
     #[error("copies await verification or repair")]
@@ -126,6 +132,15 @@ fn find_problems(
         Some(node) => Some(Problem::RecoveringVoter(node.name.clone())),
     };
     let mut problems: BTreeSet<_> = voters.iter().filter_map(find_voter_problem).collect();
+
+    let is_missing = |node_id: &&u32| {
+        nodes_by_id.get(node_id).is_some_and(|node| node.state == "lost")
+            || replicas.get(node_id).is_some_and(|replica| replica.applied_index == 0)
+    };
+    let missing_count = voters.iter().filter(is_missing).count();
+    if missing_count > MAX_MISSING_VOTERS {
+        problems.insert(Problem::TooManyMissingVoters(missing_count));
+    }
 
     let is_current = |leader: &&ReplicaStatus| {
         voters.iter().filter_map(|voter| replicas.get(voter)).all(|r| r.term <= leader.term)
@@ -210,6 +225,7 @@ mod tests {
                 leader_id: 1,
                 term: 2,
                 active: true,
+                applied_index: 7,
                 voter_ids: vec![1, 2, 3, 4, 5],
                 active_voter_count: 5,
                 group_count: node_id.into(),
@@ -248,7 +264,11 @@ mod tests {
     #[test]
     fn problems_name_their_cause() {
         type Change = fn(&mut [NodeStatus]);
-        let cases: [(Change, &[&str]); 8] = [
+        let cases: [(Change, &[&str]); 9] = [
+            (
+                |nodes| nodes[2..].iter_mut().for_each(|node| node.replicas[0].applied_index = 0),
+                &["--accept-data-loss"],
+            ),
             (|nodes| disconnect(&mut nodes[4]), &["`tiermem node declare-lost node-5`"]),
             (|nodes| disconnect(&mut nodes[0]), &["shard 1: no leader", "declare-lost node-1"]),
             (|nodes| nodes[1].state = "lost".into(), &["node node-2 is lost"]),

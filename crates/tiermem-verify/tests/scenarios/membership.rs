@@ -83,6 +83,38 @@ fn power_cut_with_two_destroyed_machines_waits_for_declare_lost() -> Result<()> 
 }
 
 #[test]
+fn deposed_leader_does_not_revive_three_empty_voters() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+        let (old_leader, wiped) = (scenario.find_leader()?, &followers[..3]);
+        scenario.write_turn(0).await?;
+        cluster.get_machine(old_leader).set_paused(true);
+        cluster.partition(&[old_leader]);
+        scenario.write_turn(0).await?;
+        sleep_seconds(1).await;
+        cluster.accept_payload_loss();
+        for machine in wiped {
+            cluster.wipe(*machine);
+            cluster.power_on(*machine);
+        }
+        sleep_seconds(2).await;
+        // Only the fourth follower still has the second turn.
+        cluster.partition(&[followers[3]]);
+        cluster.get_machine(old_leader).set_paused(false);
+        ensure_unavailable(scenario, &[old_leader], 10).await?;
+        for machine in wiped {
+            let replicas = scenario.get_service(*machine)?.get_node_status().replicas;
+            ensure!(replicas.iter().all(|replica| replica.applied_index == 0), "{replicas:?}");
+        }
+        cluster.destroy(wiped[0]);
+        cluster.partition(&[]);
+        declare_lost(scenario, followers[3], &wiped[..1], true).await?;
+        cluster.add_machine();
+        Ok(())
+    })
+}
+
+#[test]
 fn three_destroyed_machines_need_accept_data_loss() -> Result<()> {
     for has_power_cut in [false, true] {
         run_script(async |scenario| {
