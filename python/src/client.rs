@@ -259,8 +259,16 @@ impl Client {
         }))
     }
 
-    fn delete_namespace(&self, py: Python<'_>, namespace: String) -> PyResult<Call> {
+    fn delete_namespace(
+        &self,
+        py: Python<'_>,
+        namespace: String,
+        request_id: Option<&str>,
+    ) -> PyResult<Call> {
         let client = self.get_client(py)?;
-        Ok(Call::new(async move { client.delete_namespace(namespace.as_str()).await.map(drop) }))
+        let request_id = request_id.map(parse_request_id).transpose();
+        let request_id = request_id.map_err(|error| convert_error(py, error))?;
+        let request = tiermem_client::api::DeleteNamespaceRequest { namespace, request_id };
+        Ok(Call::new(async move { client.delete_namespace(request).await.map(drop) }))
     }
 }

@@ -186,6 +186,17 @@ def test_failing_source_leaves_the_group_unchanged(group: Group) -> None:
     assert (group.stat().version, group.get("a")) == (version, b"old")
 
 
+def test_request_id_counts_for_one_group_or_namespace(client: Client, namespace: str) -> None:
+    request_id = client.create_request_id()
+    for name in ("first", "second"):
+        client.group(namespace, name).commit({"a": b"1"}, request_id=request_id)
+    assert list(client.list_groups(namespace)) == ["first", "second"]
+    client.delete_namespace(namespace, request_id=request_id)
+    client.group(namespace, "later").commit({"a": b"1"})
+    client.delete_namespace(namespace, request_id=request_id)
+    assert list(client.list_groups(namespace)) == ["later"]
+
+
 def test_request_id_applies_once(client: Client, group: Group) -> None:
     request_id = client.create_request_id()
     first = group.commit(appends={"t": [b"x"]}, request_id=request_id)

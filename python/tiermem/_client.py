@@ -65,9 +65,16 @@ class ClientBase:
         return functools.partial(self._native.list_namespaces, check_string("prefix", prefix))
 
 
-def delete_namespace(self: ClientBase, namespace: str) -> Operation[None]:
-    """Delete all groups of `namespace`. An absent namespace is not an error."""
-    yield self._native.delete_namespace(check_string("namespace", namespace))
+def delete_namespace(
+    self: ClientBase, namespace: str, *, request_id: str | None = None
+) -> Operation[None]:
+    """Delete all groups of `namespace`. An absent namespace is not an error.
+
+    After `OutcomeUnknownError`, repeat the call with the `request_id` of the error.
+    """
+    if request_id is not None:
+        check_string("request_id", request_id)
+    yield self._native.delete_namespace(check_string("namespace", namespace), request_id)
 
 
 def prefetch(

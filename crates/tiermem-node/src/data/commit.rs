@@ -48,8 +48,11 @@ pub(super) fn resolve_request_id(node: &Node, id: Option<api::RequestId>) -> api
     })
 }
 
-fn convert_request_id(id: api::RequestId) -> RequestKey {
+/// An ID counts for the encoded key `target` alone. Reused for another group, it would otherwise
+/// acknowledge a write that was never applied.
+fn convert_request_id(id: api::RequestId, target: &[u8]) -> RequestKey {
     let nonce = (u128::from(id.nonce_high) << 64) | u128::from(id.nonce_low);
+    let nonce = nonce ^ xxhash_rust::xxh3::xxh3_128(target);
     RequestKey { issue_time_us: id.issue_time_us, nonce: nonce.to_be_bytes() }
 }
 
@@ -62,11 +65,14 @@ fn convert_receipt(receipt: Receipt) -> api::CommitResponse {
 pub(super) fn resolve_failure(
     node: &Node,
     shard: &Shard,
+    group: &GroupKey,
     request: api::RequestId,
     error: Error,
 ) -> Result<api::CommitResponse> {
-    let result =
-        query::get_request_result(&shard.take_snapshot().rows, convert_request_id(request));
+    let result = query::get_request_result(
+        &shard.take_snapshot().rows,
+        convert_request_id(request, group.as_bytes()),
+    );
     match node.check_index(result)? {
         Some(WriteOutcome::Duplicate(receipt)) => Ok(convert_receipt(receipt)),
         Some(WriteOutcome::Refused(recorded)) => Err(recorded),
@@ -116,7 +122,7 @@ impl PreparedCommit {
         let time = import_time.unwrap_or(now);
         let deletes_group = header.delete_group;
         let mut command = Command::Commit(Commit {
-            request: convert_request_id(request),
+            request: convert_request_id(request, group.as_bytes()),
             group: group.clone(),
             conditions: convert_conditions(&header),
             operations: convert_operations(header, values),
@@ -234,7 +240,7 @@ pub(crate) async fn delete_namespace(
     let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
     let id = resolve_request_id(node, request.request_id);
     let command = Command::DeleteNamespace {
-        request: convert_request_id(id),
+        request: convert_request_id(id, &prefix),
         tenant: DEFAULT_TENANT.to_owned(),
         namespace: request.namespace.clone(),
     };

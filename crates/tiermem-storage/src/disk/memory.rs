@@ -166,6 +166,11 @@ impl MemoryDisk {
         self.state.lock().fails_next_sync = true;
     }
 
+    /// Undoes [`MemoryDisk::fail_next_sync`].
+    pub fn cancel_sync_failure(&self) {
+        self.state.lock().fails_next_sync = false;
+    }
+
     /// Counts the files that were deleted or renamed.
     pub fn count_removals(&self) -> u64 {
         self.state.lock().removal_count

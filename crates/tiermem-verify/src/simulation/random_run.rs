@@ -86,8 +86,6 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
         || counts.moves.load(Ordering::Relaxed) == 0
     {
         ensure!(cluster.get_elapsed_time() < deadline, "no progress after the faults: {counts:?}");
-        // An fsync fault can stay armed until now, and stops its node when it fires.
-        cluster.heal();
         let _ = workload.move_group(&client, 0, Tier::Archive).await;
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
@@ -95,7 +93,6 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     for client in clients {
         client.await?;
     }
-    cluster.heal();
     workload.read_all_groups(&client).await?;
     let events = workload.recorder.take_events();
     check_history(&events)?;
@@ -113,8 +110,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
 }
 
 impl Cluster {
-    /// Ends all faults and waits for full redundancy. As an operator would, it restarts a node
-    /// that has stopped, and declares destroyed machines lost if the cluster waits for them.
+    /// Ends all faults and waits for full redundancy. As an operator would, it declares destroyed machines lost if the cluster waits for them.
     pub async fn recover(self: &Arc<Self>) -> Result<()> {
         let start = self.get_elapsed_time();
         loop {
