@@ -101,6 +101,7 @@ impl Leadership {
         tasks.spawn(engine.clone().run_segment_compaction());
         tasks.spawn(engine.clone().run_space_relief());
         tasks.spawn(engine.clone().run_pack_loop());
+        tasks.spawn(engine.clone().run_latency_probes());
         Arc::new(Self { engine, tasks })
     }
 

@@ -14,6 +14,7 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{FileId, GroupKey, NodeId, PackId, Result};
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
+use tiermem_storage::pack::PROBE_INTERVAL;
 use tokio::time::Instant;
 
 use super::engine::{Engine, PAGE_LENGTH};
@@ -55,6 +56,22 @@ impl Engine {
                 }
             }
             self.pause_after("packs", result).await;
+        }
+    }
+
+    /// Without probes, a node that reads nothing from the archive would never learn its latency.
+    pub(super) async fn run_latency_probes(self: Arc<Self>) {
+        let mut after = None;
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            // Each probe takes the next pack, so that the archive does not answer from a cache.
+            let start = after.take().unwrap_or(get_last_segment(NodeId(u32::MAX)));
+            let page = query::list_files(&self.shard.take_snapshot().rows, Some(start), 2);
+            if let Ok([(FileId::Pack(pack), _), rest @ ..]) = self.node.check_index(page).as_deref()
+            {
+                after = (!rest.is_empty()).then_some(FileId::Pack(*pack));
+                self.node.packs.probe_latency(*pack).await;
+            }
         }
     }
 

@@ -191,6 +191,8 @@ fn sum_archive_traffic(nodes: &[NodeStatus]) -> ArchiveTraffic {
     let mut total = ArchiveTraffic::default();
     for traffic in nodes.iter().filter_map(|node| node.archive_traffic) {
         total.get_requests += traffic.get_requests;
+        total.hedge_requests += traffic.hedge_requests;
+        total.probe_requests += traffic.probe_requests;
         total.put_requests += traffic.put_requests;
         total.delete_requests += traffic.delete_requests;
         total.list_requests += traffic.list_requests;

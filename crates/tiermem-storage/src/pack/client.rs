@@ -14,7 +14,7 @@ use tiermem_proto::api::ArchiveTraffic;
 use tokio::time::{Instant, sleep};
 
 use super::latency::LatencyTracker;
-use super::retry::{AttemptError, Overlap, Progress, run_attempts};
+use super::retry::{AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, run_attempts};
 use crate::{Result, StorageError};
 
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
@@ -58,14 +58,32 @@ impl ArchiveClient {
         }
         let progress = Progress::default();
         let start_time = Instant::now();
-        let fetched = run_attempts(&|| format!("GET {path}"), overlap, &progress, |_| {
-            self.attempt_get(path, range.clone(), &progress)
-        })
-        .await?;
+        let fetched =
+            run_attempts(&|| format!("GET {path}"), overlap, &progress, |attempt_index| {
+                self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
+                self.attempt_get(path, range.clone(), &progress)
+            })
+            .await?;
         if let Some(first_byte_time) = progress.get_first_time() {
             self.latency.lock().record_sample(Instant::now(), first_byte_time - start_time);
         }
         Ok(fetched)
+    }
+
+    /// Takes a latency sample from the first byte of `path`, unless there is a recent one.
+    pub async fn probe_latency(&self, path: &Path) {
+        let start_time = Instant::now();
+        if !self.latency.lock().try_start_probe(start_time) {
+            return;
+        }
+        self.traffic.lock().probe_requests += 1;
+        let options = GetOptions { range: Some(GetRange::Bounded(0..1)), ..GetOptions::default() };
+        let request = tokio::time::timeout(PROGRESS_TIMEOUT, self.store.get_opts(path, options));
+        if let Ok(Ok(response)) = request.await {
+            self.latency.lock().record_sample(Instant::now(), start_time.elapsed());
+            // Reading the body keeps the connection reusable.
+            let _ = tokio::time::timeout(PROGRESS_TIMEOUT, response.bytes()).await;
+        }
     }
 
     async fn attempt_get(

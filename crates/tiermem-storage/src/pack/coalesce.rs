@@ -2,12 +2,17 @@
 
 use std::ops::Range;
 
+use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
+
 use crate::Extent;
 
 /// The longest gap that one GET spans. At 100 MB/s it takes 10 ms, a tenth of a GET's latency.
 const MAX_GAP_BYTES: u64 = 1 << 20;
-/// The longest GET. One connection limits throughput, so larger reads use parallel ranges.
-pub(super) const MAX_RANGE_BYTES: u64 = 4 << 20;
+/// The longest GET. It covers a pack of small objects, so that a cold group takes one request.
+pub(super) const MAX_RANGE_BYTES: u64 = 16 << 20;
+/// One connection limits throughput, so a GET has at most this many full chunks of large values,
+/// which are then read in parallel ranges.
+const MAX_CHUNK_COUNT: usize = 4;
 
 /// One GET and the extents that it covers entirely.
 #[derive(Debug, PartialEq, Eq)]
@@ -22,17 +27,25 @@ pub(super) fn plan_ranges(extents: &[Extent]) -> Vec<PlannedRange> {
     let mut indexes: Vec<usize> = (0..extents.len()).filter(|i| extents[*i].size > 0).collect();
     indexes.sort_by_key(|index| extents[*index].offset);
     let mut plan: Vec<PlannedRange> = Vec::new();
+    let mut chunk_count = 0;
     for index in indexes {
         let start = extents[index].offset;
         let end = start + u64::from(extents[index].size);
+        let is_chunk = extents[index].size as usize == MAX_PAYLOAD_BYTES;
+        chunk_count += usize::from(is_chunk);
         match plan.last_mut() {
             Some(PlannedRange { range, extent_indexes })
-                if start <= range.end + MAX_GAP_BYTES && end - range.start <= MAX_RANGE_BYTES =>
+                if start <= range.end + MAX_GAP_BYTES
+                    && end - range.start <= MAX_RANGE_BYTES
+                    && chunk_count <= MAX_CHUNK_COUNT =>
             {
                 range.end = range.end.max(end);
                 extent_indexes.push(index);
             }
-            _ => plan.push(PlannedRange { range: start..end, extent_indexes: vec![index] }),
+            _ => {
+                chunk_count = usize::from(is_chunk);
+                plan.push(PlannedRange { range: start..end, extent_indexes: vec![index] });
+            }
         }
     }
     plan
@@ -46,12 +59,14 @@ mod tests {
     fn plan_ranges_returns_expected_ranges() {
         const MIB: u64 = 1 << 20;
         let five_payloads = (0..5).map(|index| (index * MIB, MIB)).collect();
+        let small_payloads = (0..34).map(|index| (index * MIB / 2, MIB / 2)).collect();
         let cases = [
             ("no extent", vec![], vec![]),
             ("empty extent", vec![(7, 0)], vec![]),
             ("unordered and repeated", vec![(10, 5), (0, 10), (10, 5)], vec![(0, 15)]),
             ("longest gap", vec![(0, 1), (MIB + 1, 1)], vec![(0, MIB + 2)]),
             ("longer gap", vec![(0, 1), (MIB + 2, 1)], vec![(0, 1), (MIB + 2, MIB + 3)]),
+            ("small objects", small_payloads, vec![(0, 16 * MIB), (16 * MIB, 17 * MIB)]),
             ("large read", five_payloads, vec![(0, 4 * MIB), (4 * MIB, 5 * MIB)]),
         ];
         for (case_name, extents, expected) in cases {

@@ -13,6 +13,8 @@ const MIN_WINDOW_SAMPLES: usize = 50;
 const MAX_WINDOW_SAMPLES: usize = 4096;
 const MIN_WINDOW_COUNT: usize = 5;
 const MAX_WINDOW_COUNT: usize = 45;
+/// A node that has no sample for this long probes. That costs at most $1.04 a month.
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The hedge delay is recomputed from each batch of this many samples.
 const HEDGE_BATCH_SAMPLES: usize = 64;
@@ -23,6 +25,8 @@ const CREDITS_PER_HEDGE: u32 = 10;
 const MAX_CREDITS: u32 = 10 * CREDITS_PER_HEDGE;
 
 pub(super) struct LatencyTracker {
+    /// The time of the latest sample or probe.
+    sample_time: Option<Instant>,
     window_start: Option<Instant>,
     window_samples: Vec<Duration>,
     window_p99s: VecDeque<Duration>,
@@ -34,6 +38,7 @@ pub(super) struct LatencyTracker {
 impl Default for LatencyTracker {
     fn default() -> Self {
         Self {
+            sample_time: None,
             window_start: None,
             window_samples: Vec::new(),
             window_p99s: VecDeque::new(),
@@ -49,7 +54,17 @@ fn select_percentile(samples: &mut [Duration], percent: usize) -> Duration {
 }
 
 impl LatencyTracker {
+    /// Whether a probe is due. Of concurrent callers, only one gets true.
+    pub fn try_start_probe(&mut self, now: Instant) -> bool {
+        let is_due = self.sample_time.is_none_or(|time| now - time >= PROBE_INTERVAL);
+        if is_due {
+            self.sample_time = Some(now);
+        }
+        is_due
+    }
+
     pub fn record_sample(&mut self, now: Instant, latency: Duration) {
+        self.sample_time = Some(now);
         self.hedge_credits = (self.hedge_credits + 1).min(MAX_CREDITS);
         self.hedge_samples.push(latency);
         if self.hedge_samples.len() == HEDGE_BATCH_SAMPLES {

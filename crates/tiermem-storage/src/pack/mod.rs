@@ -31,6 +31,7 @@ pub use self::connect::connect;
 pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
+pub use self::latency::PROBE_INTERVAL;
 use self::single_flight::SingleFlight;
 use crate::scheduler::Priority;
 use crate::{DirectoryEntry, Extent, Result, StorageError};
@@ -193,6 +194,12 @@ impl PackStore {
     /// Deletes a released pack. An absent pack is not an error.
     pub async fn delete(&self, pack: PackId) -> Result<()> {
         self.client.delete(&format_pack_path(self.cluster_id, pack)).await
+    }
+
+    /// Measures the latency of the archive on `pack`, at most once in each [`PROBE_INTERVAL`]
+    /// without another GET.
+    pub async fn probe_latency(&self, pack: PackId) {
+        self.client.probe_latency(&format_pack_path(self.cluster_id, pack)).await;
     }
 
     /// The smoothed p99 of the time to the first byte of a GET; `None` without enough samples.

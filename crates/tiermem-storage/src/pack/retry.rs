@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{Result, StorageError};
 
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_COUNT: u32 = 8;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
