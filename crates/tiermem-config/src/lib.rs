@@ -1,5 +1,6 @@
 //! The configuration file of tiermem. Every key is optional, and an unknown key is an error.
 
+mod damping;
 mod file;
 mod scheduler;
 mod validation;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+pub use damping::DampingConfig;
 pub use file::ConfigError;
 pub use scheduler::{SchedulerConfig, SchedulerMode};
 
@@ -24,6 +26,8 @@ pub struct Config {
     pub archive: ArchiveConfig,
     /// Placement.
     pub policy: PolicyConfig,
+    /// The mechanisms against oscillation.
+    pub damping: DampingConfig,
     /// The pacing of background work.
     pub scheduler: SchedulerConfig,
     /// Prices in US dollars.

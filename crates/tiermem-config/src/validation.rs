@@ -83,7 +83,7 @@ fn check_archive(archive: &ArchiveConfig) -> Check {
 impl Config {
     /// Checks the range of every value. `load` and `parse` call it.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        let Self { dram, nvme, archive, policy, scheduler, prices, cluster } = self;
+        let Self { dram, nvme, archive, policy, damping: _, scheduler, prices, cluster } = self;
         let second = Duration::from_secs(1);
         check_size("dram.capacity", dram.capacity, ByteSize(0))?;
         check_size("nvme.capacity", nvme.capacity, ByteSize::mib(1))?;

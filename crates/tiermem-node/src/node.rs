@@ -85,7 +85,8 @@ impl Node {
             id,
             boot,
             info,
-            dram: DramTier::new(config.dram.capacity.as_u64()),
+            dram: DramTier::new(config.dram.capacity.as_u64())
+                .with_probation(config.damping.dram_probation),
             segments,
             packs: PackStore::new(environment.archive.clone(), record.map.cluster_id),
             cluster: ClusterView::new(record, environment.index.clone()),

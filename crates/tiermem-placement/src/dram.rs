@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tiermem_config::DampingConfig;
 use tiermem_shard::{ObjectKind, PayloadRecord, Slot};
 
 /// The newest rows of the version log that a promotion considers.
@@ -56,6 +57,13 @@ const DAILY_MOVE_BUDGET: u32 = 24;
 /// The time for which a group with `move_count` entries and exits in the last day stays in DRAM
 /// even if it is idle. It doubles with each return. `None` if the budget allows no further entry,
 /// which happens only if the capacity keeps evicting the group.
-pub fn compute_residency(move_count: u32, hot_window: Duration) -> Option<Duration> {
-    (move_count + 2 <= DAILY_MOVE_BUDGET).then(|| hot_window.saturating_mul(1 << (move_count / 2)))
+pub fn compute_residency(
+    move_count: u32,
+    hot_window: Duration,
+    damping: DampingConfig,
+) -> Option<Duration> {
+    let doubling_count =
+        if damping.dram_residency { move_count.min(DAILY_MOVE_BUDGET) / 2 } else { 0 };
+    let is_within_budget = !damping.dram_move_budget || move_count + 2 <= DAILY_MOVE_BUDGET;
+    is_within_budget.then(|| hot_window.saturating_mul(1 << doubling_count))
 }

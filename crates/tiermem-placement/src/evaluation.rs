@@ -9,13 +9,13 @@ use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Schedule, Slot, Touch, query};
 use tiermem_storage::{Result, index::IndexRead};
 
-use crate::history::MIN_RESIDENCY;
+use crate::history::{Demotion, MIN_RESIDENCY};
 use crate::job::SAMPLE_ROW_COUNT;
 use crate::planner::Topology;
 use crate::space::Pressure;
 use crate::{DemotionCause, History, Job, Policy, Purpose, Reason};
 
-/// How often a group that space relief demoted checks for free space.
+/// How often a group that is in the archive for lack of space checks for free space.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// What the leader knows beside the index.
@@ -86,13 +86,19 @@ pub fn evaluate_group(
     let mut history = History::decode(&record.placement.history)?;
     let (usage, now) = (record.usage, context.now);
     let mut unsettled = Unsettled::default();
-    let is_move_due = plan_tier(record, &history, context).move_time <= now;
+    let plan = plan_tier(record, &history, context);
+    let is_move_due = plan.move_time <= now;
     let job = match record.placement.tier {
         DurableTier::Archive if is_move_due => {
             Some(Job::promote(group, record, Purpose::Promotion))
         }
         DurableTier::Nvme if is_move_due => {
             Some(Job::demote(index, group, record, Purpose::Demotion)?)
+        }
+        // Its commits keep their local copies, because an upload for each would cost more.
+        DurableTier::Archive if plan.reason == Reason::NvmeFull => {
+            defer_promotion(record, &mut history, context);
+            None
         }
         // An interrupted release, an abandoned promotion or an import has left local copies.
         DurableTier::Archive if usage.fresh_bytes + usage.warm_bytes > 0 => {
@@ -153,32 +159,65 @@ pub(crate) fn plan_tier(
         };
         // A touch may be later than the persisted one by up to the granularity.
         let cooling_time = access_time + idle + policy.get_touch_granularity();
+        let residency_end =
+            if policy.damping().nvme_residency { history.residency_end } else { cooling_time };
         let reason = match () {
             () if now < cooling_time => Reason::RecallWindow,
-            () if now < history.residency_end => Reason::MinimumResidency,
+            () if now < residency_end => Reason::MinimumResidency,
             () => Reason::Idle,
         };
-        return build_plan(reason, history.residency_end.max(cooling_time));
+        return build_plan(reason, residency_end.max(cooling_time));
     }
     if now.duration_since(access_time) >= policy.find_promotion_threshold(record.logical_bytes) {
         return build_plan(Reason::Idle, AgingTime::NEVER);
     }
-    match history.demotion {
-        Some(demotion)
-            if demotion.cause == DemotionCause::SpaceRelief
-                && demotion.access_time == access_time =>
-        {
-            let check_time =
-                if context.pressure == Pressure::Low { now } else { now + SPACE_CHECK_INTERVAL };
-            build_plan(Reason::SpaceRelief, check_time.max(demotion.time + MIN_RESIDENCY))
-        }
-        _ => build_plan(Reason::Touched, now),
+    let Some(demotion) = history.demotion else { return build_plan(Reason::Touched, now) };
+    let check_time =
+        if context.pressure == Pressure::Low { now } else { now + SPACE_CHECK_INTERVAL };
+    let is_touched = demotion.access_time != access_time;
+    if !is_touched && demotion.cause == DemotionCause::SpaceRelief {
+        return build_plan(Reason::SpaceRelief, check_time.max(demotion.time + MIN_RESIDENCY));
+    }
+    // One touch may be a scan, which must not make space relief demote other groups.
+    let touch_interval = access_time.duration_since(demotion.access_time);
+    let is_reused = has_deferred_touch(&demotion)
+        && (policy.get_touch_granularity()..policy.recall_window()).contains(&touch_interval);
+    let is_admitted = match context.pressure {
+        _ if !policy.damping().nvme_admission => true,
+        Pressure::Low | Pressure::Moderate => true,
+        Pressure::Elevated | Pressure::High => is_reused,
+        Pressure::Critical => false,
+    };
+    if is_admitted {
+        build_plan(Reason::Touched, now)
+    } else {
+        build_plan(Reason::NvmeFull, check_time)
+    }
+}
+
+fn has_deferred_touch(demotion: &Demotion) -> bool {
+    demotion.access_time > demotion.time
+}
+
+/// Records the touch of a group that stays in the archive. A burst of touches counts as its first.
+fn defer_promotion(record: &GroupRecord, history: &mut History, context: &Context<'_>) {
+    let access_time = record.placement.last_access_time;
+    if let Some(demotion) = &mut history.demotion
+        && access_time > demotion.time
+        && (!has_deferred_touch(demotion)
+            || access_time.duration_since(demotion.access_time)
+                >= context.policy.get_touch_granularity())
+    {
+        demotion.access_time = access_time;
     }
 }
 
 /// Whether the NVMe tier has space for the promotion of a group.
 pub fn is_promotion_admitted(record: &GroupRecord, context: &Context<'_>) -> bool {
-    record.usage.cold_bytes == 0 || context.pressure < Pressure::High
+    // `plan_tier` has decided whether a change of tier is worth space that relief must free.
+    let is_planned =
+        record.placement.tier == DurableTier::Archive && context.policy.damping().nvme_admission;
+    is_planned || record.usage.cold_bytes == 0 || context.pressure < Pressure::High
 }
 
 /// Computes the next evaluation of a group whose placement and `unsettled` payloads are as given.

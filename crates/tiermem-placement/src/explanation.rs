@@ -57,7 +57,10 @@ impl Reason {
                 "the archive is the cheapest tier that meets the latency target for its idle time",
             ),
             Self::Touched => ("touched", "it was touched recently, so it is being promoted"),
-            Self::NvmeFull => ("nvme_full", "its promotion waits for space on the NVMe tier"),
+            Self::NvmeFull => (
+                "nvme_full",
+                "its promotion waits for space on the NVMe tier, or for a second touch",
+            ),
             Self::SpaceRelief => (
                 "space_relief",
                 "it was demoted because the NVMe tier was full; it returns after a touch, or \

@@ -33,7 +33,7 @@ pub enum DemotionCause {
 pub(crate) struct Demotion {
     pub cause: DemotionCause,
     pub time: AgingTime,
-    /// The `last_access_time` of the group at the cutover.
+    /// The `last_access_time` of the group at the cutover, or a later touch that found no space.
     pub access_time: AgingTime,
 }
 
@@ -84,6 +84,11 @@ impl History {
         self.reversal_count =
             if is_reversal { (self.reversal_count + 1).min(MAX_DOUBLING_COUNT + 1) } else { 0 };
         self.residency_end = now + self.get_residency();
+    }
+
+    /// The time from which a demotion keeps the group within its move budget.
+    pub(crate) fn get_budget_time(&self) -> AgingTime {
+        self.residency_end - (self.get_residency() - MIN_RESIDENCY)
     }
 
     fn get_residency(&self) -> Duration {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tiermem_config::{Config, Prices};
+use tiermem_config::{Config, DampingConfig, Prices};
 use tiermem_proto::{AgingTime, codec};
 
 use crate::cost::{self, Inputs, State, TARGET_PREFIX_BYTES};
@@ -14,7 +14,7 @@ const MIN_RECALL_WINDOW: Duration = Duration::from_millis(100);
 const MAX_TOUCH_GRANULARITY: Duration = Duration::from_secs(60);
 const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
 /// Increment it when a change of the code alters due times.
-const RULES_VERSION: u32 = 1;
+const RULES_VERSION: u32 = 2;
 
 /// The placement policy of a cluster. All durations are aging time.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +23,7 @@ pub struct Policy {
     recall_window: Duration,
     upload_delay: Duration,
     prices: Prices,
+    damping: DampingConfig,
     archive_p99: Duration,
 }
 
@@ -38,6 +39,7 @@ impl Policy {
             recall_window,
             upload_delay: config.policy.upload_delay,
             prices: config.prices.clone(),
+            damping: config.damping,
             archive_p99: Self::DEFAULT_ARCHIVE_P99,
         }
     }
@@ -45,6 +47,26 @@ impl Policy {
     /// Replaces the archive p99 with the result of an [`ArchiveLatencyFilter`].
     pub fn set_archive_p99(&mut self, archive_p99: Duration) {
         self.archive_p99 = archive_p99;
+    }
+
+    /// Adopts the class of archive latency with which an earlier leader computed `fingerprint`, so
+    /// that a change of leader moves no group.
+    pub fn recover_archive_p99(&mut self, fingerprint: u64) {
+        for archive_p99 in [RECALL_TARGET / 10, IDLE_TARGET * 2] {
+            if (Self { archive_p99, ..self.clone() }).compute_fingerprint() == fingerprint {
+                self.archive_p99 = archive_p99;
+            }
+        }
+    }
+
+    /// The enabled mechanisms against oscillation.
+    pub fn damping(&self) -> DampingConfig {
+        self.damping
+    }
+
+    /// The idle time up to which a group needs NVMe latency.
+    pub fn recall_window(&self) -> Duration {
+        self.recall_window
     }
 
     /// The prices of the tiers.
@@ -125,7 +147,7 @@ impl Policy {
     /// The idle time below which a group leaves the archive. It is lower than the demotion
     /// threshold, and a slow archive does not raise it, so an outage promotes nothing.
     pub fn find_promotion_threshold(&self, size_bytes: u64) -> Duration {
-        self.find_demotion_threshold(size_bytes).unwrap_or(self.recall_window) / 4 * 3
+        self.find_demotion_threshold(size_bytes).unwrap_or(self.recall_window) / 32 * 31
     }
 }
 
@@ -162,6 +184,11 @@ impl Default for ArchiveLatencyFilter {
 
 impl ArchiveLatencyFilter {
     const ADOPTION_DELAY: Duration = Duration::from_secs(600);
+
+    /// Starts with the archive p99 of `policy`.
+    pub fn new(policy: &Policy) -> Self {
+        Self { archive_p99: policy.archive_p99, ..Self::default() }
+    }
 
     /// Records `measured` for `elapsed` wall-clock time, and returns the p99 to plan with.
     pub fn record_measurement(

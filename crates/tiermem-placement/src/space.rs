@@ -1,7 +1,7 @@
 //! Space relief for holders that are nearly full.
 //!
-//! Relief starts at 80% and aims at 70%. Promotions stop at 80%, and untouched groups return only
-//! below 50%, so the space rule and the age rule do not undo each other.
+//! Relief starts at 80% and aims at 70%. Above 70%, a promotion needs a second touch, and
+//! untouched groups return only below 50%, so the space rule and the age rule do not undo each other.
 
 use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::{DurableTier, GroupRecord, LOCAL_COPY_COUNT, Usage};
@@ -10,6 +10,8 @@ use tiermem_storage::{Result, index::IndexRead};
 use crate::{Context, History, Job, Purpose};
 
 const TARGET_UTILIZATION: f64 = 0.7;
+/// Relief overrides move budgets and holds only down to this utilization.
+const CRITICAL_TARGET_UTILIZATION: f64 = 0.85;
 
 /// How full the NVMe tier is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,9 +21,12 @@ pub enum Pressure {
     Low,
     /// Nothing moves because of space.
     Moderate,
-    /// Relief runs, and promotions wait.
+    /// Only groups that are touched repeatedly are promoted.
+    Elevated,
+    /// Relief runs.
     High,
-    /// Commits are about to be refused, so relief ignores residencies and holds.
+    /// Commits are about to be refused, so promotions wait, and relief may ignore move budgets
+    /// and holds.
     Critical,
 }
 
@@ -30,7 +35,8 @@ impl Pressure {
     pub fn classify(utilization: f64) -> Self {
         match utilization {
             ..0.5 => Self::Low,
-            ..0.8 => Self::Moderate,
+            ..TARGET_UTILIZATION => Self::Moderate,
+            ..0.8 => Self::Elevated,
             ..0.95 => Self::High,
             _ => Self::Critical,
         }
@@ -53,7 +59,7 @@ pub fn count_local_bytes(usage: Usage) -> u64 {
 
 /// Plans jobs that free the share of the local copies of `groups` by which `utilization` exceeds
 /// the target. It uploads first, which keeps the latency targets, and then drops the last local
-/// copies. Both go coldest first.
+/// copies. Both go coldest first, and groups with a hold or without move budget go last.
 pub fn plan_relief(
     index: &dyn IndexRead,
     mut groups: Vec<(GroupKey, GroupRecord)>,
@@ -64,8 +70,10 @@ pub fn plan_relief(
     groups.retain(|(_, record)| count_local_bytes(record.usage) > 0);
     groups.sort_by_key(|(_, record)| record.placement.last_access_time);
     let local_bytes: u64 = groups.iter().map(|(_, record)| count_local_bytes(record.usage)).sum();
-    let excess_share = (1.0 - TARGET_UTILIZATION / utilization).max(0.0);
-    let mut excess_bytes = (local_bytes as f64 * excess_share).ceil() as u64;
+    let count_excess_bytes =
+        |target: f64| (local_bytes as f64 * (1.0 - target / utilization).max(0.0)).ceil() as u64;
+    let mut excess_bytes = count_excess_bytes(TARGET_UTILIZATION);
+    let tolerated_bytes = excess_bytes - count_excess_bytes(CRITICAL_TARGET_UTILIZATION);
     let mut jobs = vec![None; groups.len()];
     for ((group, record), job) in groups.iter().zip(&mut jobs) {
         let fresh_bytes = record.usage.fresh_bytes;
@@ -74,14 +82,21 @@ pub fn plan_relief(
             *job = Some(Job::upload(group, record, Purpose::SpaceRelief, context.now)?);
         }
     }
-    for ((group, record), job) in groups.iter().zip(&mut jobs) {
+    let mut candidates = Vec::with_capacity(groups.len());
+    for (group_index, (_, GroupRecord { placement, .. })) in groups.iter().enumerate() {
+        let lacks_budget = context.policy.damping().nvme_residency
+            && History::decode(&placement.history)?.get_budget_time() > context.now;
+        let is_damped = placement.hold_time.is_some() || lacks_budget;
+        candidates.push((is_damped && placement.tier == DurableTier::Nvme, group_index));
+    }
+    candidates.sort_unstable();
+    for (is_damped, group_index) in candidates {
+        let ((group, record), job) = (&groups[group_index], &mut jobs[group_index]);
         let placement = &record.placement;
-        let is_damped = placement.tier == DurableTier::Nvme
-            && (placement.hold_time.is_some()
-                || History::decode(&placement.history)?.residency_end > context.now);
         let uploaded_bytes = if can_upload { record.usage.fresh_bytes } else { 0 };
         let freed_bytes = record.usage.warm_bytes + uploaded_bytes;
-        let is_allowed = !is_damped || context.pressure == Pressure::Critical;
+        let is_allowed = !is_damped
+            || (context.pressure == Pressure::Critical && excess_bytes > tolerated_bytes);
         if excess_bytes > 0 && freed_bytes > 0 && is_allowed {
             excess_bytes = excess_bytes.saturating_sub(freed_bytes);
             *job = Some(Job {

@@ -168,6 +168,9 @@ fn dram_residency_doubles_until_budget_is_spent() {
     let cases =
         [(0, Some(1)), (2, Some(2)), (4, Some(4)), (22, Some(2048)), (23, None), (500, None)];
     for (move_count, expected) in cases {
-        assert_eq!(compute_residency(move_count, minute), expected.map(|count| minute * count));
+        assert_eq!(
+            compute_residency(move_count, minute, Default::default()),
+            expected.map(|count| minute * count)
+        );
     }
 }

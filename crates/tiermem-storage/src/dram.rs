@@ -4,6 +4,7 @@
 //! - The groups and the move history together fit the capacity whenever no call is in progress.
 //! - Every payload and key has an allocation of its own. The caller's `Bytes` may be a slice of
 //!   a much larger network or disk buffer, which the budget would not see.
+//! - Groups on probation evict protected ones only to get a quarter of the capacity.
 //! - Eviction order depends only on the sequence of calls.
 //!
 //! Groups are hashed to partitions, each with its own lock. The budget and the eviction order are
@@ -17,12 +18,13 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tiermem_proto::{AgingTime, GroupKey, KeyRange, PayloadId};
 
-use group::{Group, Recency};
+use group::{Group, Queue, Recency};
 use history::MoveHistory;
 
 const PARTITION_COUNT: usize = 32;
@@ -30,10 +32,15 @@ const PARTITION_COUNT: usize = 32;
 const GROUP_SHARE_DIVISOR: u64 = 4;
 /// The move history may use the capacity divided by this.
 const HISTORY_SHARE_DIVISOR: u64 = 32;
+/// Groups on probation are evicted first while they exceed the capacity divided by this.
+const PROBATION_SHARE_DIVISOR: u64 = 4;
+/// Uses within this aging time of the entry belong to the same burst, and do not end the probation.
+const BURST_DURATION: Duration = Duration::from_secs(1);
 
-/// Payload copies within a byte budget, evicted by whole group in least recently used order.
+/// Payload copies within a byte budget, evicted by whole group in segmented LRU order.
 pub struct DramTier {
     capacity_bytes: u64,
+    has_probation: bool,
     partitions: [Partition; PARTITION_COUNT],
     history: Mutex<MoveHistory>,
     history_bytes: AtomicU64,
@@ -46,15 +53,19 @@ pub struct DramTier {
 #[derive(Default)]
 struct Partition {
     state: Mutex<PartitionState>,
-    /// The oldest `Recency`, or zero if there is no group. It is read without the lock, so a
-    /// concurrent update can only make an eviction choose another partition.
-    oldest: [AtomicU64; 2],
+    /// The oldest `Recency` of each queue, or zero if it is empty. It is read without the lock, so
+    /// a concurrent update can only make an eviction choose another partition.
+    oldest: [[AtomicU64; 2]; 2],
+    /// A copy of `PartitionState::probation_bytes`.
+    probation_bytes: AtomicU64,
 }
 
 #[derive(Default)]
 struct PartitionState {
     groups: BTreeMap<GroupKey, Group>,
-    eviction_order: BTreeMap<Recency, GroupKey>,
+    /// Indexed by `Queue`.
+    queues: [BTreeMap<Recency, GroupKey>; 2],
+    probation_bytes: u64,
 }
 
 impl DramTier {
@@ -62,6 +73,7 @@ impl DramTier {
     pub fn new(capacity_bytes: u64) -> Self {
         Self {
             capacity_bytes,
+            has_probation: true,
             partitions: Default::default(),
             history: Mutex::new(MoveHistory::new(capacity_bytes / HISTORY_SHARE_DIVISOR)),
             history_bytes: AtomicU64::new(0),
@@ -70,6 +82,11 @@ impl DramTier {
             use_count: AtomicU64::new(1),
             latest_time: AtomicU64::new(0),
         }
+    }
+
+    /// Without probation, the eviction order is plain LRU.
+    pub fn with_probation(self, has_probation: bool) -> Self {
+        Self { has_probation, ..self }
     }
 
     /// Looks up copies, in order. With `touch_time`, the group becomes the most recently used.
@@ -82,7 +99,7 @@ impl DramTier {
         let mut found = vec![None; ids.len()];
         self.get_partition(group).update(|state| {
             let entry = match touch_time {
-                Some(now) => state.touch_group(group, self.create_recency(now)),
+                Some(now) => state.touch_group(group, self.create_recency(now), self.has_probation),
                 None => state.groups.get_mut(group),
             };
             let Some(entry) = entry else { return };
@@ -113,8 +130,7 @@ impl DramTier {
             let entry = state.groups.get_mut(group)?;
             let old_bytes = entry.charged_bytes;
             ids.iter().for_each(|id| entry.remove_copy(id));
-            self.used_bytes.fetch_sub(old_bytes - entry.charged_bytes, Relaxed);
-            if entry.is_unused() { self.remove_group(state, group) } else { None }
+            self.update_charge(state, group, old_bytes)
         });
     }
 
@@ -155,13 +171,13 @@ impl DramTier {
     }
 
     /// Counts the entries of `group` into DRAM and its exits from it, in the last day of aging
-    /// time. When the history is full, the oldest moves of all groups are dropped earlier.
+    /// time. When the history is full, it drops the groups with the fewest moves.
     pub fn count_moves(&self, group: &GroupKey) -> u32 {
         self.history.lock().count_moves(group, AgingTime(self.latest_time.load(Relaxed)))
     }
 
     /// Counts all entries of `group` into DRAM and its exits from it. The count restarts only when
-    /// a full history has dropped every move of the group.
+    /// a full history has dropped the group.
     pub fn count_total_moves(&self, group: &GroupKey) -> u32 {
         self.history.lock().count_total_moves(group)
     }
@@ -185,7 +201,9 @@ impl DramTier {
     /// Drops the groups that were last used before `cutoff`.
     pub fn evict_idle(&self, cutoff: AgingTime) {
         for partition in &self.partitions {
-            while self.expire_oldest_group(partition, cutoff) {}
+            for queue in [Queue::Probation, Queue::Protected] {
+                while self.expire_oldest_group(partition, queue, cutoff) {}
+            }
         }
     }
 
@@ -212,44 +230,77 @@ impl DramTier {
     fn update_group(&self, key: &GroupKey, now: AgingTime, update: impl FnOnce(&mut Group)) {
         self.get_partition(key).update(|state| {
             let recency = self.create_recency(now);
-            let (old_bytes, group) = match state.touch_group(key, recency) {
+            let (old_bytes, group) = match state.touch_group(key, recency, self.has_probation) {
                 Some(group) => (group.charged_bytes, group),
                 None => {
                     let key = copy_key(key);
-                    state.eviction_order.insert(recency, key.clone());
+                    state.queues[Queue::Probation as usize].insert(recency, key.clone());
                     let group = Group::new(&key, recency);
                     (0, state.groups.entry(key).or_insert(group))
                 }
             };
             update(group);
-            self.used_bytes.fetch_add(group.charged_bytes.wrapping_sub(old_bytes), Relaxed);
-            if group.is_unused() { self.remove_group(state, key) } else { None }
+            self.update_charge(state, key, old_bytes)
         });
         while self.used_bytes() + self.history_bytes.load(Relaxed) > self.capacity_bytes {
-            let candidates = self.partitions.iter().filter_map(|partition| {
-                let oldest = partition.oldest.each_ref().map(|field| field.load(Relaxed));
-                (oldest != [0; 2]).then_some((oldest, partition))
-            });
-            let Some((_, partition)) = candidates.min_by_key(|(oldest, _)| *oldest) else { return };
+            let Some((partition, queue)) = self.select_victim() else { return };
             partition.update(|state| {
-                let key = state.eviction_order.values().next()?.clone();
+                let key = state.queues[queue as usize].values().next()?.clone();
                 self.remove_group(state, &key)
             });
         }
     }
 
-    /// Evicts the oldest group of `partition`, or moves it to `cutoff` or later if it is retained.
+    /// Accounts for a change of the group `key` from `old_bytes`, and removes it if it is unused.
+    fn update_charge(
+        &self,
+        state: &mut PartitionState,
+        key: &GroupKey,
+        old_bytes: u64,
+    ) -> Option<Group> {
+        let group = &state.groups[key];
+        let difference = group.charged_bytes.wrapping_sub(old_bytes);
+        self.used_bytes.fetch_add(difference, Relaxed);
+        if group.queue == Queue::Probation {
+            state.probation_bytes = state.probation_bytes.wrapping_add(difference);
+        }
+        if group.is_unused() { self.remove_group(state, key) } else { None }
+    }
+
+    /// The queue whose oldest group is evicted next.
+    fn select_victim(&self) -> Option<(&Partition, Queue)> {
+        let find_oldest = |queue: Queue| {
+            let candidates = self.partitions.iter().filter_map(|partition| {
+                let oldest = partition.oldest[queue as usize].each_ref().map(|f| f.load(Relaxed));
+                (oldest != [0; 2]).then_some((oldest, partition))
+            });
+            candidates
+                .min_by_key(|(oldest, _)| *oldest)
+                .map(|(oldest, partition)| (oldest, partition, queue))
+        };
+        let probation_bytes: u64 =
+            self.partitions.iter().map(|partition| partition.probation_bytes.load(Relaxed)).sum();
+        let is_probation_full = probation_bytes > self.capacity_bytes / PROBATION_SHARE_DIVISOR;
+        let candidates = match find_oldest(Queue::Probation) {
+            Some(oldest) if is_probation_full => [Some(oldest), None],
+            oldest => [oldest, find_oldest(Queue::Protected)],
+        };
+        let victim = candidates.into_iter().flatten().min_by_key(|(oldest, ..)| *oldest);
+        victim.map(|(_, partition, queue)| (partition, queue))
+    }
+
+    /// Evicts the oldest group of `queue`, or moves it to `cutoff` or later if it is retained.
     /// Returns false if no group was last used before `cutoff`.
-    fn expire_oldest_group(&self, partition: &Partition, cutoff: AgingTime) -> bool {
+    fn expire_oldest_group(&self, partition: &Partition, queue: Queue, cutoff: AgingTime) -> bool {
         let outcome = partition.update(|state| {
-            let ((last_use, _), key) = state.eviction_order.first_key_value()?;
+            let ((last_use, _), key) = state.queues[queue as usize].first_key_value()?;
             let key = (*last_use < cutoff).then(|| key.clone())?;
             let retention_time = state.groups[&key].retention_time;
             if retention_time < cutoff {
                 return Some(self.remove_group(state, &key));
             }
             let time = retention_time.min(AgingTime(self.latest_time.load(Relaxed))).max(cutoff);
-            state.touch_group(&key, self.create_recency(time));
+            state.touch_group(&key, self.create_recency(time), false);
             Some(None)
         });
         outcome.is_some()
@@ -258,7 +309,10 @@ impl DramTier {
     /// Returns the group, so that it is freed after the lock is released.
     fn remove_group(&self, state: &mut PartitionState, key: &GroupKey) -> Option<Group> {
         let (stored_key, group) = state.groups.remove_entry(key)?;
-        state.eviction_order.remove(&group.recency);
+        state.queues[group.queue as usize].remove(&group.recency);
+        if group.queue == Queue::Probation {
+            state.probation_bytes -= group.charged_bytes;
+        }
         self.used_bytes.fetch_sub(group.charged_bytes, Relaxed);
         self.evicted_bytes.fetch_add(group.payload_bytes, Relaxed);
         if group.is_resident {
@@ -279,19 +333,33 @@ impl Partition {
     fn update<T>(&self, update: impl FnOnce(&mut PartitionState) -> T) -> T {
         let mut state = self.state.lock();
         let output = update(&mut state);
-        let (time, use_count) = state.eviction_order.keys().next().copied().unwrap_or_default();
-        self.oldest[0].store(time.0, Relaxed);
-        self.oldest[1].store(use_count, Relaxed);
+        for (queue, oldest) in state.queues.iter().zip(&self.oldest) {
+            let (time, use_count) = queue.keys().next().copied().unwrap_or_default();
+            oldest[0].store(time.0, Relaxed);
+            oldest[1].store(use_count, Relaxed);
+        }
+        self.probation_bytes.store(state.probation_bytes, Relaxed);
         output
     }
 }
 
 impl PartitionState {
-    fn touch_group(&mut self, key: &GroupKey, (now, use_count): Recency) -> Option<&mut Group> {
+    fn touch_group(
+        &mut self,
+        key: &GroupKey,
+        (now, use_count): Recency,
+        may_protect: bool,
+    ) -> Option<&mut Group> {
         let group = self.groups.get_mut(key)?;
-        let stored_key = self.eviction_order.remove(&group.recency).expect("groups are ordered");
+        let stored_key =
+            self.queues[group.queue as usize].remove(&group.recency).expect("groups are ordered");
+        let is_reused = may_protect && now.duration_since(group.entry_time) >= BURST_DURATION;
+        if is_reused && group.queue == Queue::Probation {
+            group.queue = Queue::Protected;
+            self.probation_bytes -= group.charged_bytes;
+        }
         group.recency = (group.recency.0.max(now), use_count);
-        self.eviction_order.insert(group.recency, stored_key);
+        self.queues[group.queue as usize].insert(group.recency, stored_key);
         Some(group)
     }
 }

@@ -23,7 +23,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 }
 
 /// The replicas of data shards on this node that have state.
-fn list_data_shards(node: &Node) -> Vec<Arc<Shard>> {
+pub(crate) fn list_data_shards(node: &Node) -> Vec<Arc<Shard>> {
     let mut shards = node.list_shards();
     shards.retain(|s| s.id != ShardId::CONTROL && s.get_view().standing != Standing::Empty);
     shards

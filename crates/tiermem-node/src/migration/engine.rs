@@ -97,8 +97,12 @@ pub(super) struct Engine {
 
 impl Engine {
     pub fn new(node: Arc<Node>, shard: Arc<Shard>) -> Self {
+        let mut policy = Policy::new(&node.config);
+        if let Ok(record) = node.check_index(query::get_shard(&shard.take_snapshot().rows)) {
+            policy.recover_archive_p99(record.policy_fingerprint);
+        }
         Self {
-            policy: Mutex::new(Policy::new(&node.config)),
+            policy: Mutex::new(policy),
             node,
             shard,
             claims: Mutex::default(),

@@ -20,7 +20,7 @@ const COLLECTION_DELAY: Duration = Duration::from_millis(2);
 impl Engine {
     pub(super) async fn run_housekeeping(self: Arc<Self>) {
         let (mut latency_filter, mut ownerless) =
-            (ArchiveLatencyFilter::default(), BTreeSet::new());
+            (ArchiveLatencyFilter::new(&self.policy.lock()), BTreeSet::new());
         loop {
             let measured = self.node.packs.get_latency_p99();
             self.policy.lock().set_archive_p99(latency_filter.record_measurement(measured, TICK));

@@ -106,7 +106,8 @@ impl Engine {
     async fn promote_to_dram(&self, group: &GroupKey, touch_time: AgingTime) -> Result<()> {
         let (node, hot_window) = (&self.node, self.policy.lock().hot_window());
         let is_hot = node.get_aging_time().duration_since(touch_time) < hot_window;
-        let residency = compute_residency(node.dram.count_moves(group), hot_window);
+        let residency =
+            compute_residency(node.dram.count_moves(group), hot_window, node.config.damping);
         let Some(residency) = residency.filter(|_| is_hot && !node.dram.is_resident(group)) else {
             return Ok(());
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tiermem_placement::space::{Pressure, plan_relief};
+use tiermem_placement::space::{Pressure, count_local_bytes, plan_relief};
 use tiermem_placement::{Job, PACK_BYTES, Purpose, Scope};
 use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, query};
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::attempt::Remainder;
 use super::engine::{Engine, STEP_GROUP_COUNT, TICK, View};
+use crate::holder::list_data_shards;
 
 const CONCURRENCY: usize = 3;
 /// A repair pass runs the jobs that it has collected when they reach one of these limits.
@@ -22,6 +23,10 @@ const COLLECTED_JOB_COUNT: usize = 2048;
 const RELIEF_SAMPLE_COUNT: usize = 4096;
 /// Dropped copies free their space only after the holders have compacted their segments.
 const RECLAIM_DELAY: Duration = Duration::from_secs(8);
+/// Relief counts garbage as free space unless the node has deleted none for this long.
+const RECLAIM_TIMEOUT: Duration = Duration::from_secs(20);
+/// An estimate of the segment bytes for each live byte after compaction.
+const SEGMENT_EXPANSION: f64 = 1.1;
 
 /// The highest ID of a segment on `node`.
 pub(super) fn get_last_segment(node: NodeId) -> FileId {
@@ -184,19 +189,42 @@ impl Engine {
     }
 
     pub(super) async fn run_space_relief(self: Arc<Self>) {
+        let (mut previous_bytes, mut progress_time) = (0, Instant::now());
         loop {
-            let result = self.relieve_space().await;
+            let used_bytes = self.node.segments.used_bytes();
+            let has_space = self.take_view().is_ok_and(|view| view.get_pressure() < Pressure::High);
+            if has_space || used_bytes < previous_bytes {
+                progress_time = Instant::now();
+            }
+            previous_bytes = used_bytes;
+            let result = match has_space {
+                true => Ok(true),
+                false => self.relieve_space(progress_time.elapsed() < RECLAIM_TIMEOUT).await,
+            };
             self.pause_after("space relief", result).await;
         }
     }
 
-    /// Frees the excess share of all groups, then waits for the space to return, so that the delay
-    /// of the holders causes no second round.
-    async fn relieve_space(&self) -> Result<bool> {
-        let View { utilization, local_bytes: initial_bytes, .. } = self.take_view()?;
-        if Pressure::classify(utilization) < Pressure::High {
-            return Ok(true);
+    /// The share of the segment bytes of this node that would remain after compaction.
+    fn estimate_live_share(&self) -> Result<f64> {
+        let mut live_bytes = 0;
+        for shard in list_data_shards(&self.node) {
+            let snapshot = shard.take_snapshot();
+            let usage = self.node.check_index(query::get_shard(&snapshot.rows))?.usage;
+            live_bytes +=
+                count_local_bytes(usage) / snapshot.applied.membership.members.len().max(1) as u64;
         }
+        let used_bytes = self.node.segments.used_bytes().max(1);
+        Ok((live_bytes as f64 * SEGMENT_EXPANSION / used_bytes as f64).min(1.0))
+    }
+
+    /// Frees the excess share of all groups, then waits for the space to return, so that the delay
+    /// of the holders causes no second round. While the node `is_reclaiming`, garbage is no excess:
+    /// that of a backfill would otherwise send the groups of other users to the archive.
+    async fn relieve_space(&self, is_reclaiming: bool) -> Result<bool> {
+        let View { utilization, local_bytes: initial_bytes, .. } = self.take_view()?;
+        let utilization =
+            utilization * if is_reclaiming { self.estimate_live_share()? } else { 1.0 };
         let (mut cursor, mut sample, mut has_freed_space) = (None, Vec::new(), false);
         loop {
             let view = self.take_view()?;

@@ -237,7 +237,7 @@ fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
 fn periodic_group_crosses_at_most_twice_a_day() {
     let mut config = Config::default();
     config.policy.recall_window = 5 * MINUTE;
-    for (period_minutes, has_pressure) in [(6, false), (6, true), (90, false), (1500, false)] {
+    for (period_minutes, has_pressure) in [(6, false), (4, true), (90, false), (1500, false)] {
         let (mut shard, group) = (TestShard::new(&config), build_group("group"));
         shard.put_objects(&group, 1, 1000);
         let mut move_counts = Vec::new();

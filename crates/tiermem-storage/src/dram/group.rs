@@ -13,6 +13,15 @@ const GROUP_OVERHEAD_BYTES: u64 = 1024;
 /// The time of a use, and a counter that orders uses at the same time.
 pub(super) type Recency = (AgingTime, u64);
 
+/// The eviction order that a group is in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Queue {
+    /// It has had one burst of uses, as in a scan.
+    Probation,
+    /// It has been used again.
+    Protected,
+}
+
 pub(super) struct Group {
     /// Each copy, with the counter of its last use.
     copies: BTreeMap<PayloadId, (Bytes, u64)>,
@@ -20,6 +29,9 @@ pub(super) struct Group {
     pub charged_bytes: u64,
     pub payload_bytes: u64,
     pub is_resident: bool,
+    /// The time of the use that brought the group into DRAM.
+    pub entry_time: AgingTime,
+    pub queue: Queue,
     /// `evict_idle` treats the group as used until this time.
     pub retention_time: AgingTime,
 }
@@ -33,6 +45,8 @@ impl Group {
             charged_bytes,
             payload_bytes: 0,
             is_resident: false,
+            entry_time: recency.0,
+            queue: Queue::Probation,
             retention_time: AgingTime::default(),
         }
     }

@@ -127,3 +127,29 @@ fn budget_holds_after_concurrent_calls() {
         assert_eq!(tier.used_bytes(), 0);
     }
 }
+
+#[test]
+fn scan_evicts_reused_groups_only_without_probation() {
+    const SECOND: u64 = 1_000_000;
+    for (has_probation, expected_count) in [(true, 10), (false, 0)] {
+        let tier = DramTier::new(CAPACITY_BYTES).with_probation(has_probation);
+        (0..10).for_each(|number| insert_copy(&tier, number, 0, 64 << 10, 0));
+        assert!((0..10).all(|number| has_copy(&tier, number, 0, Some(SECOND))));
+        for number in 10..200 {
+            insert_copy(&tier, number, 0, 64 << 10, number * SECOND);
+            assert!(has_copy(&tier, number, 0, Some(number * SECOND + 1)));
+        }
+        let kept_count = (0..10).filter(|number| has_copy(&tier, *number, 0, None)).count();
+        assert_eq!(kept_count, expected_count, "has_probation={has_probation}");
+    }
+}
+
+#[test]
+fn scan_does_not_reset_move_counts() {
+    let tier = DramTier::new(CAPACITY_BYTES);
+    for number in [0, 0, 0].into_iter().chain(1..2000) {
+        tier.mark_resident(&create_key(number), AgingTime(number));
+        tier.evict_group(&create_key(number));
+    }
+    assert_eq!([0, 1, 1999].map(|number| tier.count_moves(&create_key(number))), [6, 0, 2]);
+}
