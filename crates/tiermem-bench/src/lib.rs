@@ -9,7 +9,9 @@ mod counters;
 mod failures;
 mod host;
 mod latency;
+mod oscillation;
 mod payload;
+mod recall;
 mod replay;
 mod schedule;
 mod tasks;
@@ -30,6 +32,10 @@ pub enum Command {
     Turn(turn::TurnArguments),
     /// Measure the latency of recalls during a demotion wave
     Wave(wave::WaveArguments),
+    /// Measure first reads by tier and size, and the archive requests of cold groups
+    Recall(recall::RecallArguments),
+    /// Count the moves of groups whose access periods straddle the placement thresholds
+    Oscillation(oscillation::OscillationArguments),
     /// Replay and verify an operation trace
     Replay(replay::ReplayArguments),
 }
@@ -41,6 +47,8 @@ impl Command {
         match self {
             Self::Turn(arguments) => turn::run_benchmark(&arguments, output),
             Self::Wave(arguments) => wave::run_benchmark(&arguments, output),
+            Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
+            Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),
         }
     }

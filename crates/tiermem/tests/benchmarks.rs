@@ -77,6 +77,30 @@ async fn turn_reports_verified_turns_on_its_own_cluster() {
 }
 
 #[tokio::test]
+async fn recall_reads_every_tier_and_a_cold_group_in_two_gets() {
+    let options = ["recall", "--samples", "4", "--bytes-per-size", "8MiB", "--day", "300ms"];
+    let (report, error) = run_command(&[&options, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["first_reads"].as_array().unwrap().len(), 3 * 5);
+    assert!(report["month_old_p99_ms"].as_f64().unwrap() > 0.0, "{report}");
+    assert!((1..=2).contains(&report["max_cold_group_gets"].as_u64().unwrap()), "{report}");
+    assert_eq!(report["next_read_gets"], 0, "{report}");
+}
+
+#[tokio::test]
+async fn oscillation_exceeds_the_move_budgets_only_without_damping() {
+    let options = ["oscillation", "--duration", "3h", "--time-scale", "300", "--damping"];
+    for damping in ["on", "off"] {
+        let (report, error) = run_command(&[&options, &[damping], &LOCAL_CLUSTER]).await;
+        assert_eq!(error, None);
+        let get_count = |key: &str| report[key].as_u64().unwrap();
+        assert_eq!(get_count("max_archive_moves_per_day") <= 2, damping == "on", "{report}");
+        assert!(get_count("max_dram_moves_per_day") <= 24 || damping == "off", "{report}");
+        assert!(get_count("heated_groups") > 0 && get_count("cooled_groups") > 0, "{report}");
+    }
+}
+
+#[tokio::test]
 async fn turn_deletes_its_groups_from_an_external_cluster() {
     let (_cluster, endpoints, client) = start_cluster().await;
     client.group("user", "group").commit().put("state", "kept").await.unwrap();
