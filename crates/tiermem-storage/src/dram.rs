@@ -176,8 +176,8 @@ impl DramTier {
         self.history.lock().count_moves(group, AgingTime(self.latest_time.load(Relaxed)))
     }
 
-    /// Counts all entries of `group` into DRAM and its exits from it. The count restarts only when
-    /// a full history has dropped the group.
+    /// Counts all entries of `group` into DRAM and its exits from it. The count restarts after
+    /// [`Self::evict_range`], and when a full history has dropped the group.
     pub fn count_total_moves(&self, group: &GroupKey) -> u32 {
         self.history.lock().count_total_moves(group)
     }
@@ -196,6 +196,7 @@ impl DramTier {
             };
             keys.iter().for_each(|key| self.evict_group(key));
         }
+        self.history.lock().reset_total_moves(range);
     }
 
     /// Drops the groups that were last used before `cutoff`.

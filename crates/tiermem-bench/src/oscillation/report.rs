@@ -1,5 +1,6 @@
 //! The report of `oscillation`; `docs/benchmarks.md` defines its keys.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,13 +23,27 @@ pub struct Sample {
     times: Range<Duration>,
     groups: Vec<StatResponse>,
     nvme_utilization: f64,
+    /// The sum of the Raft terms of the data shards.
+    term_sum: u64,
 }
 
 impl Sample {
     pub fn new(times: Range<Duration>, groups: Vec<StatResponse>, status: &ClusterStatus) -> Self {
         let used_bytes: u64 = status.nodes.iter().map(|node| node.nvme_bytes).sum();
         let capacity_bytes: u64 = status.nodes.iter().map(|node| node.nvme_capacity_bytes).sum();
-        Self { times, groups, nvme_utilization: used_bytes as f64 / capacity_bytes.max(1) as f64 }
+        let mut terms = BTreeMap::new();
+        for replica in
+            status.nodes.iter().flat_map(|node| &node.replicas).filter(|r| r.shard_id > 0)
+        {
+            let term = terms.entry(replica.shard_id).or_insert(0);
+            *term = replica.term.max(*term);
+        }
+        Self {
+            times,
+            groups,
+            term_sum: terms.values().sum(),
+            nvme_utilization: used_bytes as f64 / capacity_bytes.max(1) as f64,
+        }
     }
 }
 
@@ -66,6 +81,7 @@ pub struct OscillationReport {
     read_count: u64,
     refused_commits: u64,
     archive_gets: u64,
+    elections: u64,
     max_nvme_utilization: f64,
     max_sample_interval_minutes: u64,
     hardware: Hardware,
@@ -133,6 +149,7 @@ impl OscillationReport {
             read_count: sum_counters(None, |agent| &agent.read_count),
             refused_commits: sum_counters(None, |agent| &agent.refusal_count),
             archive_gets: traffic.get_requests,
+            elections: last.term_sum.saturating_sub(samples[0].term_sum),
             max_nvme_utilization: samples.iter().map(|s| s.nvme_utilization).fold(0.0, f64::max),
             max_sample_interval_minutes: intervals.max().map_or(0, |time| time.as_secs() / 60),
             hardware: hardware.clone(),
@@ -153,6 +170,7 @@ impl fmt::Display for OscillationReport {
         writeln!(f, "hot reads in DRAM   {:.1}%", self.steady_dram_share * 100.0)?;
         writeln!(f, "reads in archive    {:.1}%", self.archive_read_share * 100.0)?;
         writeln!(f, "refused commits     {}", self.refused_commits)?;
+        writeln!(f, "elections           {}", self.elections)?;
         writeln!(f, "seed {}\n{}", self.seed, self.hardware)
     }
 }

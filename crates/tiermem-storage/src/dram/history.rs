@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tiermem_proto::{AgingTime, GroupKey};
+use tiermem_proto::{AgingTime, GroupKey, KeyRange};
 
 /// The aging time for which a move counts as recent.
 const MOVE_WINDOW: Duration = Duration::from_secs(86_400);
@@ -51,6 +51,12 @@ impl MoveHistory {
 
     pub fn count_total_moves(&self, key: &GroupKey) -> u32 {
         self.groups.get(key).map_or(0, |moves| moves.total_count)
+    }
+
+    /// Another leader counts the moves of `range` from now on. The recent ones still use budget.
+    pub fn reset_total_moves(&mut self, range: &KeyRange) {
+        let groups = self.groups.iter_mut().filter(|(key, _)| range.contains(key.as_bytes()));
+        groups.for_each(|(_, moves)| moves.total_count = 0);
     }
 
     pub fn record_move(&mut self, key: GroupKey, now: AgingTime) {
