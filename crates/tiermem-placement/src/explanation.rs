@@ -105,7 +105,7 @@ pub fn explain_group(
         _ => plan.reason,
     };
     // These groups move when space returns, which has no known time.
-    let awaits_space = reason == Reason::NvmeFull
+    let awaits_space = [reason, plan.reason].contains(&Reason::NvmeFull)
         || (plan.reason == Reason::SpaceRelief && context.pressure != Pressure::Low);
     let move_time = if awaits_space { AgingTime::NEVER } else { plan.move_time };
     let eviction = eviction_time.filter(|time| *time < move_time).map(|time| (Tier::Nvme, time));
