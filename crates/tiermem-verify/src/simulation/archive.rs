@@ -1,6 +1,7 @@
 //! An archive in memory that is slow, and may be unreachable, full, or late.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub struct ArchiveFaults {
 struct Shared {
     objects: InMemory,
     faults: Mutex<ArchiveFaults>,
+    latency_ms: Mutex<Range<u64>>,
     random: Mutex<SmallRng>,
     deletion_count: AtomicU64,
 }
@@ -46,6 +48,7 @@ impl SimulatedArchive {
         Self(Arc::new(Shared {
             objects: InMemory::new(),
             faults: Mutex::default(),
+            latency_ms: Mutex::new(100..200),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             deletion_count: AtomicU64::new(0),
         }))
@@ -54,6 +57,11 @@ impl SimulatedArchive {
     /// Replaces the faults.
     pub fn set_faults(&self, faults: ArchiveFaults) {
         *self.0.faults.lock() = faults;
+    }
+
+    /// Replaces the latency of the requests that do not hang.
+    pub fn set_latency(&self, latency_ms: Range<u64>) {
+        *self.0.latency_ms.lock() = latency_ms;
     }
 
     /// The stored objects, without latency or faults. Its futures are always ready.
@@ -78,7 +86,9 @@ impl SimulatedArchive {
     ) -> Result<T> {
         let (delay, is_error, has_effect) = {
             let (faults, mut random) = (*self.0.faults.lock(), self.0.random.lock());
-            let range = if random.random_bool(faults.hang_rate) { 5000..15_000 } else { 100..200 };
+            let latency_ms = self.0.latency_ms.lock().clone();
+            let range =
+                if random.random_bool(faults.hang_rate) { 5000..15_000 } else { latency_ms };
             let is_error = random.random_bool(faults.error_rate);
             (random.random_range(range), is_error, !is_error || random.random_bool(0.3))
         };

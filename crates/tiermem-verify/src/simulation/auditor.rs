@@ -34,6 +34,8 @@ pub(super) struct Auditor {
     is_invalid: bool,
     /// Faults exceed the guarantees, so a payload may have lost all its copies.
     pub is_loss_accepted: bool,
+    /// Deletions do not make the audit read every copy again.
+    pub ignores_deletions: bool,
 }
 
 impl Auditor {
@@ -92,7 +94,8 @@ impl Auditor {
         let mut shards = self.observe_replicas(&machines)?;
         let disk_deletions = machines.iter().map(|m| m.get_storage().disk.count_removals());
         let deletion_count = cluster.archive.count_deletions() + disk_deletions.sum::<u64>();
-        if std::mem::take(&mut self.is_invalid) || deletion_count != self.deletion_count {
+        let has_deletions = deletion_count != self.deletion_count && !self.ignores_deletions;
+        if std::mem::take(&mut self.is_invalid) || has_deletions {
             self.deletion_count = deletion_count;
             self.verified.clear();
             shards.extend(self.newest.keys());

@@ -316,6 +316,11 @@ impl Cluster {
         self.auditor.lock().is_loss_accepted = true;
     }
 
+    /// Lets the audit check each copy only once, which makes a large data set affordable.
+    pub fn skip_deletion_audits(&self) {
+        self.auditor.lock().ignores_deletions = true;
+    }
+
     /// Loses all messages between `side` and the other machines, in both directions.
     pub fn partition(&self, side: &[usize]) {
         let others = (0..self.list_machines().len()).filter(|index| !side.contains(index));
