@@ -75,6 +75,9 @@ changed, and both seeds pass since. Neither change affects a scenario without a 
   for 4.4 s with two nodes down, and not at all with five up. The check now accepts `TIER_FULL` in the
   two full scenarios if a commit succeeds within 120 s, while the nodes are still down.
 
+A second reader, who wrote neither change, accepts both: the first follows the documented rule for
+tiers that are 95% full, and the second still fails if space does not return.
+
 ## Gaps in the documents, now closed
 
 - A hold on NVMe can end without a touch, as above.
@@ -83,6 +86,9 @@ changed, and both seeds pass since. Neither change affects a scenario without a 
   another group of the namespace. An error would be safer, but needs a digest of each request.
 - `delete_namespace` raises `OutcomeUnknownError` with an ID that Python cannot pass back.
 - A node with a corrupt `identity` file does not start.
+
+The two about request IDs were then fixed in the code: an ID counts for one group, and Python's
+`delete_namespace` accepts one.
 
 ## Not checked
 
