@@ -1,4 +1,5 @@
-//! The log on disk. One thread writes, and another purges files, so a purge delays no write.
+//! The log on disk. One thread writes, and another purges files, so a purge delays only a write
+//! that replaces entries or deletes a group.
 //! After any error other than `Full`, every later write fails with that error.
 
 use std::collections::BTreeMap;
@@ -9,13 +10,12 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use parking_lot::RwLock;
 use raft_engine::Engine;
 use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
 
-use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs, read_record};
+use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs};
 use super::{LogStore, LogWrite, StoredLog};
 use crate::failure::{catch_panic, catch_recovery_panic};
 use crate::{Result, StorageError};
@@ -35,15 +35,16 @@ pub struct EngineLog {
 
 struct Running {
     engine: Arc<Engine>,
-    requests: mpsc::Sender<(Request, oneshot::Sender<Result<()>>)>,
+    requests: mpsc::Sender<Request>,
     /// Dropping it stops the purge thread.
     purge_guard: mpsc::Sender<()>,
     threads: [JoinHandle<()>; 2],
 }
 
-enum Request {
-    Write { batch: Vec<(ShardId, LogWrite)>, sync: bool },
-    PutRecord { name: String, value: Bytes },
+struct Request {
+    batch: Vec<(ShardId, LogWrite)>,
+    sync: bool,
+    reply: oneshot::Sender<Result<()>>,
 }
 
 struct Health {
@@ -97,19 +98,18 @@ impl EngineLog {
             Err(error) => return Err(error),
         }
 
-        let (requests, receiver) = mpsc::channel::<(Request, oneshot::Sender<Result<()>>)>();
+        let purge_lock = writer.purge_lock.clone();
+        let (requests, receiver) = mpsc::channel::<Request>();
         let writer_thread = spawn_thread("log-write", &health, move |health| {
-            for (request, reply) in receiver {
-                let _ = reply.send(health.run_write(|| match request {
-                    Request::Write { batch, sync } => writer.write(batch, sync),
-                    Request::PutRecord { name, value } => writer.put_record(&name, &value),
-                }));
+            for Request { batch, sync, reply } in receiver {
+                let _ = reply.send(health.run_write(|| writer.write(batch, sync)));
             }
         })?;
         let (purge_guard, closed) = mpsc::channel();
         let purged_engine = engine.clone();
         let purge_thread = spawn_thread("log-purge", &health, move |health| {
             while closed.recv_timeout(purge_interval) == Err(RecvTimeoutError::Timeout) {
+                let _guard = purge_lock.lock();
                 if let Err(error) =
                     health.run_write(|| purged_engine.purge_expired_files().map(drop))
                 {
@@ -142,14 +142,6 @@ impl EngineLog {
     fn make_closed_error(&self) -> StorageError {
         StorageError::Fatal(format!("Raft log {} is closed", self.health.directory))
     }
-
-    async fn submit(&self, request: Request) -> Result<()> {
-        let (reply, result) = oneshot::channel();
-        self.access(|running| {
-            running.requests.send((request, reply)).map_err(|_| self.make_closed_error())
-        })?;
-        result.await.unwrap_or_else(|_| Err(self.make_closed_error()))
-    }
 }
 
 impl Drop for EngineLog {
@@ -174,15 +166,12 @@ impl LogStore for EngineLog {
     }
 
     async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
-        self.submit(Request::Write { batch: batch.to_vec(), sync }).await
-    }
-
-    fn get_record(&self, name: &str) -> Result<Option<Bytes>> {
-        self.access(|running| Ok(read_record(&running.engine, name).map(Bytes::from)))
-    }
-
-    async fn put_record(&self, name: &str, value: Bytes) -> Result<()> {
-        self.submit(Request::PutRecord { name: name.to_owned(), value }).await
+        let (reply, result) = oneshot::channel();
+        let request = Request { batch: batch.to_vec(), sync, reply };
+        self.access(|running| {
+            running.requests.send(request).map_err(|_| self.make_closed_error())
+        })?;
+        result.await.unwrap_or_else(|_| Err(self.make_closed_error()))
     }
 
     fn disk_bytes(&self) -> u64 {

@@ -5,6 +5,9 @@
 //! - The first live index of a group is stored with it, and recovery skips lower entries.
 //! - A group that loses all entries is deleted, which is never forgotten, and created again.
 //!
+//! It also panics if entries are replaced, or their group is created again, while it copies them.
+//! So a batch that does either excludes a purge.
+//!
 //! raft-engine also takes any damage in its last file for a torn write, and drops the remainder.
 //! So batches are numbered, and a marker file has the number of a batch that was synced. The
 //! marker needs no sync itself: it is a lower bound.
@@ -15,6 +18,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use raft::eraftpb::{Entry, HardState};
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use tiermem_proto::{ShardId, codec};
@@ -80,15 +84,6 @@ pub(super) fn read_logs(engine: &Engine) -> Result<BTreeMap<ShardId, StoredLog>,
     Ok(logs)
 }
 
-/// Reads a node-wide record.
-pub(super) fn read_record(engine: &Engine, name: &str) -> Option<Vec<u8>> {
-    engine.get(NODE_GROUP, &make_record_key(name))
-}
-
-fn make_record_key(name: &str) -> Vec<u8> {
-    format!("record/{name}").into_bytes()
-}
-
 fn read_number(engine: &Engine, group: u64, key: &[u8]) -> Result<u64, Error> {
     engine.get(group, key).map_or(Ok(0), |bytes| {
         codec::decode(&bytes).map_err(|error| Error::Corruption(error.to_string()))
@@ -123,6 +118,8 @@ struct BatchBuilder {
     batch: LogBatch,
     /// A purge makes a deletion durable by itself, so the rest of its batch must be durable too.
     requires_sync: bool,
+    /// It overwrites entries or deletes a group.
+    excludes_purge: bool,
 }
 
 impl BatchBuilder {
@@ -138,7 +135,8 @@ impl BatchBuilder {
                         let gap = format!("shard {group} appends {} after {last}", start.index);
                         return Err(Error::Other(gap.into()));
                     }
-                    _ => {}
+                    Some((_, last)) => self.excludes_purge |= start.index <= last,
+                    None => {}
                 }
                 state.span = Some((state.span.map_or(start.index, |(first, _)| first), end.index));
                 self.batch.add_entries::<RaftEntry>(group, &entries)
@@ -174,6 +172,7 @@ impl BatchBuilder {
     fn delete_group(&mut self, group: u64) {
         self.batch.add_command(group, Command::Clean);
         self.requires_sync = true;
+        self.excludes_purge = true;
     }
 }
 
@@ -183,6 +182,8 @@ pub(super) struct EngineWriter {
     groups: BTreeMap<ShardId, GroupState>,
     batch_number: u64,
     sync_marker: File,
+    /// Must be held during a purge.
+    pub purge_lock: Arc<Mutex<()>>,
 }
 
 impl EngineWriter {
@@ -201,7 +202,7 @@ impl EngineWriter {
             )));
         }
         let groups = read_group_states(&engine)?;
-        Ok(Self { engine, groups, batch_number, sync_marker })
+        Ok(Self { engine, groups, batch_number, sync_marker, purge_lock: Arc::default() })
     }
 
     /// Writes `writes` atomically. After an error nothing has changed.
@@ -214,16 +215,11 @@ impl EngineWriter {
                 .or_insert_with(|| self.groups.get(&shard).cloned().unwrap_or_default());
             builder.add(shard.0.into(), state, write)?;
         }
+        let purge_lock = builder.excludes_purge.then(|| self.purge_lock.clone());
+        let _guard = purge_lock.as_ref().map(|lock| lock.lock());
         self.commit(builder.batch, sync || builder.requires_sync)?;
         self.groups.extend(changed_groups);
         Ok(())
-    }
-
-    /// Durably replaces a node-wide record.
-    pub fn put_record(&mut self, name: &str, value: &[u8]) -> Result<(), Error> {
-        let mut batch = LogBatch::default();
-        batch.put(NODE_GROUP, make_record_key(name), value.to_vec())?;
-        self.commit(batch, true)
     }
 
     fn commit(&mut self, mut batch: LogBatch, sync: bool) -> Result<(), Error> {

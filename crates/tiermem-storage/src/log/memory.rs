@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -26,7 +25,6 @@ struct State {
     synced: Logs,
     synced_batch_count: usize,
     unsynced: Vec<Batch>,
-    records: BTreeMap<String, Bytes>,
     is_full: bool,
     random: SmallRng,
 }
@@ -45,7 +43,6 @@ impl MemoryLog {
             synced: Logs::new(),
             synced_batch_count: 0,
             unsynced: Vec::new(),
-            records: BTreeMap::new(),
             is_full: false,
             random: SmallRng::seed_from_u64(seed),
         };
@@ -60,7 +57,6 @@ impl MemoryLog {
         let copied = copy.state.get_mut();
         let batch_count = copied.random.random_range(0..=state.unsynced.len());
         copied.synced = state.replay_unsynced(batch_count);
-        copied.records = state.records.clone();
         copy
     }
 
@@ -143,17 +139,6 @@ impl LogStore for MemoryLog {
         if sync {
             self.sync_batches().await;
         }
-        Ok(())
-    }
-
-    fn get_record(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(self.state.lock().records.get(name).cloned())
-    }
-
-    async fn put_record(&self, name: &str, value: Bytes) -> Result<()> {
-        self.state.lock().check_space()?;
-        self.sync_batches().await;
-        self.state.lock().records.insert(name.to_owned(), value);
         Ok(())
     }
 

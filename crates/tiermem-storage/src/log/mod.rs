@@ -9,7 +9,6 @@ mod tests;
 use std::collections::BTreeMap;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 pub use engine::EngineLog;
 pub use memory::MemoryLog;
 use raft::eraftpb::{Entry, HardState};
@@ -51,12 +50,6 @@ pub trait LogStore: Send + Sync {
     /// Applies `batch` atomically and in order. The node has one call in flight. After `Full`,
     /// nothing was written, and the same batch can be retried.
     async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()>;
-
-    /// Reads a node-wide record, such as the cluster map.
-    fn get_record(&self, name: &str) -> Result<Option<Bytes>>;
-
-    /// Durably replaces a node-wide record.
-    async fn put_record(&self, name: &str, value: Bytes) -> Result<()>;
 
     /// The size of the log files.
     fn disk_bytes(&self) -> u64;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -55,16 +56,12 @@ async fn check_contract<L: LogStore>(mut log: L, restart: impl Fn(L) -> L) {
         ),
         ("remove", vec![Remove], None),
     ];
-    assert_eq!(log.get_record("map").unwrap(), None);
     for (case_name, writes, expected) in cases {
         let batch: Vec<_> = writes.into_iter().map(|write| (SHARD, write)).collect();
         log.write(&batch, false).await.unwrap();
         log.write(&[], true).await.unwrap();
         log = restart(log);
         assert_eq!(log.load().unwrap().remove(&SHARD), expected, "case: {case_name}");
-        log.put_record("map", Bytes::from(case_name)).await.unwrap();
-        log = restart(log);
-        assert_eq!(log.get_record("map").unwrap().unwrap(), case_name);
     }
 }
 
