@@ -1,5 +1,9 @@
 //! The operator calls.
 
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+
 use crate::api::{
     ClusterStatus, DeclareLostRequest, DeclareLostResponse, DrainRequest, DrainResponse,
     GetStatusRequest, InitRequest, InitResponse, NodeStatus, SetTimeScaleRequest,
@@ -8,6 +12,9 @@ use crate::api::{
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Result};
+
+/// The limit for one endpoint to report whether it belongs to a cluster.
+const MEMBER_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Creates a cluster from running nodes. One of this client's endpoints coordinates.
@@ -19,8 +26,37 @@ impl Client {
         .await
     }
 
-    /// Collects the status of all nodes.
+    /// Collects the status of all nodes. The answer of a node that belongs to no cluster is
+    /// returned only if none of this client's endpoints is a responsive cluster member.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
+        let status = self.fetch_status_from_any_node().await?;
+        if status.cluster_id.is_empty()
+            && let Some(member) = self.find_member().await
+        {
+            return member.fetch_status_from_any_node().await;
+        }
+        Ok(status)
+    }
+
+    /// Returns a client for the first endpoint that reports a cluster ID.
+    async fn find_member(&self) -> Option<Client> {
+        let check_endpoint = |endpoint: String| async move {
+            let client = Client::new(&endpoint, self.options).ok()?;
+            let timeout = MEMBER_PROBE_TIMEOUT.min(self.options.timeout);
+            let status = client.with_timeout(timeout).get_node_status().await.ok()?;
+            (!status.cluster_id.is_empty()).then_some(client)
+        };
+        let endpoints = self.router.list_seeds().into_iter();
+        let mut checks: FuturesUnordered<_> = endpoints.map(check_endpoint).collect();
+        while let Some(result) = checks.next().await {
+            if result.is_some() {
+                return result;
+            }
+        }
+        None
+    }
+
+    async fn fetch_status_from_any_node(&self) -> Result<ClusterStatus> {
         let state = RetryState::new(Semantics::Read, None);
         self.call_unary(Target::AnyNode, state, |attempt| async move {
             attempt.create_admin_stub().get_status(GetStatusRequest {}).await

@@ -86,11 +86,15 @@ impl Router {
         })
     }
 
+    /// The endpoints that the user named.
+    pub fn list_seeds(&self) -> Vec<String> {
+        let state = self.state.read();
+        state.peers[..self.seed_count].iter().map(|peer| peer.address.to_string()).collect()
+    }
+
     /// The endpoints that the user named, separated by commas.
     pub fn format_seeds(&self) -> String {
-        let state = self.state.read();
-        let seeds = state.peers[..self.seed_count].iter().map(|peer| &*peer.address);
-        seeds.collect::<Vec<_>>().join(",")
+        self.list_seeds().join(",")
     }
 
     /// Why [`Self::wait_for_route`] has not returned.

@@ -198,6 +198,24 @@ async fn node_with_corrupt_metadata_catches_up_without_seeds() {
 }
 
 #[tokio::test]
+async fn status_prefers_a_member_to_a_node_without_a_cluster() {
+    let (root, other_root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (members, client) = start_cluster(root.path()).await;
+    let outsiders = start_nodes(other_root.path(), 1).await;
+    let get_endpoint =
+        |node: &TestNode| node.gateway.get_service().unwrap().get_node_status().endpoint;
+    let (member, outsider) = (get_endpoint(&members[0]), get_endpoint(&outsiders[0]));
+    let cluster_id = client.get_status().await.unwrap().cluster_id;
+    for (endpoints, expected) in [(format!("{outsider},{member}"), &*cluster_id), (outsider, "")] {
+        let client = Client::new(&endpoints, ClientOptions::default()).unwrap();
+        // Once both are connected, the first attempt of a call goes to the first endpoint.
+        for _ in 0..5 {
+            assert_eq!(client.get_status().await.unwrap().cluster_id, expected, "{endpoints}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn bad_requests_get_typed_errors() {
     let root = tempfile::tempdir().unwrap();
     let nodes = start_nodes(root.path(), 1).await;
