@@ -124,8 +124,19 @@ impl Command {
     }
 }
 
+/// The storage engines report each recovery at `info`. Two of their warnings do not apply:
+/// - `lsm_tree::tree`: filter blocks may not fit into a cache shard. The index pins them in memory.
+/// - `pipe_builder`: the log ends in a broken batch, as after any crash. The log store itself
+///   reports the loss of a synced batch.
+const DEPENDENCY_DIRECTIVES: &str = "lsm_tree=warn,lsm_tree::tree=error,raft_engine=warn,\
+                                     raft_engine::file_pipe_log::pipe_builder=error";
+
 fn install_logger(default_level: LevelFilter) {
-    let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
+    let directives = std::env::var(EnvFilter::DEFAULT_ENV).ok().filter(|text| !text.is_empty());
+    let directives =
+        directives.unwrap_or_else(|| format!("{default_level},{DEPENDENCY_DIRECTIVES}"));
+    let filter =
+        EnvFilter::builder().with_default_directive(default_level.into()).parse_lossy(directives);
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(io::stderr().is_terminal())

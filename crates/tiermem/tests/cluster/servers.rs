@@ -5,7 +5,20 @@ use rustix::process::Signal;
 use crate::support::command::{
     CommandLine, create_command, expect_failure, run_command, start_server, stop_child,
 };
-use crate::support::{PortRange, acquire_cluster_permit};
+use crate::support::{PortRange, TestCluster, acquire_cluster_permit};
+
+#[tokio::test]
+async fn default_log_has_no_messages_of_the_storage_engines() {
+    let mut cluster = TestCluster::start().await;
+    cluster.node_mut(0).restart().await.unwrap();
+    cluster.wait_until_healthy().await.unwrap();
+    let log = std::fs::read_to_string(cluster.node_mut(0).log_path()).unwrap();
+    // The nodes inherit RUST_LOG, which replaces the default filter.
+    if std::env::var_os("RUST_LOG").is_none() {
+        assert!(log.contains("INFO tiermem"), "{log}");
+        assert!(!log.contains(" lsm_tree") && !log.contains(" raft_engine"), "{log}");
+    }
+}
 
 #[tokio::test]
 async fn init_creates_cluster_from_separate_servers() {
