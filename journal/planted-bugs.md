@@ -87,9 +87,8 @@ product, and several in the scripts:
 
 ## Not covered
 
-Nothing scrubs packs. A corrupt pack is repaired from the local copy only if a read tries the pack,
-for example as a hedge. If the group is demoted first, the last good copy is dropped. The guarantees
-assume a durable archive.
+Nothing scrubs packs, so a cold payload depends on the durability of the archive. A demotion used to
+drop the last good copy of a warm payload too; see `pack-verification.md`.
 
 ## Cost
 

@@ -78,7 +78,7 @@ impl Remainder {
 impl Engine {
     /// Runs `jobs`, which have one purpose and distinct groups, in up to `concurrency` attempts.
     pub(super) async fn run_jobs(&self, jobs: Vec<Job>, concurrency: usize) -> Remainder {
-        // Jobs that only drop copies must not wait for the archive, or fail with it.
+        // Jobs without an upload must not wait for one, or fail because the archive is full.
         let (uploads, others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(Job::needs_upload);
         let batches = split_into_batches(others).into_iter().chain(split_into_batches(uploads));
         let mut results =

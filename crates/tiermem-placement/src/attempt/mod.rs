@@ -6,7 +6,8 @@
 //! Invariants:
 //! - A staged entry only adds copies. Copies are dropped in or after the cutover, by a plan that
 //!   is made from the snapshot of that step.
-//! - A group with a failed copy does not change its tier.
+//! - A group with a failed copy does not change its tier. Nor does it enter the archive unless the
+//!   archive copies from earlier attempts have been read back intact.
 //! - Each step reads a bounded number of rows, and each entry has a bounded number of changes.
 //! - A round ends at the version at which it began, and rounds are bounded, so no writer delays
 //!   the cutover. Later payloads keep the copies with which they were acknowledged.
@@ -44,6 +45,8 @@ pub struct CopyTask {
     pub payload: PayloadRecord,
     /// The copies to make.
     pub additions: Additions,
+    /// Its existing archive copy must be read back, because its last local copy will be dropped.
+    pub verifies_pack: bool,
 }
 
 /// The result of [`Action::Copy`].
@@ -53,6 +56,8 @@ pub struct CopyReport {
     pub copies: Vec<(CopyTask, Vec<Location>)>,
     /// The uploaded packs.
     pub pack_sizes: Vec<(PackId, u64)>,
+    /// The groups with a task whose archive copy could not be verified.
+    pub unverified_groups: BTreeSet<GroupKey>,
 }
 
 /// The next step of the driver.
@@ -168,6 +173,7 @@ impl Attempt {
         self.pack_sizes.extend(report.pack_sizes);
         for (task, added) in report.copies {
             let progress = self.groups.get_mut(&task.group).expect("task of another attempt");
+            progress.has_failed_copy |= report.unverified_groups.contains(&task.group);
             progress.record_copy(task, added);
         }
     }

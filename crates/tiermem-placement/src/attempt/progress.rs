@@ -69,7 +69,7 @@ pub(super) struct Progress {
     scan: Option<Scan>,
     /// Durable copies that no entry has added yet.
     copies: BTreeMap<Slot, (PayloadId, Vec<Location>)>,
-    has_failed_copy: bool,
+    pub has_failed_copy: bool,
     is_cut_over: bool,
     /// The name of the latest planned entry.
     pub entry_name: &'static str,
@@ -149,6 +149,7 @@ impl Progress {
             next: Slot { version: self.round_start, ordinal: 0 },
             end_version: record.version.min(*job.versions.end()),
         });
+        let leaves_nvme = tier == DurableTier::Archive && record.placement.tier != tier;
         let initial_task_count = tasks.len();
         loop {
             let (rows, is_last) = scan.read_page(index, job)?;
@@ -164,9 +165,14 @@ impl Progress {
                 let goal = job.get_goal(tier, slot);
                 let additions = plan_additions(&job.group, &payload, &goal, context.topology);
                 self.has_failed_copy |= additions.lacks_holders;
-                if !additions.is_empty() {
+                let verifies_pack = leaves_nvme
+                    && !additions.upload
+                    && context.topology.is_backed(&payload)
+                    && payload.locations.iter().any(|copy| copy.holder().is_some());
+                if !additions.is_empty() || verifies_pack {
                     budget.bytes += u64::from(payload.size);
-                    tasks.push(CopyTask { group: job.group.clone(), slot, payload, additions });
+                    let group = job.group.clone();
+                    tasks.push(CopyTask { group, slot, payload, additions, verifies_pack });
                 }
             }
             if is_last {

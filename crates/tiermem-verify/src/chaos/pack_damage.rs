@@ -1,7 +1,7 @@
 //! Damages the archive copy of a payload that also has an NVMe copy.
 //!
-//! The guarantees assume a durable archive, and a demotion may drop the NVMe copy at any time. The
-//! damage is therefore confined to a payload in a group of its own, which is deleted afterwards.
+//! The guarantees assume a durable archive, and a cold payload has no other copy. The damage is
+//! therefore confined to a payload in a group of its own, which is deleted afterwards.
 
 use std::fs;
 use std::path::Path;
@@ -69,16 +69,10 @@ pub(super) async fn damage_pack(
     let read_value = async || group.read().object(OBJECT_NAME).no_touch().await;
     let snapshot = read_value().await.context("read the payload whose NVMe copy is intact")?;
     ensure!(snapshot.data(OBJECT_NAME) == Some(&data), "violation of P1: wrong bytes from NVMe");
-    // Without the intact copy, an error is correct, and other bytes are not.
-    if !truncates
-        && group.move_to(Tier::Archive).await.is_ok()
-        && let Ok(snapshot) = read_value().await
-    {
-        ensure!(
-            snapshot.data(OBJECT_NAME) == Some(&data),
-            "violation of P1: wrong bytes from a pack"
-        );
-    }
+    // The demotion must replace the damaged copy before it drops the intact one.
+    group.move_to(Tier::Archive).await.context("demote the payload whose pack is damaged")?;
+    let snapshot = read_value().await.context("violation of P1: the demotion lost data")?;
+    ensure!(snapshot.data(OBJECT_NAME) == Some(&data), "violation of P1: wrong bytes from a pack");
     group.delete().await.context("delete the payload")?;
     Ok(is_damaged)
 }

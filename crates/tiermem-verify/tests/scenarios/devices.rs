@@ -107,6 +107,46 @@ fn corrupt_pack_is_repaired_from_the_local_copy() -> Result<()> {
 }
 
 #[test]
+fn demotion_replaces_a_corrupt_pack_before_it_drops_the_last_local_copy() -> Result<()> {
+    for is_explicit in [true, false] {
+        let mut options = ClusterOptions::new(0);
+        options.config.policy.hot_window = Duration::from_secs(1);
+        options.config.policy.upload_delay = Duration::from_secs(2);
+        options.config.policy.recall_window = Duration::from_secs(30);
+        run_script_with_options(options, async |scenario| {
+            scenario.commit(0, scenario.build_append()).await?;
+            let is_warm = async || scenario.stat_group(0).await.is_ok_and(|s| s.warm_bytes > 0);
+            wait_until("the payload is warm", 20, is_warm).await?;
+            let archived = scenario.list_locations(0).into_iter().find(|c| c.pack().is_some());
+            scenario.cluster.flip_pack_bit(archived.context("no archive copy")?)?;
+            if is_explicit {
+                scenario.move_group(0, Tier::Archive).await?;
+            }
+            let is_cold = async || scenario.stat_group(0).await.is_ok_and(|s| s.cold_bytes > 0);
+            wait_until("the payload is cold", 60, is_cold).await?;
+            scenario.read(0).await?;
+            scenario.wait_for_pack_collection(30).await
+        })
+        .with_context(|| format!("is_explicit={is_explicit}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn warm_payload_keeps_its_local_copy_while_the_archive_is_down() -> Result<()> {
+    run_script(async |scenario| {
+        let (local, ..) = create_warm_payload(scenario).await?;
+        let faults = ArchiveFaults { error_rate: 1.0, ..Default::default() };
+        scenario.cluster.archive.set_faults(faults);
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        let result = scenario.workload.move_group(&client, 0, Tier::Archive).await;
+        ensure_archive_error(result.err(), ErrorKind::Unavailable)?;
+        ensure!(scenario.list_locations(0).contains(&local), "the local copy was dropped");
+        scenario.read(0).await.map(drop)
+    })
+}
+
+#[test]
 fn failed_fsync_stops_the_node() -> Result<()> {
     run_script(async |scenario| {
         let leader = scenario.cluster.get_machine(scenario.find_leader()?);
