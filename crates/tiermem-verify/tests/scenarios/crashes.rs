@@ -197,6 +197,23 @@ fn check_crashes(operation: Operation, step: &str) -> Result<()> {
     Ok(())
 }
 
+/// This is why no test crashes a compaction at a release step.
+#[test]
+fn compaction_of_a_large_group_has_no_release_step() -> Result<()> {
+    for operation in [Operation::SegmentCompaction, Operation::PackCompaction] {
+        run_script_with_options(ClusterOptions::new(0), async |scenario| {
+            scenario.write_fillers(0).await?;
+            prepare_operation(scenario, operation).await?;
+            let release = scenario.breakpoints.set(&format!("{operation:?}.before_release"));
+            drop(run_to_step(scenario, operation, &format!("{operation:?}.after_staging")).await?);
+            ensure!(release.wait_for_hit().await.is_err(), "{operation:?} has a release step");
+            wait_for_completion(scenario, operation).await?;
+            scenario.check_fillers(0).await
+        })?;
+    }
+    Ok(())
+}
+
 /// Defines a module with one test for each step. `migration` adds the steps of an attempt.
 macro_rules! define_crash_tests {
     ($module:ident, migration $operation:ident, {$($name:ident: $step:expr),* $(,)?}) => {

@@ -191,13 +191,24 @@ fn space_rule_and_age_rule_do_not_undo_each_other() -> Result<()> {
             }
             anyhow::Ok(move_counts)
         };
-        // A group may return once, if the tier is less than half full after the last commit.
-        sleep_seconds(30).await;
+        let move_counts = list_move_counts().await?;
+        ensure!(move_counts.iter().max() == Some(&1), "during the commits: {move_counts:?}");
+        // A group may return once, and only if the tier is less than half full.
+        let mut min_used_bytes = u64::MAX;
+        for _ in 0..300 {
+            let statuses = scenario.cluster.collect_statuses();
+            min_used_bytes = min_used_bytes.min(statuses.iter().map(|s| s.nvme_bytes).sum());
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         let move_counts = list_move_counts().await?;
         let is_bounded = move_counts.contains(&1) && move_counts.iter().all(|count| *count <= 2);
         ensure!(is_bounded, "archive_move_count: {move_counts:?}");
-        // Two weeks of aging time exceed every residency, and demote nothing by age.
-        sleep_seconds(120).await;
+        ensure!(
+            !move_counts.contains(&2) || min_used_bytes < 5 * ByteSize::mib(4).as_u64() / 2,
+            "a group returned although min_used_bytes={min_used_bytes}"
+        );
+        // 16.2 days of aging time exceed the longest residency, and demote nothing by age.
+        sleep_seconds(140).await;
         ensure!(list_move_counts().await? == move_counts, "groups keep changing their tier");
         Ok(())
     })

@@ -252,12 +252,25 @@ fn removed_replicas_cannot_revive_an_old_configuration() -> Result<()> {
             scenario.write_turn(0).await?;
         }
         // A late message may create an empty replica, which answers with the tombstone.
-        let are_removed = async || {
-            (0..3).all(|index| {
-                scenario.get_replica_status(index, DATA_SHARD).is_none_or(|s| s.applied_index == 0)
-            })
+        let is_empty = |status: api::ReplicaStatus| {
+            let has_state = status.applied_index > 0 || status.group_count > 0;
+            !has_state && !status.active && status.voter_ids.is_empty()
         };
-        wait_until("the removed replicas delete their state", 30, are_removed).await
+        let are_removed = async || {
+            (0..3).all(|index| scenario.get_replica_status(index, DATA_SHARD).is_none_or(is_empty))
+        };
+        wait_until("the removed replicas delete their state", 30, are_removed).await?;
+        // A node may become a member again, but only with the state of the current configuration.
+        let status = scenario.get_replica_status(scenario.find_leader()?, DATA_SHARD);
+        let current_index = status.context("the leader has no replica")?.applied_index;
+        scenario.wait_until_healthy().await?;
+        for status in (0..3).filter_map(|index| scenario.get_replica_status(index, DATA_SHARD)) {
+            ensure!(
+                status.applied_index >= current_index || is_empty(status.clone()),
+                "{status:?}"
+            );
+        }
+        Ok(())
     })
 }
 

@@ -45,7 +45,10 @@ async fn declare_lost_resumes_shards_that_wait_for_lost_nodes() {
     };
     wait_until("the status names the command", get_status, names_command).await;
 
-    cli.get_text(&["node", "declare-lost", "node-1", "node-2"]).await;
+    // The status advises one command for each node, and the first leaves no quorum yet.
+    for name in ["node-1", "node-2"] {
+        cli.get_text(&["node", "declare-lost", name]).await;
+    }
     verify_all(&agents).await;
     commit_turns(&agents, 1).await;
     for _ in 0..2 {

@@ -1,7 +1,7 @@
 //! Reads and commits during migrations.
 
 use futures::future::join_all;
-use tiermem_client::Tier;
+use tiermem_client::{Kind, Put, REPLAY_LIMIT_BYTES, Tier};
 
 use crate::support::command::CommandLine;
 use crate::support::workload::{Agent, commit_turns, run_under_load, verify_all};
@@ -78,8 +78,13 @@ async fn large_streamed_value_round_trips_on_nvme_and_archive() {
     std::fs::write(&path, &data).unwrap();
     let cli = CommandLine { endpoints: cluster.endpoints().join(",") };
     cli.get_text(&["put", "bela/video/clip", path.to_str().unwrap()]).await;
+    // Within the replay limit, a source that can be read only once must succeed too.
+    let prefix = data[..REPLAY_LIMIT_BYTES - 1_000_001].to_vec();
+    let put = Put::from_reader(std::io::Cursor::new(prefix.clone())).kind(Kind::Blob);
+    group.commit().put_with("prefix", put).await.unwrap();
     for tier in [Tier::Nvme, Tier::Archive] {
         group.move_to(tier).await.unwrap();
+        assert!(group.get("prefix").await.unwrap().unwrap() == prefix, "tier: {tier:?}");
         let range = group.read().byte_range("clip", 1_048_000, 3 << 20).no_touch().await.unwrap();
         assert!(*range.data("clip").unwrap() == data[1_048_000..][..3 << 20], "tier: {tier:?}");
         let mut downloaded = Vec::new();
