@@ -24,8 +24,12 @@ groups cost at most about $0.80, once. The step from fresh to warm, which the wa
 measures, reads nothing back.
 
 The verification is a normal fetch that is given only the archive location, so it has the existing
-coalescing, priorities and damage report. A failure counts as a failed copy: the group keeps its tier.
-The next attempt finds the pack marked as damaged, and uploads the payload again.
+coalescing, priorities and damage report. After any failure the same attempt uploads the payload again
+from its local copy. If that fails too, the group keeps its tier.
+
+The first version only failed the attempt, and relied on the damage report to make the next one
+upload. It passed the simulation, but a chaos run with a truncated pack never finished its demotion:
+an unreadable pack is not always reported as corrupt.
 
 ## Costs and limits
 

@@ -1,6 +1,6 @@
 //! Makes the copies of an attempt. A failure affects only the payloads that it concerns.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -162,43 +162,38 @@ impl<'a> Copier<'a> {
         for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, priority))).await {
             total.copies.extend(report.copies);
             total.pack_sizes.extend(report.pack_sizes);
-            total.unverified_groups.extend(report.unverified_groups);
         }
         total
     }
 
-    /// Reads back the archive copies that `tasks` must verify, and returns the groups for which that
-    /// failed. The fetch marks a corrupt pack as damaged, so the next attempt uploads again.
-    async fn verify_packs(&self, tasks: &[CopyTask], priority: Priority) -> BTreeSet<GroupKey> {
+    /// Reads back the archive copies that `tasks` must verify, and plans an upload for each that
+    /// is corrupt or unreadable.
+    async fn verify_packs(&self, tasks: &mut [CopyTask], priority: Priority) {
         let select_archive_copy = |task: &CopyTask| {
             let mut payload = task.payload.clone();
             payload.locations.retain(|copy| copy.pack().is_some());
             payload
         };
-        let tasks = || tasks.iter().filter(|task| task.verifies_pack);
-        let records: Vec<_> = tasks().map(select_archive_copy).collect();
-        if records.is_empty() {
-            return BTreeSet::new();
+        let tasks: Vec<_> = tasks.iter_mut().filter(|task| task.verifies_pack).collect();
+        if tasks.is_empty() {
+            return;
         }
-        let payloads: Vec<_> = tasks().map(|task| &task.group).zip(&records).collect();
+        let records: Vec<_> = tasks.iter().map(|task| select_archive_copy(task)).collect();
+        let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
         let node = &self.engine.node;
         let total_bytes = records.iter().map(|payload| payload.size).sum();
         let permit = node.migration_memory.uploads.acquire_many(total_bytes).await;
         let _permit = permit.expect("the pool is never closed");
-        let mut unverified_groups = BTreeSet::new();
-        for (task, result) in tasks().zip(node.fetch_payloads(&payloads, priority).await) {
-            if let Err(error) = result {
-                self.record_error(error.into());
-                unverified_groups.insert(task.group.clone());
-            }
+        let results = node.fetch_payloads(&payloads, priority).await;
+        for (task, result) in tasks.into_iter().zip(results) {
+            task.additions.upload |= result.is_err();
         }
-        unverified_groups
     }
 
     /// Copies at most one pack of payloads.
-    async fn copy_chunk(&self, tasks: Vec<CopyTask>, priority: Priority) -> CopyReport {
+    async fn copy_chunk(&self, mut tasks: Vec<CopyTask>, priority: Priority) -> CopyReport {
         let node = &self.engine.node;
-        let unverified_groups = self.verify_packs(&tasks, priority).await;
+        self.verify_packs(&mut tasks, priority).await;
         let mut items: Vec<Item> =
             tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();
         let loaded = || items.iter().filter(|item| item.passes_through_leader());
@@ -234,7 +229,7 @@ impl<'a> Copier<'a> {
             }
         }
         let copies = items.into_iter().map(|item| (item.task, item.added)).collect();
-        CopyReport { copies, pack_sizes, unverified_groups }
+        CopyReport { copies, pack_sizes }
     }
 
     async fn upload_pack(&self, items: &mut [Item]) -> Option<(PackId, u64)> {

@@ -7,7 +7,7 @@
 //! - A staged entry only adds copies. Copies are dropped in or after the cutover, by a plan that
 //!   is made from the snapshot of that step.
 //! - A group with a failed copy does not change its tier. Nor does it enter the archive unless the
-//!   archive copies from earlier attempts have been read back intact.
+//!   archive copies from earlier attempts have been read back intact or replaced.
 //! - Each step reads a bounded number of rows, and each entry has a bounded number of changes.
 //! - A round ends at the version at which it began, and rounds are bounded, so no writer delays
 //!   the cutover. Later payloads keep the copies with which they were acknowledged.
@@ -46,6 +46,7 @@ pub struct CopyTask {
     /// The copies to make.
     pub additions: Additions,
     /// Its existing archive copy must be read back, because its last local copy will be dropped.
+    /// If that fails, the driver sets `additions.upload`.
     pub verifies_pack: bool,
 }
 
@@ -56,8 +57,6 @@ pub struct CopyReport {
     pub copies: Vec<(CopyTask, Vec<Location>)>,
     /// The uploaded packs.
     pub pack_sizes: Vec<(PackId, u64)>,
-    /// The groups with a task whose archive copy could not be verified.
-    pub unverified_groups: BTreeSet<GroupKey>,
 }
 
 /// The next step of the driver.
@@ -173,7 +172,6 @@ impl Attempt {
         self.pack_sizes.extend(report.pack_sizes);
         for (task, added) in report.copies {
             let progress = self.groups.get_mut(&task.group).expect("task of another attempt");
-            progress.has_failed_copy |= report.unverified_groups.contains(&task.group);
             progress.record_copy(task, added);
         }
     }

@@ -69,7 +69,7 @@ pub(super) struct Progress {
     scan: Option<Scan>,
     /// Durable copies that no entry has added yet.
     copies: BTreeMap<Slot, (PayloadId, Vec<Location>)>,
-    pub has_failed_copy: bool,
+    has_failed_copy: bool,
     is_cut_over: bool,
     /// The name of the latest planned entry.
     pub entry_name: &'static str,

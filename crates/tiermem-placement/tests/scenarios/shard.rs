@@ -137,7 +137,7 @@ impl TestShard {
             copies.push((task, added));
         }
         self.uploaded_bytes += offset;
-        CopyReport { copies, pack_sizes: vec![(pack, offset)], ..CopyReport::default() }
+        CopyReport { copies, pack_sizes: vec![(pack, offset)] }
     }
 
     /// Runs one attempt. `interleave` runs before each action, and abandons the attempt by
