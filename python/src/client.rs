@@ -10,8 +10,8 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use tiermem_client::api::trace_read::Start;
 use tiermem_client::api::{
-    ExplainRequest, ListGroupsRequest, ListNamespacesRequest, MoveRequest, ObjectRead,
-    PrefetchRequest, ReadRequest, StatRequest, TraceRead,
+    ExplainRequest, GetOverridesRequest, ListGroupsRequest, ListNamespacesRequest, MoveRequest,
+    ObjectRead, PrefetchRequest, ReadRequest, SetOverridesRequest, StatRequest, TraceRead,
 };
 use tiermem_client::{
     ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, format_request_id,
@@ -20,12 +20,14 @@ use tiermem_client::{
 
 use crate::call::Call;
 use crate::convert::{
-    convert_error, export_explanation, export_object, export_snapshot, export_stat, import_bytes,
+    TargetTuple, convert_error, export_explanation, export_object, export_snapshot, export_stat,
+    export_target, import_bytes, import_target,
 };
 use crate::process::ProcessLocal;
 use crate::transfer::{Download, Upload};
 
 type Address = (String, String);
+type OverrideAddress = (String, Option<String>, Option<String>);
 type NameRangeTuple = (String, String, String);
 type PutTuple<'py> = (String, Bound<'py, PyAny>, i32, BTreeMap<String, String>, bool);
 type ObjectReadTuple = (String, u64, Option<u64>, bool);
@@ -229,6 +231,29 @@ impl Client {
         let client = self.get_client(py)?;
         let request = PrefetchRequest { namespace, group, max_bytes };
         Ok(Call::new(async move { client.prefetch(request).await.map(|response| response.groups) }))
+    }
+
+    fn set_overrides(
+        &self,
+        py: Python<'_>,
+        address: OverrideAddress,
+        target: Option<TargetTuple>,
+        ttl_us: Option<u64>,
+    ) -> PyResult<Call> {
+        let (client, (namespace, group, object)) = (self.get_client(py)?, address);
+        let target = target.map(import_target);
+        let request =
+            SetOverridesRequest { namespace, group, object, request_id: None, target, ttl_us };
+        Ok(Call::new(async move { client.set_overrides(request).await.map(drop) }))
+    }
+
+    fn get_overrides(&self, py: Python<'_>, address: OverrideAddress) -> PyResult<Call> {
+        let (client, (namespace, group, object)) = (self.get_client(py)?, address);
+        Ok(Call::new(async move {
+            let overrides =
+                client.get_overrides(GetOverridesRequest { namespace, group, object }).await?;
+            Ok((export_target(overrides.target), overrides.ttl_us))
+        }))
     }
 
     fn move_group(&self, py: Python<'_>, address: Address, tier: i32) -> PyResult<Call> {

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
-use tiermem_client::api::{ExplainResponse, ReadResponse, StatResponse};
+use tiermem_client::api::{ExplainResponse, ReadResponse, StatResponse, Target, target};
 use tiermem_client::{Bytes, Error, Object, format_request_id};
 
 /// Smaller values are copied, which is cheaper than releasing a reference from another thread.
@@ -67,7 +67,17 @@ pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {
 }
 
 type StatTuple = (u64, i32, u64, (u64, u64, u64, u64, u64, u32, u32));
-type ExplanationTuple = (StatTuple, String, String, [f64; 3], Vec<(i32, u64)>, Option<u64>);
+type ExplanationTuple = (
+    StatTuple,
+    String,
+    String,
+    [f64; 3],
+    Vec<(i32, u64)>,
+    Option<u64>,
+    (TargetTuple, String, Option<u64>),
+);
+/// The latency in microseconds and the pinned tier. At least one is 0.
+pub type TargetTuple = (u64, i32);
 
 pub fn export_stat(stat: StatResponse) -> StatTuple {
     let counts = (
@@ -91,5 +101,23 @@ pub fn export_explanation(response: ExplainResponse) -> ExplanationTuple {
         [cost.dram, cost.nvme, cost.archive],
         response.moves.iter().map(|planned| (planned.tier, planned.delay_us)).collect(),
         response.upload_delay_us,
+        (export_target(response.target), response.target_scope, response.expiry_delay_us),
     )
+}
+
+pub fn import_target(fields: TargetTuple) -> Target {
+    let value = match fields {
+        (0, 0) => None,
+        (latency_us, 0) => Some(target::Value::LatencyUs(latency_us)),
+        (_, tier) => Some(target::Value::Pin(tier)),
+    };
+    Target { value }
+}
+
+pub fn export_target(target: Option<Target>) -> TargetTuple {
+    match target.and_then(|target| target.value) {
+        None => (0, 0),
+        Some(target::Value::LatencyUs(latency_us)) => (latency_us, 0),
+        Some(target::Value::Pin(tier)) => (0, tier),
+    }
 }

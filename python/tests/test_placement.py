@@ -1,6 +1,8 @@
 """The calls that inspect and steer placement, against a real cluster."""
 
 import asyncio
+import math
+import time
 from datetime import timedelta
 
 import pytest
@@ -37,3 +39,40 @@ def test_prefetch(cluster: Cluster, client: tiermem.Client, namespace: str) -> N
     assert asyncio.run(asynchronous.prefetch("absent")) == []
     with pytest.raises(tiermem.NotFoundError):
         client.group(namespace, "absent").prefetch()
+
+
+def test_targets(cluster: Cluster, client: tiermem.Client, group: tiermem.Group) -> None:
+    client.set_target(group.namespace, 0.05)
+    assert client.get_overrides(group.namespace).target == timedelta(milliseconds=50)
+    with pytest.raises(tiermem.NotFoundError):
+        group.set_target("dram")
+    group.commit(puts={"state": b"Lisbon"}, idle_time=timedelta(days=1))
+    asynchronous = tiermem.AsyncClient(cluster.endpoints, timeout=60)
+    asyncio.run(
+        asynchronous.group(group.namespace, group.name).set_target("dram", object_name="state")
+    )
+    assert group.get_overrides(object_name="state") == tiermem.Overrides("dram", None)
+    explanation = group.explain()
+    assert (explanation.target, explanation.target_scope) == ("dram", "object")
+    with pytest.raises(tiermem.ConflictError):
+        group.move("archive")
+    group.set_target(None, object_name="state")
+    assert group.explain().target_scope == "namespace"
+    for invalid in [0, -1, "ssd"]:
+        with pytest.raises(tiermem.InvalidArgumentError):
+            group.set_target(invalid)
+
+
+def test_ttl(client: tiermem.Client, group: tiermem.Group) -> None:
+    group.commit(puts={"state": b"Lisbon"})
+    group.set_ttl(math.inf)
+    client.set_ttl(group.namespace, 0.001)
+    assert group.get_overrides().ttl == timedelta.max
+    assert group.explain().expiry_delay is None
+    with pytest.raises(tiermem.InvalidArgumentError):
+        group.set_ttl(0)
+    group.set_ttl(None)
+    deadline = time.monotonic() + 60
+    while group.stat().version != 0:
+        assert time.monotonic() < deadline, "the group did not expire"
+        time.sleep(0.05)

@@ -8,10 +8,11 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from datetime import timedelta
 from typing import TypeAlias, TypeVar
 
-from . import _native
+from . import _native, _overrides
 from ._arguments import check_list, check_optional_integer, check_string, convert_timeout
 from ._group import AsyncGroup, Group
 from ._operation import Operation, make_async, make_blocking, run_async, run_call
+from ._types import Overrides, Tier
 
 _Client = TypeVar("_Client", bound="ClientBase")
 _Listing: TypeAlias = Callable[[str], "_native.Call[_native.NamePage]"]
@@ -88,6 +89,27 @@ def prefetch(
     return run_call(self._native.prefetch(check_string("namespace", namespace), None, max_bytes))
 
 
+def _build_override_address(namespace: str) -> _native.OverrideAddress:
+    return check_string("namespace", namespace), None, None
+
+
+def set_target(
+    self: ClientBase, namespace: str, target: Tier | timedelta | float | None
+) -> Operation[None]:
+    """Set the default of `Group.set_target` for the present and future groups of `namespace`."""
+    return _overrides.set_target(self._native, _build_override_address(namespace), target)
+
+
+def set_ttl(self: ClientBase, namespace: str, ttl: timedelta | float | None) -> Operation[None]:
+    """Set the default of `Group.set_ttl` for the present and future groups of `namespace`."""
+    return _overrides.set_ttl(self._native, _build_override_address(namespace), ttl)
+
+
+def get_overrides(self: ClientBase, namespace: str) -> Operation[Overrides]:
+    """Return the target and the TTL that are set for `namespace`."""
+    return _overrides.get_overrides(self._native, _build_override_address(namespace))
+
+
 def create_request_id(self: ClientBase) -> Operation[str]:
     """Issue a request ID in advance, so that a commit can be retried after the caller crashes."""
     return run_call(self._native.create_request_id())
@@ -117,6 +139,9 @@ class Client(ClientBase):
 
     delete_namespace = make_blocking(delete_namespace)
     prefetch = make_blocking(prefetch)
+    set_target = make_blocking(set_target)
+    set_ttl = make_blocking(set_ttl)
+    get_overrides = make_blocking(get_overrides)
     create_request_id = make_blocking(create_request_id)
 
     def group(self, namespace: str, name: str) -> Group:
@@ -147,6 +172,9 @@ class AsyncClient(ClientBase):
 
     delete_namespace = make_async(delete_namespace)
     prefetch = make_async(prefetch)
+    set_target = make_async(set_target)
+    set_ttl = make_async(set_ttl)
+    get_overrides = make_async(get_overrides)
     create_request_id = make_async(create_request_id)
 
     def group(self, namespace: str, name: str) -> AsyncGroup:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 
 from . import _arguments as arguments
-from . import _native
+from . import _native, _overrides
 from ._errors import NotFoundError
 from ._operation import (
     FileCall,
@@ -29,6 +29,7 @@ from ._types import (
     NameRange,
     Object,
     ObjectRead,
+    Overrides,
     PlannedMove,
     Put,
     RangePage,
@@ -261,7 +262,7 @@ def explain(self: GroupBase) -> Operation[Explanation]:
         NotFoundError: The group does not exist.
     """
     fields = yield from run_call(self._client.explain(self._address))
-    stat, reason, description, costs, moves, upload_us = fields
+    stat, reason, description, costs, moves, upload_us, (target, scope, expiry_us) = fields
     return Explanation(
         TIER_NAMES[stat[1] - 1],
         _create_stat(stat),
@@ -270,7 +271,10 @@ def explain(self: GroupBase) -> Operation[Explanation]:
         sum(costs),
         dict(zip(TIER_NAMES, costs, strict=True)),
         [PlannedMove(TIER_NAMES[tier - 1], timedelta(microseconds=us)) for tier, us in moves],
-        None if upload_us is None else timedelta(microseconds=upload_us),
+        _overrides.create_duration(upload_us),
+        _overrides.create_target(target),
+        scope or None,
+        _overrides.create_duration(expiry_us),
     )
 
 
@@ -286,12 +290,52 @@ def prefetch(self: GroupBase, *, max_bytes: int | None = None) -> Operation[bool
     return bool((yield from run_call(self._client.prefetch(*self._address, max_bytes))))
 
 
+def _build_override_address(group: GroupBase, object_name: str | None) -> _native.OverrideAddress:
+    if object_name is not None:
+        arguments.check_string("object_name", object_name)
+    return group.namespace, group.name, object_name
+
+
+def set_target(
+    self: GroupBase, target: Tier | timedelta | float | None, *, object_name: str | None = None
+) -> Operation[None]:
+    """Override the default by idle time for the group, or for one object. This is not a touch.
+
+    Args:
+        target: A tier to pin to, a latency (a number is seconds), or `None` to remove it.
+        object_name: The object. Its target outlives overwrites, but not its deletion.
+
+    Raises:
+        NotFoundError: The group or the object does not exist.
+        TierFullError: The pinned tier has no space.
+    """
+    return _overrides.set_target(self._client, _build_override_address(self, object_name), target)
+
+
+def set_ttl(self: GroupBase, ttl: timedelta | float | None) -> Operation[None]:
+    """Delete the whole group `ttl` after its latest commit, or after this call if that is later.
+
+    A number is seconds. `None` removes the TTL, and `math.inf` exempts the group from the TTL of
+    its namespace.
+
+    Raises:
+        NotFoundError: The group does not exist.
+    """
+    return _overrides.set_ttl(self._client, _build_override_address(self, None), ttl)
+
+
+def get_overrides(self: GroupBase, *, object_name: str | None = None) -> Operation[Overrides]:
+    """Return what is set for the group, or for one object, without inherited values."""
+    return _overrides.get_overrides(self._client, _build_override_address(self, object_name))
+
+
 def move(self: GroupBase, tier: Tier) -> Operation[None]:
     """Migrate the group and return after the cutover. The placement holds until the next touch.
 
     Raises:
         NotFoundError: The group does not exist.
         TierFullError: `tier` has no space.
+        ConflictError: The group is pinned to a faster tier.
     """
     yield self._client.move_group(self._address, arguments.convert_tier(tier))
 
@@ -311,6 +355,9 @@ class Group(GroupBase):
     stat = make_blocking(stat)
     explain = make_blocking(explain)
     prefetch = make_blocking(prefetch)
+    set_target = make_blocking(set_target)
+    set_ttl = make_blocking(set_ttl)
+    get_overrides = make_blocking(get_overrides)
     move = make_blocking(move)
     delete = make_blocking(delete)
 
@@ -332,6 +379,9 @@ class AsyncGroup(GroupBase):
     stat = make_async(stat)
     explain = make_async(explain)
     prefetch = make_async(prefetch)
+    set_target = make_async(set_target)
+    set_ttl = make_async(set_ttl)
+    get_overrides = make_async(get_overrides)
     move = make_async(move)
     delete = make_async(delete)
 

@@ -27,8 +27,15 @@ Snapshot: TypeAlias = tuple[int, int, list[Object], list[tuple[list[Object], str
 """version, tier, objects, ranges (objects, next_cursor), traces"""
 Stat: TypeAlias = tuple[int, int, int, tuple[int, int, int, int, int, int, int]]
 """version, tier, idle_time_us, the remaining fields of `GroupStat`"""
-Explanation: TypeAlias = tuple[Stat, str, str, list[float], list[tuple[int, int]], int | None]
-"""stat, reason, description, cost of each tier, moves (tier, delay_us), upload_delay_us"""
+OverrideAddress: TypeAlias = tuple[str, str | None, str | None]
+"""namespace, group, object"""
+Target: TypeAlias = tuple[int, int]
+"""latency_us, pinned tier; at least one is 0"""
+Explanation: TypeAlias = tuple[
+    Stat, str, str, list[float], list[tuple[int, int]], int | None, tuple[Target, str, int | None]
+]
+"""stat, reason, description, cost of each tier, moves (tier, delay_us), upload_delay_us,
+(target, target_scope, expiry_delay_us)"""
 NamePage: TypeAlias = tuple[list[str], str]
 """names, next_cursor"""
 
@@ -96,6 +103,10 @@ class Client:
     def prefetch(
         self, namespace: str, group: str | None, max_bytes: int | None
     ) -> Call[list[str]]: ...
+    def set_overrides(
+        self, address: OverrideAddress, target: Target | None, ttl_us: int | None
+    ) -> Call[object]: ...
+    def get_overrides(self, address: OverrideAddress) -> Call[tuple[Target, int | None]]: ...
     def move_group(self, address: Address, tier: int) -> Call[object]: ...
     def list_groups(self, namespace: str, prefix: str, cursor: str) -> Call[NamePage]: ...
     def list_namespaces(self, prefix: str, cursor: str) -> Call[NamePage]: ...

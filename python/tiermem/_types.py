@@ -206,6 +206,9 @@ class Explanation:
         monthly_cost: The storage rent in US dollars, without requests.
         moves: The changes of the serving tier, in order.
         upload_delay: The time until the next upload that leaves the serving tier unchanged.
+        target: The fastest latency target or pin of any object.
+        target_scope: Where `target` is set: "object", "group", "namespace" or "kind".
+        expiry_delay: The time until its TTL deletes the group, unless a commit comes first.
     """
 
     tier: Tier
@@ -216,3 +219,19 @@ class Explanation:
     monthly_cost_by_tier: dict[Tier, float]
     moves: list[PlannedMove]
     upload_delay: timedelta | None
+    target: Tier | timedelta | None
+    target_scope: str | None
+    expiry_delay: timedelta | None
+
+
+@dataclass(slots=True)
+class Overrides:
+    """What is set for one namespace, group or object, without inherited values.
+
+    Attributes:
+        target: A pinned tier or a latency target.
+        ttl: `timedelta.max` if a group is exempt from the TTL of its namespace.
+    """
+
+    target: Tier | timedelta | None
+    ttl: timedelta | None

@@ -1,10 +1,15 @@
 //! The handle to one sibling group.
 
+use std::time::Duration;
+
 use crate::api::{
     CommitRequest, ExplainRequest, ExplainResponse, MoveRequest, ObjectRead, PrefetchRequest,
-    PrefetchResponse, ReadRequest, StatRequest,
+    PrefetchResponse, ReadRequest, SetOverridesRequest, StatRequest,
 };
-use crate::{Bytes, Client, CommitBuilder, Download, ReadBuilder, Result, StatResponse, Tier};
+use crate::{
+    Bytes, Client, CommitBuilder, Download, ReadBuilder, Result, StatResponse, Target, Tier,
+    encode_ttl,
+};
 
 /// A sibling group: the unit of atomicity and of migration. The handle holds no state.
 #[derive(Clone, Debug)]
@@ -87,6 +92,34 @@ impl Group {
     pub async fn move_to(&self, tier: Tier) -> Result<()> {
         let (namespace, group) = (self.namespace.clone(), self.name.clone());
         self.client.move_group(MoveRequest { namespace, group, tier: tier.into() }).await.map(drop)
+    }
+
+    /// Sets or removes the latency target or pin of the group.
+    pub async fn set_target(&self, target: Option<Target>) -> Result<()> {
+        self.set_overrides(None, Some(target.unwrap_or_default()), None).await
+    }
+
+    /// Sets or removes the latency target or pin of one object. It outlives overwrites.
+    pub async fn set_object_target(&self, name: &str, target: Option<Target>) -> Result<()> {
+        self.set_overrides(Some(name.to_owned()), Some(target.unwrap_or_default()), None).await
+    }
+
+    /// Sets or removes the time from the latest commit to the deletion of the whole group.
+    /// `Duration::MAX` exempts the group from the TTL of its namespace.
+    pub async fn set_ttl(&self, ttl: Option<Duration>) -> Result<()> {
+        self.set_overrides(None, None, Some(encode_ttl(ttl)?)).await
+    }
+
+    async fn set_overrides(
+        &self,
+        object: Option<String>,
+        target: Option<Target>,
+        ttl_us: Option<u64>,
+    ) -> Result<()> {
+        let (namespace, group) = (self.namespace.clone(), Some(self.name.clone()));
+        let request =
+            SetOverridesRequest { namespace, group, object, request_id: None, target, ttl_us };
+        self.client.set_overrides(request).await.map(drop)
     }
 
     /// Deletes the group. An absent group is not an error.

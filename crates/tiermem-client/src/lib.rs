@@ -40,8 +40,11 @@ pub use commit::{CommitBuilder, CommitResult, Put};
 pub use download::{DataStream, Download};
 pub use group::Group;
 pub use listing::NameStream;
+pub use placement::encode_ttl;
 pub use read::{ReadBuilder, Snapshot};
 pub use request_id::{format_request_id, parse_request_id};
-pub use tiermem_proto::api::{NameRange, Object, RangeRead, RequestId, StatResponse, Trace};
+pub use tiermem_proto::api::{
+    NameRange, Object, RangeRead, RequestId, StatResponse, Target, Trace,
+};
 pub use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api, limits};
 pub use upload::REPLAY_LIMIT_BYTES;

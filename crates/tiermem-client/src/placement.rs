@@ -1,10 +1,15 @@
 //! The calls that inspect and steer placement.
 
-use crate::api::{ExplainRequest, ExplainResponse, PrefetchRequest, PrefetchResponse};
+use std::time::Duration;
+
+use crate::api::{
+    ExplainRequest, ExplainResponse, GetOverridesRequest, Overrides, PrefetchRequest,
+    PrefetchResponse, SetOverridesRequest, SetOverridesResponse,
+};
 use crate::client::encode_group_key;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
-use crate::{Client, Result, limits};
+use crate::{Client, Error, Result, limits};
 
 impl Client {
     /// Reports where a group is, why, what it costs and when it moves. It is not a touch.
@@ -27,4 +32,38 @@ impl Client {
         })
         .await
     }
+
+    /// Changes the target or the TTL of a namespace, a group or an object.
+    pub async fn set_overrides(
+        &self,
+        request: SetOverridesRequest,
+    ) -> Result<SetOverridesResponse> {
+        let key = limits::validate_override_change(&request)?;
+        let (request, state) = (&request, self.begin_write(request.request_id));
+        self.call_unary(Target::Key(&key), state, |attempt| async move {
+            let request = SetOverridesRequest { request_id: attempt.request_id, ..request.clone() };
+            attempt.create_memory_stub().set_overrides(attempt.wrap_message(request)).await
+        })
+        .await
+    }
+
+    /// Returns what is set for a namespace, a group or an object, without inherited values.
+    pub async fn get_overrides(&self, request: GetOverridesRequest) -> Result<Overrides> {
+        let (group, object) = (request.group.as_deref(), request.object.as_deref());
+        let key = limits::encode_override_scope(&request.namespace, group, object)?;
+        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+        self.call_unary(Target::Key(&key), state, |attempt| async move {
+            attempt.create_memory_stub().get_overrides(attempt.wrap_message(request.clone())).await
+        })
+        .await
+    }
+}
+
+/// Converts a TTL for `SetOverridesRequest::ttl_us`. `None` removes it, and `Duration::MAX` exempts
+/// a group from the TTL of its namespace.
+pub fn encode_ttl(ttl: Option<Duration>) -> Result<u64> {
+    if ttl == Some(Duration::ZERO) {
+        return Err(Error::invalid_argument("ttl is 0, but must be positive"));
+    }
+    Ok(ttl.map_or(0, tiermem_proto::round_up_to_microseconds))
 }

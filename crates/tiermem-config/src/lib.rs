@@ -3,6 +3,7 @@
 mod damping;
 mod file;
 mod scheduler;
+mod target;
 mod validation;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use damping::DampingConfig;
 pub use file::ConfigError;
 pub use scheduler::{SchedulerConfig, SchedulerMode};
+pub use target::{KindTargets, PlacementTarget};
 
 /// The whole file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -130,6 +132,8 @@ pub struct PolicyConfig {
     pub upload_delay: Duration,
     /// Aging seconds for each wall-clock second, for demos and benchmarks.
     pub time_scale: f64,
+    /// Replaces the default by idle time for all objects of a kind.
+    pub targets: KindTargets,
 }
 
 impl Default for PolicyConfig {
@@ -139,6 +143,7 @@ impl Default for PolicyConfig {
             recall_window: 62 * DAY,
             upload_delay: 6 * 60 * MINUTE,
             time_scale: 1.0,
+            targets: KindTargets::default(),
         }
     }
 }

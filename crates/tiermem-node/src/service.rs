@@ -109,6 +109,22 @@ impl NodeService {
         data::prefetch(self.get_node()?, request).await
     }
 
+    /// Serves `Memory.SetOverrides`.
+    pub async fn set_overrides(
+        &self,
+        request: &api::SetOverridesRequest,
+    ) -> Result<api::SetOverridesResponse> {
+        data::set_overrides(self.get_node()?, request).await
+    }
+
+    /// Serves `Memory.GetOverrides`.
+    pub async fn get_overrides(
+        &self,
+        request: &api::GetOverridesRequest,
+    ) -> Result<api::Overrides> {
+        data::get_overrides(self.get_node()?, request).await
+    }
+
     /// Serves `Memory.ListGroups`.
     pub async fn list_groups(&self, request: &api::ListGroupsRequest) -> Result<api::NamePage> {
         data::list_groups(self.get_node()?, request).await

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiermem_config::Prices;
 use tiermem_proto::api::explain_response::MonthlyCost;
-use tiermem_shard::{LOCAL_COPY_COUNT, Usage};
+use tiermem_shard::{LOCAL_COPY_COUNT, NVME_LATENCY, Usage};
 
 use crate::PACK_BYTES;
 use crate::space::count_local_bytes;
@@ -13,7 +13,6 @@ use crate::space::count_local_bytes;
 pub(crate) const HORIZON_MONTHS: f64 = 12.0;
 
 const DRAM_LATENCY: Duration = Duration::from_micros(500);
-const NVME_LATENCY: Duration = Duration::from_millis(2);
 /// The throughput of one archive GET.
 const ARCHIVE_BYTES_PER_SECOND: f64 = 50e6;
 /// Latency targets apply to this prefix of an object.

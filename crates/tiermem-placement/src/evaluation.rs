@@ -147,21 +147,36 @@ pub(crate) fn plan_tier(
     history: &History,
     context: &Context<'_>,
 ) -> TierPlan {
-    let Context { policy, now, .. } = *context;
+    let (requirement, now) = (record.placement.requirement, context.now);
+    let policy = context.policy.apply_requirement(requirement);
     let access_time = record.placement.last_access_time;
     let build_plan = |reason, move_time| TierPlan { reason, move_time };
+    let plan_pin = |tier| {
+        let move_time = if record.placement.tier == tier { AgingTime::NEVER } else { now };
+        build_plan(Reason::Pinned, move_time)
+    };
+    if requirement.has_local_pin {
+        return plan_pin(DurableTier::Nvme);
+    }
     if record.placement.hold_time.is_some() {
         return build_plan(Reason::ExplicitMove, AgingTime::NEVER);
     }
+    if requirement.is_pinned_to_archive() {
+        return plan_pin(DurableTier::Archive);
+    }
+    let excludes_archive = policy.excludes_archive(record.logical_bytes);
     if record.placement.tier == DurableTier::Nvme {
         let Some(idle) = policy.find_demotion_threshold(record.logical_bytes) else {
-            return build_plan(Reason::ArchiveUnsuitable, AgingTime::NEVER);
+            let reason =
+                if excludes_archive { Reason::LatencyTarget } else { Reason::ArchiveUnsuitable };
+            return build_plan(reason, AgingTime::NEVER);
         };
         // A touch may be later than the persisted one by up to the granularity.
         let cooling_time = access_time + idle + policy.get_touch_granularity();
         let residency_end =
             if policy.damping().nvme_residency { history.residency_end } else { cooling_time };
         let reason = match () {
+            () if now < cooling_time && requirement.ignores_idle_time => Reason::RecentReads,
             () if now < cooling_time => Reason::RecallWindow,
             () if now < residency_end => Reason::MinimumResidency,
             () => Reason::Idle,
@@ -171,7 +186,8 @@ pub(crate) fn plan_tier(
     if now.duration_since(access_time) >= policy.find_promotion_threshold(record.logical_bytes) {
         return build_plan(Reason::Idle, AgingTime::NEVER);
     }
-    let Some(demotion) = history.demotion else { return build_plan(Reason::Touched, now) };
+    let promotion_reason = if excludes_archive { Reason::LatencyTarget } else { Reason::Touched };
+    let Some(demotion) = history.demotion else { return build_plan(promotion_reason, now) };
     let check_time =
         if context.pressure == Pressure::Low { now } else { now + SPACE_CHECK_INTERVAL };
     let is_touched = demotion.access_time != access_time;
@@ -185,11 +201,12 @@ pub(crate) fn plan_tier(
     let is_admitted = match context.pressure {
         _ if !policy.damping().nvme_admission => true,
         Pressure::Low | Pressure::Moderate => true,
+        Pressure::Elevated if excludes_archive => true,
         Pressure::Elevated | Pressure::High => is_reused,
         Pressure::Critical => false,
     };
     if is_admitted {
-        build_plan(Reason::Touched, now)
+        build_plan(promotion_reason, now)
     } else {
         build_plan(Reason::NvmeFull, check_time)
     }
@@ -244,6 +261,7 @@ pub(crate) fn build_schedule(
         group: group.clone(),
         observed_version: record.version,
         observed_access_time: access_time,
+        observed_requirement: record.placement.requirement,
         due_time,
         due_time_if_changed: due_time.min(recheck_time),
         history: history.encode(),
@@ -259,7 +277,9 @@ pub fn plan_touch(
 ) -> Option<Touch> {
     let placement = &record.placement;
     let group = group.clone();
-    if placement.hold_time.is_some() || placement.tier == DurableTier::Archive {
+    let is_promoted =
+        placement.tier == DurableTier::Archive && !placement.requirement.is_pinned_to_archive();
+    if placement.hold_time.is_some() || is_promoted {
         // The touch must count as later than the cutover even if the aging clock is stopped.
         let previous = placement.last_access_time.max(placement.hold_time.unwrap_or_default());
         let time_after = time.max(previous + Duration::from_micros(1));

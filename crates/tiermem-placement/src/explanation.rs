@@ -2,7 +2,7 @@
 //! loop calls, so an explanation cannot disagree with the loop.
 
 use tiermem_proto::{AgingTime, GroupKey, Tier};
-use tiermem_shard::{DurableTier, GroupRecord};
+use tiermem_shard::{DurableTier, GroupRecord, Target};
 use tiermem_storage::{Result, index::IndexRead};
 
 use crate::evaluation::plan_tier;
@@ -24,6 +24,10 @@ pub enum Reason {
     NvmeFull,
     SpaceRelief,
     ExplicitMove,
+    Pinned,
+    LatencyTarget,
+    RecentReads,
+    AwaitingDram,
 }
 
 impl Reason {
@@ -66,6 +70,17 @@ impl Reason {
                 "it was demoted because the NVMe tier was full; it returns after a touch, or \
                  when utilization is under 50%",
             ),
+            Self::Pinned => ("pinned", "a pin decides its tier"),
+            Self::LatencyTarget => ("latency_target", "no slower tier meets its latency target"),
+            Self::RecentReads => (
+                "recent_reads",
+                "the archive meets its latency target, but it was touched too recently for the \
+                 archive to cost less",
+            ),
+            Self::AwaitingDram => (
+                "awaiting_dram",
+                "its target needs DRAM; it is being loaded, or the DRAM for targets is full",
+            ),
             Self::ExplicitMove => ("explicit_move", "a move holds it there until its next touch"),
         }
     }
@@ -93,15 +108,21 @@ pub fn explain_group(
     context: &Context<'_>,
 ) -> Result<Explanation> {
     let plan = plan_tier(record, &History::decode(&record.placement.history)?, context);
+    let requirement = record.placement.requirement;
     let is_on_nvme = record.placement.tier == DurableTier::Nvme;
     let is_hot = context.now.duration_since(access_time) < context.policy.hot_window();
     let is_promotion = !is_on_nvme && plan.move_time <= context.now;
     let reason = match plan.reason {
         _ if is_promotion && !is_promotion_admitted(record, context) => Reason::NvmeFull,
         Reason::ExplicitMove => plan.reason,
+        _ if is_on_nvme && requirement.needs_dram() => match requirement.get_target() {
+            _ if eviction_time.is_none() => Reason::AwaitingDram,
+            Some(Target::PinDram) => Reason::Pinned,
+            _ => Reason::LatencyTarget,
+        },
         _ if eviction_time.is_some() && is_hot => Reason::HotWindow,
         _ if eviction_time.is_some() => Reason::DramResidency,
-        _ if is_on_nvme && is_hot => Reason::NotInDram,
+        _ if is_on_nvme && is_hot && requirement.allows_dram() => Reason::NotInDram,
         _ => plan.reason,
     };
     // These groups move when space returns, which has no known time.
@@ -117,9 +138,8 @@ pub fn explain_group(
             (job.target.is_none() && job.needs_upload()).then_some(context.now)
         }
     };
-    Ok(Explanation {
-        reason,
-        moves: eviction.into_iter().chain(durable_move).collect(),
-        upload_time,
-    })
+    let expiry_time = record.get_expiry_time();
+    let moves = eviction.into_iter().chain(durable_move).filter(|(_, time)| *time < expiry_time);
+    let upload_time = upload_time.filter(|time| *time < expiry_time);
+    Ok(Explanation { reason, moves: moves.collect(), upload_time })
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tiermem_proto::{AgingTime, FileId, GroupKey};
-use tiermem_shard::{DurableTier, FileRecord, GroupRecord, PayloadRecord, Slot, query};
+use tiermem_shard::{
+    DurableTier, FileRecord, GroupRecord, PayloadRecord, Requirement, Slot, query,
+};
 use tiermem_storage::{Result, index::IndexRead};
 
 use crate::planner::{Goal, Topology};
@@ -97,6 +99,8 @@ pub struct Job {
     pub(crate) evacuated: BTreeSet<FileId>,
     /// An automatic demotion is cancelled if the `last_access_time` of the group differs.
     pub(crate) access_time: AgingTime,
+    /// An automatic demotion is also cancelled if the requirement of the group differs.
+    pub(crate) requirement: Requirement,
     /// For an explicit move, its time. Otherwise the hold on which the decision is based.
     pub(crate) hold_time: Option<AgingTime>,
 }
@@ -114,6 +118,7 @@ impl Job {
             repack_above: None,
             evacuated: BTreeSet::new(),
             access_time: record.placement.last_access_time,
+            requirement: record.placement.requirement,
             hold_time: record.placement.hold_time,
         }
     }
@@ -175,6 +180,11 @@ impl Job {
             DurableTier::Archive => Self::demote(index, group, record, Purpose::Move)?,
         };
         Ok(Self { hold_time: Some(request_time), ..job })
+    }
+
+    /// Uploads all fresh payloads for a waiting client, and keeps the tier.
+    pub fn plan_explicit_upload(group: &GroupKey, record: &GroupRecord) -> Result<Self> {
+        Self::upload(group, record, Purpose::Move, AgingTime::NEVER)
     }
 
     /// Moves the copies of a group out of the files of a scope or, for a repair, out of the files

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tiermem_config::{Config, DampingConfig, Prices};
 use tiermem_proto::{AgingTime, codec};
+use tiermem_shard::{Requirement, Target};
 
 use crate::cost::{self, Inputs, State, TARGET_PREFIX_BYTES};
 
@@ -25,6 +26,7 @@ pub struct Policy {
     prices: Prices,
     damping: DampingConfig,
     archive_p99: Duration,
+    requirement: Requirement,
 }
 
 impl Policy {
@@ -41,7 +43,25 @@ impl Policy {
             prices: config.prices.clone(),
             damping: config.damping,
             archive_p99: Self::DEFAULT_ARCHIVE_P99,
+            requirement: Requirement::default(),
         }
+    }
+
+    /// The policy for a group with `requirement`.
+    pub fn apply_requirement(&self, requirement: Requirement) -> Self {
+        Self { requirement, ..self.clone() }
+    }
+
+    /// Whether the target of the requirement excludes the archive at every idle time. A slow
+    /// archive does not change that, so an outage promotes nothing.
+    pub(crate) fn excludes_archive(&self, size_bytes: u64) -> bool {
+        let archive_p99 = self.archive_p99.min(Self::DEFAULT_ARCHIVE_P99);
+        let inputs = Inputs { size_bytes, ..build_reference_inputs(archive_p99) };
+        self.get_override_latency() < cost::estimate_latency(State::Cold, &inputs)
+    }
+
+    fn get_override_latency(&self) -> Duration {
+        self.requirement.get_target().map_or(Duration::MAX, Target::get_latency)
     }
 
     /// Replaces the archive p99 with the result of an [`ArchiveLatencyFilter`].
@@ -110,7 +130,8 @@ impl Policy {
 
     /// Applies the cost model to a group that may use the archive.
     pub fn choose_state(&self, size_bytes: u64, idle: Duration, has_nvme_space: bool) -> State {
-        let latency_target = match idle {
+        let default_target = match idle {
+            _ if self.requirement.ignores_idle_time => Duration::MAX,
             _ if idle < self.hot_window => HOT_TARGET,
             _ if idle < self.recall_window => RECALL_TARGET,
             _ => IDLE_TARGET,
@@ -120,7 +141,7 @@ impl Policy {
         let reads_per_second = (-idle.as_secs_f64() / decay_seconds).exp() / decay_seconds;
         let inputs = Inputs {
             size_bytes: size_bytes.max(1),
-            latency_target,
+            latency_target: default_target.min(self.get_override_latency()),
             reads_per_month: reads_per_second * SECONDS_PER_MONTH,
             archive_p99: self.archive_p99,
             has_nvme_space,
@@ -139,7 +160,10 @@ impl Policy {
     /// The idle time from which the archive is the best tier for a group, if there is one.
     pub fn find_demotion_threshold(&self, size_bytes: u64) -> Option<Duration> {
         let eighths = (1..8).map(|count| self.recall_window / 8 * count);
-        eighths
+        let earliest = self.requirement.ignores_idle_time.then_some(self.hot_window);
+        earliest
+            .into_iter()
+            .chain(eighths)
             .chain([self.recall_window])
             .find(|idle| self.choose_state(size_bytes, *idle, true) == State::Cold)
     }
@@ -147,6 +171,9 @@ impl Policy {
     /// The idle time below which a group leaves the archive. It is lower than the demotion
     /// threshold, and a slow archive does not raise it, so an outage promotes nothing.
     pub fn find_promotion_threshold(&self, size_bytes: u64) -> Duration {
+        if self.excludes_archive(size_bytes) {
+            return Duration::MAX;
+        }
         self.find_demotion_threshold(size_bytes).unwrap_or(self.recall_window) / 32 * 31
     }
 }

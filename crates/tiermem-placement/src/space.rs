@@ -97,6 +97,7 @@ pub fn plan_relief(
         let freed_bytes = record.usage.warm_bytes + uploaded_bytes;
         let is_allowed = !is_damped
             || (context.pressure == Pressure::Critical && excess_bytes > tolerated_bytes);
+        let is_allowed = is_allowed && !placement.requirement.has_local_pin;
         if excess_bytes > 0 && freed_bytes > 0 && is_allowed {
             excess_bytes = excess_bytes.saturating_sub(freed_bytes);
             *job = Some(Job {

@@ -30,3 +30,20 @@ impl From<&str> for api::DeleteNamespaceRequest {
         Self { namespace: namespace.to_owned(), request_id: None }
     }
 }
+
+impl api::Target {
+    /// A latency target, rounded up to microseconds.
+    pub fn from_latency(latency: std::time::Duration) -> Self {
+        Self { value: Some(api::target::Value::LatencyUs(round_up_to_microseconds(latency))) }
+    }
+
+    /// A pin to `tier`.
+    pub fn from_pin(tier: Tier) -> Self {
+        Self { value: Some(api::target::Value::Pin(tier.into())) }
+    }
+}
+
+/// Converts `duration` so that only zero becomes 0. It saturates at `u64::MAX`.
+pub fn round_up_to_microseconds(duration: std::time::Duration) -> u64 {
+    duration.as_nanos().div_ceil(1000).try_into().unwrap_or(u64::MAX)
+}

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::api::{CommitRequest, NameRange, ReadRequest};
-use crate::{DEFAULT_TENANT, Error, ErrorKind, GroupKey, Kind, Result};
+use crate::api::{CommitRequest, NameRange, ReadRequest, SetOverridesRequest, target};
+use crate::{DEFAULT_TENANT, Error, ErrorKind, GroupKey, Kind, Result, Tier};
 
 /// The longest namespace, group or object name.
 pub const MAX_NAME_BYTES: u64 = 1024;
@@ -21,6 +21,8 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// The most names or objects in a page.
 pub const MAX_PAGE_LENGTH: u64 = 10_000;
+/// The most distinct targets among the objects of one group.
+pub const MAX_OBJECT_TARGET_COUNT: u64 = 32;
 /// The page length that `limit = 0` selects.
 pub const DEFAULT_PAGE_LENGTH: usize = 1000;
 
@@ -61,6 +63,44 @@ pub fn encode_scope(namespace: &str, group: Option<&str>) -> Result<Vec<u8>> {
     };
     validate_name("group", group)?;
     Ok(GroupKey::new(DEFAULT_TENANT, namespace, group).as_bytes().to_vec())
+}
+
+/// As [`encode_scope`], for an address that may name an object.
+pub fn encode_override_scope(
+    namespace: &str,
+    group: Option<&str>,
+    object: Option<&str>,
+) -> Result<Vec<u8>> {
+    if let Some(object) = object {
+        validate_name("object", object)?;
+        if group.is_none() {
+            return Err(Error::invalid_argument(format!(
+                "object is {object:?}, but group is unset"
+            )));
+        }
+    }
+    encode_scope(namespace, group)
+}
+
+/// Checks a change of overrides, and encodes the prefix of the group keys that it concerns.
+pub fn validate_override_change(request: &SetOverridesRequest) -> Result<Vec<u8>> {
+    let SetOverridesRequest { namespace, group, object, target, ttl_us, .. } = request;
+    let prefix = encode_override_scope(namespace, group.as_deref(), object.as_deref())?;
+    let defect = match (target.and_then(|target| target.value), object) {
+        (Some(target::Value::LatencyUs(0)), _) => {
+            "the latency target is 0, but must be positive".into()
+        }
+        (Some(target::Value::Pin(tier)), _)
+            if Tier::try_from(tier).unwrap_or_default() == Tier::Unspecified =>
+        {
+            format!("the pin is {tier}, but must be DRAM, NVMe or archive")
+        }
+        (_, Some(object)) if ttl_us.is_some() => {
+            format!("a TTL applies to a whole group, but the address names object {object:?}")
+        }
+        _ => return Ok(prefix),
+    };
+    Err(Error::invalid_argument(defect))
 }
 
 /// Checks the size of the object `name`.

@@ -4,6 +4,7 @@
 //! configuration. Each may be applied long after it was proposed, and more than once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use tiermem_proto::{
     PayloadId, SegmentId,
 };
 
-use crate::{DurableTier, ObjectKind, SegmentFence, Slot};
+use crate::{DurableTier, KindTargets, ObjectKind, Requirement, SegmentFence, Slot, Target};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +74,46 @@ pub enum Command {
         /// The new floor; a lower value leaves the floor unchanged.
         request_floor_us: u64,
     },
+    /// Changes the target or TTL of a namespace, a group or an object. Yields [`Outcome::Write`].
+    SetOverrides(OverrideChange),
+    /// Replaces the targets of the object kinds, and queues all groups for a refresh.
+    SetKindTargets {
+        /// The configuration of the leader.
+        targets: KindTargets,
+        /// The due time of the groups whose requirement changes.
+        time: AgingTime,
+    },
+    /// Deletes each group that still has the given version, and whose TTL has ended at `time`.
+    Expire {
+        /// The groups, with the versions that the leader observed.
+        groups: Vec<(GroupKey, u64)>,
+        /// The time of the observation.
+        time: AgingTime,
+    },
+}
+
+/// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OverrideChange {
+    /// Deduplicates retries, so that a late one cannot undo a newer change.
+    pub request: RequestKey,
+    /// What it applies to.
+    pub address: OverrideAddress,
+    /// The new target.
+    pub target: Option<Option<Target>>,
+    /// The new TTL. It is ignored for an object.
+    pub ttl: Option<Option<Duration>>,
+    /// The start of a new TTL, and the due time of the groups whose requirement changes.
+    pub time: AgingTime,
+}
+
+/// The owner of overrides.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum OverrideAddress {
+    Namespace { tenant: String, namespace: String },
+    Group(GroupKey),
+    Object(GroupKey, String),
 }
 
 /// The stored form of a request ID.
@@ -168,6 +209,8 @@ pub struct Schedule {
     pub observed_version: u64,
     /// The `last_access_time` on which the decision is based.
     pub observed_access_time: AgingTime,
+    /// The requirement on which the decision is based. If it has changed, the group stays due.
+    pub observed_requirement: Requirement,
     /// The new due time if both observations still hold.
     pub due_time: AgingTime,
     /// The new due time otherwise, so that a concurrent commit or touch is never overlooked.

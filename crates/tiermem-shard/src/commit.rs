@@ -10,11 +10,13 @@ use tiermem_storage::Result;
 use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders};
 use crate::keys::{self, Key};
 use crate::request::Execution;
-use crate::rows::{self, ChunkRow, ObjectRow, PayloadRun, TraceId, TraceRow, get_row};
+use crate::rows::{
+    self, ChunkRow, IndexEntries, ObjectRow, PayloadRun, TraceId, TraceRow, get_row,
+};
 use crate::writer::Writer;
 use crate::{
-    Commit, Condition, DurableTier, GroupRecord, NewPayload, ObjectKind, Operation, PayloadRecord,
-    Placement, Receipt, Slot, Usage, WriteOutcome,
+    Commit, Condition, DurableTier, GroupOverrides, GroupRecord, NewPayload, ObjectKind, Operation,
+    Overrides, PayloadRecord, Placement, Receipt, Slot, Usage, WriteOutcome,
 };
 
 impl Writer<'_> {
@@ -55,10 +57,12 @@ impl Writer<'_> {
             return Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false });
         }
         let version = self.advance_counter();
-        if is_new_group {
-            self.register_group(&group, version)?;
-        }
-        let record = GroupRecord { version, ..existing.unwrap_or_else(|| create_group(version)) };
+        let (indexed, record) = match existing {
+            Some(record) => (record.get_index_entries(), GroupRecord { version, ..record }),
+            None => {
+                (IndexEntries::NONE, create_group(version, self.register_group(&group, version)?))
+            }
+        };
         let mut editor = GroupEditor {
             writer: self,
             group: &group,
@@ -78,10 +82,11 @@ impl Writer<'_> {
         if !stale_segments.is_empty() {
             return Ok(Execution::StaleLocations(stale_segments.into_iter().collect()));
         }
-        let indexed_time = record.placement.due_time;
+        record.commit_time = record.commit_time.max(time);
+        record.update_requirement(&self.shard.kind_targets, time);
         let is_archived = record.placement.tier == DurableTier::Archive;
         record.placement.touch(time, if is_archived { due_time.min(time) } else { due_time });
-        self.put_group(&group, &record, indexed_time);
+        self.put_group(&group, &record, indexed);
         Ok(Execution::Applied { receipt, is_new_group })
     }
 
@@ -129,7 +134,7 @@ impl Writer<'_> {
     }
 }
 
-fn create_group(version: u64) -> GroupRecord {
+fn create_group(version: u64, inherited: Overrides) -> GroupRecord {
     GroupRecord {
         created_version: version,
         version,
@@ -137,6 +142,8 @@ fn create_group(version: u64) -> GroupRecord {
         logical_bytes: 0,
         usage: Usage::default(),
         placement: Placement { due_time: AgingTime::NEVER, ..Placement::default() },
+        commit_time: AgingTime::default(),
+        overrides: GroupOverrides { inherited, ..GroupOverrides::default() },
     }
 }
 
@@ -190,6 +197,7 @@ impl GroupEditor<'_, '_> {
     /// Removes everything of `object` except its own row.
     fn release_object(&mut self, object: ObjectRow) -> Result<()> {
         self.record.object_count -= 1;
+        self.record.overrides.remove_object(object.kind(), object.target());
         self.record.logical_bytes -= object.size();
         match object {
             ObjectRow::Value { payloads, .. } => {
@@ -221,6 +229,8 @@ impl GroupEditor<'_, '_> {
         let put_index = self.put_count;
         self.put_count += 1;
         let (key, existing) = self.get_object(name)?;
+        // The target belongs to the name, so it outlives an overwrite.
+        let target = existing.as_ref().and_then(ObjectRow::target);
         match existing {
             Some(_) if if_absent => {
                 self.receipt.skipped_puts.push(put_index);
@@ -236,8 +246,9 @@ impl GroupEditor<'_, '_> {
             None => {}
         }
         self.record.object_count += 1;
+        self.record.overrides.add_object(kind, target);
         let payloads = self.add_payloads(kind, payloads)?;
-        self.writer.put(&key, &ObjectRow::Value { kind, metadata, payloads });
+        self.writer.put(&key, &ObjectRow::Value { kind, metadata, payloads, target });
         Ok(Ok(()))
     }
 
@@ -258,8 +269,15 @@ impl GroupEditor<'_, '_> {
             }
             None => {
                 self.record.object_count += 1;
+                self.record.overrides.add_object(ObjectKind::Trace, None);
                 let append_index = self.receipt.first_offsets.len() as u64;
-                TraceRow { id: TraceId { version, append_index }, version, length: 0, size: 0 }
+                TraceRow {
+                    id: TraceId { version, append_index },
+                    version,
+                    length: 0,
+                    size: 0,
+                    target: None,
+                }
             }
         };
         self.receipt.first_offsets.push(trace.length);

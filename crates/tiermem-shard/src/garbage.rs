@@ -11,9 +11,9 @@ use tiermem_storage::{Result, StorageError};
 
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::request::Execution;
-use crate::rows::{ChunkRow, Garbage, GarbageKind, NamespaceRow, TraceId, get_row};
+use crate::rows::{ChunkRow, Garbage, GarbageKind, IndexEntries, NamespaceRow, TraceId, get_row};
 use crate::writer::Writer;
-use crate::{GroupRecord, PayloadRecord, Receipt, RequestKey, Usage, WriteOutcome};
+use crate::{GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, Usage, WriteOutcome};
 
 /// The number of rows of deleted traces, groups and namespaces that a write removes itself.
 pub(crate) const INLINE_ROW_BUDGET: usize = 128;
@@ -23,15 +23,16 @@ const COLLECTION_ROW_BUDGET: usize = 1024;
 const COLLECTION_REQUEST_BUDGET: usize = 4096;
 
 impl Writer<'_> {
-    /// Counts the new group with `created_version` in the shard and in its namespace.
-    pub fn register_group(&mut self, group: &GroupKey, created_version: u64) -> Result<()> {
+    /// Counts the new group with `created_version` in the shard and in its namespace, and returns
+    /// the overrides of the namespace.
+    pub fn register_group(&mut self, group: &GroupKey, created_version: u64) -> Result<Overrides> {
         let key = keys::encode_namespace(group.as_bytes());
         let mut namespace =
-            get_row(&self.rows, &key)?.unwrap_or(NamespaceRow { created_version, group_count: 0 });
+            get_row(&self.rows, &key)?.unwrap_or(NamespaceRow::new(created_version));
         namespace.group_count += 1;
         self.shard.group_count += 1;
         self.put(&key, &namespace);
-        Ok(())
+        Ok(namespace.overrides)
     }
 
     /// Deletes a live group.
@@ -42,17 +43,19 @@ impl Writer<'_> {
         })?;
         namespace.group_count -= 1;
         self.shard.group_count -= 1;
-        match namespace.group_count {
-            0 => self.delete(&key),
-            _ => self.put(&key, &namespace),
-        }
+        self.put_namespace(&key, &namespace);
         self.discard_group(group, record)
     }
 
     /// Removes a group that neither the shard nor its namespace counts any more.
     pub fn discard_group(&mut self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
         self.delete(&keys::encode_group(Table::Groups, group));
-        self.delete_due_time(group, record.placement.due_time);
+        self.update_indexes(
+            group,
+            record.created_version,
+            record.get_index_entries(),
+            IndexEntries::NONE,
+        );
         for (table, kind) in [
             (Table::Payloads, GarbageKind::GroupPayloads),
             (Table::Objects, GarbageKind::GroupRows),
@@ -107,7 +110,7 @@ impl Writer<'_> {
     }
 
     /// Collects `garbage` within the budget and queues the remainder.
-    fn discard(&mut self, mut garbage: Garbage) -> Result<Usage> {
+    pub fn discard(&mut self, mut garbage: Garbage) -> Result<Usage> {
         let mut freed = Usage::default();
         if !self.collect_rows(&mut garbage, &mut freed)? {
             self.put(&keys::encode_garbage(self.collector.queue_tail), &garbage);
@@ -136,6 +139,9 @@ impl Writer<'_> {
                 GarbageKind::Trace { group, .. } => {
                     self.delete(&key);
                     *freed += self.remove_chunk_payloads(group, &codec::decode(&value)?)?;
+                }
+                GarbageKind::StaleOverrides { time } => {
+                    self.refresh_group(&KeyReader::new(&key).read_group()?, *time)?;
                 }
                 GarbageKind::Namespace => {
                     let group = KeyReader::new(&key).read_group()?;
@@ -174,6 +180,7 @@ impl Writer<'_> {
         self.shard.request_floor_us = self.shard.request_floor_us.max(request_floor_us);
         self.collect_requests()?;
         self.advance_due_cursor()?;
+        self.advance_expiry_cursor()?;
         self.row_budget = COLLECTION_ROW_BUDGET;
         while self.row_budget > 0 && self.collector.queue_head < self.collector.queue_tail {
             let sequence = self.collector.queue_head;

@@ -13,6 +13,8 @@
 //! | `Requests` | issue time, nonce | `Result<Receipt, Error>` |
 //! | `Namespaces` | tenant, namespace | `NamespaceRow` |
 //! | `Garbage` | sequence number | `Garbage` |
+//! | `ExpiryTimes` | expiry time, group | `created_version` |
+//! | `DramGroups` | group that needs DRAM at every idle time | `created_version` |
 //!
 //! The rows of a group carry its full key, so a key range of groups is one row range in each
 //! table. They also carry a version, so the rows of a deleted group never mix with those of its
@@ -48,6 +50,8 @@ pub(crate) enum Table {
     Requests = 9,
     Namespaces = 10,
     Garbage = 11,
+    ExpiryTimes = 12,
+    DramGroups = 13,
 }
 
 /// A row key or a prefix of one.
@@ -182,8 +186,9 @@ pub(crate) fn encode_payload(group: &GroupKey, slot: Slot) -> Key {
         .with_integer(slot.ordinal.into())
 }
 
-pub(crate) fn encode_due_time(due_time: AgingTime, group: &GroupKey) -> Key {
-    Key::new(Table::DueTimes).with_integer(due_time.0).with_bytes(group.as_bytes())
+/// The key in `Table::DueTimes` or `Table::ExpiryTimes`.
+pub(crate) fn encode_time(table: Table, time: AgingTime, group: &GroupKey) -> Key {
+    Key::new(table).with_integer(time.0).with_bytes(group.as_bytes())
 }
 
 /// Keeps the order of [`FileId`].

@@ -17,14 +17,17 @@
 mod command;
 mod commit;
 mod copies;
+mod expiry;
 mod files;
 mod garbage;
 mod keys;
 mod migration;
+mod overrides;
 pub mod query;
 mod read;
 mod record;
 mod request;
+mod requirement;
 mod rows;
 mod verify;
 mod writer;
@@ -33,6 +36,7 @@ pub use command::*;
 pub use copies::LOCAL_COPY_COUNT;
 pub use files::is_pack_released;
 pub use record::*;
+pub use requirement::*;
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
 pub use verify::{Audit, list_live_payloads, verify_invariants};
@@ -103,6 +107,9 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::FinishSegmentCheck { node, boot, damaged } => {
             writer.finish_segment_check(node, boot, damaged)?;
         }
+        Command::SetOverrides(change) => return writer.set_overrides(change).map(Outcome::Write),
+        Command::SetKindTargets { targets, time } => writer.set_kind_targets(targets, time)?,
+        Command::Expire { groups, time } => writer.expire_groups(&groups, time)?,
         Command::SetExcludedHolders(nodes) => writer.shard.excluded_holders = nodes,
         Command::SetPolicyFingerprint(fingerprint) => writer.shard.policy_fingerprint = fingerprint,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,

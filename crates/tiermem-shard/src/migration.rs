@@ -9,8 +9,8 @@ use tiermem_storage::Result;
 use crate::copies::{LOCAL_COPY_COUNT, is_confirmed, is_reachable, measure_redundancy};
 use crate::writer::Writer;
 use crate::{
-    Cutover, GroupRecord, GroupRelocation, LocationChange, PayloadRecord, Placement, Relocate,
-    RelocateError, Schedule, Slot, keys, query,
+    Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, PayloadRecord, Placement,
+    Relocate, RelocateError, Schedule, Slot, keys, query,
 };
 
 impl Placement {
@@ -30,8 +30,12 @@ impl GroupRecord {
         }
         let is_unchanged = schedule.observed_version == self.version
             && schedule.observed_access_time == self.placement.last_access_time;
-        self.placement.due_time =
-            if is_unchanged { schedule.due_time } else { schedule.due_time_if_changed };
+        let due_time = if is_unchanged { schedule.due_time } else { schedule.due_time_if_changed };
+        self.placement.due_time = match schedule.observed_requirement == self.placement.requirement
+        {
+            true => due_time,
+            false => due_time.min(self.placement.due_time),
+        };
         self.placement.history = schedule.history.clone();
     }
 
@@ -44,6 +48,10 @@ impl GroupRecord {
         }
         let hold_time = cutover.hold_time.filter(|time| *time >= placement.last_access_time);
         placement.hold_time = placement.hold_time.max(hold_time);
+        // A pin that overtook an explicit move ends its hold.
+        if placement.tier == DurableTier::Archive && placement.requirement.has_local_pin {
+            placement.hold_time = None;
+        }
         self.schedule(&cutover.schedule);
     }
 }
@@ -124,11 +132,11 @@ impl Writer<'_> {
             }
             self.put(&keys::encode_payload(group, slot), &new);
         }
-        let indexed_time = record.placement.due_time;
+        let indexed = record.get_index_entries();
         if let Some(cutover) = cutover {
             record.cut_over(cutover);
         }
-        self.put_group(group, &record, indexed_time);
+        self.put_group(group, &record, indexed);
         Ok(Ok(()))
     }
 

@@ -6,10 +6,10 @@ use tiermem_storage::index::{IndexRead, Rows};
 
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 pub use crate::read::{ReadPlan, Slice, plan_read};
-use crate::rows::{self, NamespaceRow, get_row, get_shard_row};
+use crate::rows::{self, Collector, NamespaceRow, ObjectRow, get_row, get_shard_row};
 use crate::{
-    FileRecord, GroupRecord, PayloadRecord, Receipt, RequestKey, SegmentFence, ShardRecord, Slot,
-    WriteOutcome,
+    FileRecord, GroupRecord, OverrideAddress, Overrides, PayloadRecord, Receipt, RequestKey,
+    SegmentFence, ShardRecord, Slot, WriteOutcome,
 };
 
 /// The number of groups of a deleted namespace after which a listing returns a short page.
@@ -117,9 +117,72 @@ pub fn list_due_groups(
     limit: usize,
 ) -> Result<Vec<(AgingTime, GroupKey)>> {
     let collector = get_shard_row(index)?.collector;
-    let after = after.map(|(due_time, group)| keys::encode_due_time(*due_time, group));
+    let after = after.map(|(due_time, group)| keys::encode_time(Table::DueTimes, *due_time, group));
     let end = Key::new(Table::DueTimes).with_integer(now.0).into_prefix_range().end;
     let range = collector.select_due_times().starting_after(after).ending_before(end);
+    list_time_entries(index, &collector, &range, limit)
+}
+
+/// Reads up to `limit` groups whose TTL has ended before `now`, with their expiry times.
+pub fn list_expired_groups(
+    index: &dyn IndexRead,
+    now: AgingTime,
+    limit: usize,
+) -> Result<Vec<(AgingTime, GroupKey)>> {
+    let collector = get_shard_row(index)?.collector;
+    if collector.expiry_cursor >= now {
+        return Ok(Vec::new());
+    }
+    let end = Key::new(Table::ExpiryTimes).with_integer(now.0);
+    list_time_entries(index, &collector, &collector.select_expiry_times().ending_before(end), limit)
+}
+
+/// Reads up to `limit` groups above `after` that need DRAM at every idle time, in key order.
+pub fn list_dram_groups(
+    index: &dyn IndexRead,
+    after: Option<&GroupKey>,
+    limit: usize,
+) -> Result<Vec<GroupKey>> {
+    let collector = get_shard_row(index)?.collector;
+    let after = after.map(|group| keys::encode_group(Table::DramGroups, group));
+    let rows = RowRange::of_table(Table::DramGroups).starting_after(after).scan(index);
+    let groups = rows.map(|row| {
+        let (key, value) = row?;
+        let group = KeyReader::new(&key).read_group()?;
+        Ok((!collector.is_hidden(index, &group, codec::decode(&value)?)?).then_some(group))
+    });
+    groups.filter_map(Result::transpose).take(limit).collect()
+}
+
+/// Reads what is set at exactly `address`; `None` if its group or object is absent.
+pub fn get_overrides(
+    index: &dyn IndexRead,
+    address: &OverrideAddress,
+) -> Result<Option<Overrides>> {
+    match address {
+        OverrideAddress::Namespace { .. } => {
+            let key = keys::encode_namespace(&address.encode_prefix());
+            let row: Option<NamespaceRow> = get_row(index, &key)?;
+            Ok(Some(row.map(|row| row.overrides).unwrap_or_default()))
+        }
+        OverrideAddress::Group(group) => {
+            Ok(get_group(index, group)?.map(|record| record.overrides.own))
+        }
+        OverrideAddress::Object(group, name) => {
+            let Some(record) = get_group(index, group)? else { return Ok(None) };
+            let key = keys::encode_object(group, record.created_version, name);
+            let row: Option<ObjectRow> = get_row(index, &key)?;
+            Ok(row.map(|row| Overrides { target: row.target(), ttl: None }))
+        }
+    }
+}
+
+fn list_time_entries(
+    index: &dyn IndexRead,
+    collector: &Collector,
+    range: &RowRange,
+    limit: usize,
+) -> Result<Vec<(AgingTime, GroupKey)>> {
     let groups = range.scan(index).map(|row| {
         let (key, value) = row?;
         let mut reader = KeyReader::new(&key);
@@ -194,7 +257,9 @@ pub fn list_namespaces(
 ) -> Result<api::NamePage> {
     let cursor = keys::encode_namespace(&GroupKey::encode_prefix(tenant, cursor, ""));
     let range = keys::select_namespaces(tenant, prefix).starting_after(Some(cursor));
-    collect_names(range.scan(index), limit, |_| Ok(true))
+    collect_names(range.scan(index), limit, |value| {
+        Ok(codec::decode::<NamespaceRow>(value)?.group_count > 0)
+    })
 }
 
 /// Builds a page of the names of those `rows` whose value passes `is_live`.

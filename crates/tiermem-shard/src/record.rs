@@ -6,6 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingTime, BootId, Epoch, KeyRange, Kind, Location, NodeId, PayloadId};
 
+use crate::{GroupOverrides, KindTargets, Requirement};
+
 /// The position of a payload in the version log of its group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Slot {
@@ -110,6 +112,8 @@ pub struct Placement {
     pub due_time: AgingTime,
     /// The number of cutovers that changed `tier`.
     pub move_count: u32,
+    /// What the overrides of the group demand.
+    pub requirement: Requirement,
     /// State of the placement loop, which the shard stores without interpreting it.
     pub history: Bytes,
 }
@@ -129,6 +133,10 @@ pub struct GroupRecord {
     pub usage: Usage,
     /// Where it is.
     pub placement: Placement,
+    /// The latest time of any of its commits. A TTL counts from it.
+    pub commit_time: AgingTime,
+    /// The inputs of `placement.requirement`, and the TTL.
+    pub overrides: GroupOverrides,
 }
 
 /// The references of this shard to one file. The row of a segment is removed with its last
@@ -183,4 +191,6 @@ pub struct ShardRecord {
     pub excluded_holders: BTreeSet<NodeId>,
     /// Identifies the policy with which all due times were computed.
     pub policy_fingerprint: u64,
+    /// The targets of the object kinds.
+    pub kind_targets: KindTargets,
 }

@@ -7,7 +7,7 @@ use tiermem_proto::{AgingTime, GroupKey, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
 
 use crate::keys::{self, Key, RowRange, Table};
-use crate::{GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot};
+use crate::{GroupRecord, ObjectKind, Overrides, PayloadRecord, ShardRecord, Slot, Target};
 
 /// The version of the layout and encoding of all rows. It is the first byte of the shard row.
 pub const FORMAT_VERSION: u8 = 1;
@@ -33,14 +33,46 @@ pub(crate) struct Collector {
     pub request_cursor_us: u64,
     /// No entry of the due-time index has a lower time.
     pub due_cursor: AgingTime,
+    /// No entry of the expiry index has a lower time.
+    pub expiry_cursor: AgingTime,
 }
 
-/// A namespace with at least one live group in this shard.
+/// A namespace with at least one live group in this shard, or with overrides.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NamespaceRow {
     /// Groups that were created earlier belong to a deleted predecessor.
     pub created_version: u64,
     pub group_count: u64,
+    pub overrides: Overrides,
+}
+
+impl NamespaceRow {
+    pub fn new(created_version: u64) -> Self {
+        Self { created_version, group_count: 0, overrides: Overrides::default() }
+    }
+}
+
+/// The entries of a group in the secondary indexes. [`AgingTime::NEVER`] has no entry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IndexEntries {
+    pub due_time: AgingTime,
+    pub expiry_time: AgingTime,
+    pub needs_dram: bool,
+}
+
+impl IndexEntries {
+    pub const NONE: Self =
+        Self { due_time: AgingTime::NEVER, expiry_time: AgingTime::NEVER, needs_dram: false };
+}
+
+impl GroupRecord {
+    pub(crate) fn get_index_entries(&self) -> IndexEntries {
+        IndexEntries {
+            due_time: self.placement.due_time,
+            expiry_time: self.get_expiry_time(),
+            needs_dram: self.placement.requirement.needs_dram(),
+        }
+    }
 }
 
 /// Identifies a trace within its group, also against a deleted trace of the same name.
@@ -86,6 +118,7 @@ pub(crate) enum ObjectRow {
         kind: ObjectKind,
         metadata: BTreeMap<String, String>,
         payloads: PayloadRun,
+        target: Option<Target>,
     },
     Trace(TraceRow),
 }
@@ -98,9 +131,20 @@ pub(crate) struct TraceRow {
     pub length: u64,
     /// The total size of the records.
     pub size: u64,
+    pub target: Option<Target>,
 }
 
 impl ObjectRow {
+    pub fn target(&self) -> Option<Target> {
+        let (Self::Value { target, .. } | Self::Trace(TraceRow { target, .. })) = self;
+        *target
+    }
+
+    pub fn set_target(&mut self, new_target: Option<Target>) {
+        let (Self::Value { target, .. } | Self::Trace(TraceRow { target, .. })) = self;
+        *target = new_target;
+    }
+
     pub fn kind(&self) -> ObjectKind {
         match self {
             Self::Value { kind, .. } => *kind,
@@ -130,7 +174,7 @@ pub(crate) struct ChunkRow {
     pub payloads: PayloadRun,
 }
 
-/// Rows that await removal. The start of `rows` advances with each collected row.
+/// Rows that await removal or a refresh. The start of `rows` advances with each collected row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Garbage {
     pub kind: GarbageKind,
@@ -147,6 +191,8 @@ pub(crate) enum GarbageKind {
     Trace { group: GroupKey, created_version: u64 },
     /// The group rows of a deleted namespace, mixed with those of its successor.
     Namespace,
+    /// Live group rows that must adopt changed overrides, and then become due at `time`.
+    StaleOverrides { time: AgingTime },
 }
 
 pub(crate) fn get_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &Key) -> Result<Option<T>> {
@@ -193,6 +239,12 @@ impl Collector {
     pub fn select_due_times(&self) -> RowRange {
         let start = Key::new(Table::DueTimes).with_integer(self.due_cursor.0);
         RowRange::of_table(Table::DueTimes).starting_at(start)
+    }
+
+    /// The entries of the expiry index.
+    pub fn select_expiry_times(&self) -> RowRange {
+        let start = Key::new(Table::ExpiryTimes).with_integer(self.expiry_cursor.0);
+        RowRange::of_table(Table::ExpiryTimes).starting_at(start)
     }
 
     /// The request results that are stored, but below `floor_us`.

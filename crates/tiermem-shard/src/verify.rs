@@ -9,7 +9,10 @@ use tiermem_storage::{Result, StorageError, index::IndexRead};
 use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders, is_reachable, measure_redundancy};
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, ChunkRow, Garbage, GarbageKind, NamespaceRow, ObjectRow, ShardRow};
-use crate::{FileRecord, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, Usage, query};
+use crate::{
+    FileRecord, GroupOverrides, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, Usage,
+    query,
+};
 
 /// Counts of the payloads of a consistent shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,6 +52,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
     for (group, record) in &groups {
         let contents = read_contents(index, group, record)?;
         verify_group(index, shard, group, record, &contents)?;
+        verify_overrides(index, shard, group, record, &contents, has_garbage)?;
         object_count += contents.object_count;
         chunk_count += contents.chunk_count;
         for payload in contents.payloads.values() {
@@ -91,6 +95,8 @@ struct Contents {
     object_count: u64,
     chunk_count: u64,
     logical_bytes: u64,
+    /// Only the object counts are set.
+    overrides: GroupOverrides,
     payloads: BTreeMap<Slot, PayloadRecord>,
 }
 
@@ -108,6 +114,7 @@ fn read_contents(
             format_args!("the version of {object:?} is outside those of {record:?}"),
         )?;
         contents.object_count += 1;
+        contents.overrides.add_object(object.kind(), object.target());
         contents.logical_bytes += object.size();
         let trace = match object {
             ObjectRow::Value { kind, payloads, .. } => {
@@ -170,7 +177,29 @@ fn verify_group(
     )
 }
 
-/// Checks the group count, the namespace table and the due-time index.
+/// Checks the object counts and, unless a refresh may be queued, what is derived from overrides.
+fn verify_overrides(
+    index: &dyn IndexRead,
+    shard: &ShardRecord,
+    group: &GroupKey,
+    record: &GroupRecord,
+    contents: &Contents,
+    has_garbage: bool,
+) -> Result<()> {
+    let GroupOverrides { own, mut inherited, .. } = record.overrides;
+    if !has_garbage {
+        let key = keys::encode_namespace(group.as_bytes());
+        let namespace: Option<NamespaceRow> = rows::get_row(index, &key)?;
+        inherited = namespace.map(|row| row.overrides).unwrap_or_default();
+        let expected = record.overrides.resolve_requirement(&shard.kind_targets);
+        let quantity = format_args!("the requirement of {group:?}");
+        check_equal(quantity, record.placement.requirement, expected)?;
+    }
+    let expected = GroupOverrides { own, inherited, ..contents.overrides.clone() };
+    check_equal(format_args!("the overrides of {group:?}"), &record.overrides, &expected)
+}
+
+/// Checks the group count, the namespace table and the secondary indexes.
 fn verify_group_indexes(
     index: &dyn IndexRead,
     shard: &ShardRecord,
@@ -180,21 +209,29 @@ fn verify_group_indexes(
     let (mut stored_counts, mut group_counts) = (BTreeMap::new(), BTreeMap::new());
     for row in RowRange::of_table(Table::Namespaces).scan(index) {
         let (key, value) = row?;
-        stored_counts.insert(Key::from(&key), codec::decode::<NamespaceRow>(&value)?.group_count);
+        let row: NamespaceRow = codec::decode(&value)?;
+        if row.group_count > 0 || row.overrides == Default::default() {
+            stored_counts.insert(Key::from(&key), row.group_count);
+        }
     }
     for (group, _) in groups {
         *group_counts.entry(keys::encode_namespace(group.as_bytes())).or_default() += 1;
     }
     check_equal("the namespace table", stored_counts, group_counts)?;
 
-    let mut due_times: Vec<_> = groups
-        .iter()
-        .map(|(group, record)| (record.placement.due_time, group.clone()))
-        .filter(|(due_time, _)| *due_time != AgingTime::NEVER)
-        .collect();
-    due_times.sort();
+    let list_times = |get_time: fn(&GroupRecord) -> AgingTime| {
+        let entries = groups.iter().map(|(group, record)| (get_time(record), group.clone()));
+        let mut entries: Vec<_> = entries.filter(|(time, _)| *time != AgingTime::NEVER).collect();
+        entries.sort();
+        entries
+    };
     let stored = query::list_due_groups(index, None, AgingTime::NEVER, usize::MAX)?;
-    check_equal("the due-time index", stored, due_times)
+    check_equal("the due-time index", stored, list_times(|record| record.placement.due_time))?;
+    let stored = query::list_expired_groups(index, AgingTime::NEVER, usize::MAX)?;
+    check_equal("the expiry index", stored, list_times(GroupRecord::get_expiry_time))?;
+    let in_dram = groups.iter().filter(|(_, record)| record.placement.requirement.needs_dram());
+    let stored = query::list_dram_groups(index, None, usize::MAX)?;
+    check_equal("the DRAM index", stored, in_dram.map(|(group, _)| group.clone()).collect())
 }
 
 /// Checks all payload rows against the file rows, and returns their number.

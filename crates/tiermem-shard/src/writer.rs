@@ -12,8 +12,8 @@ use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Transaction, WriteBatch};
 
 use crate::files::CachedFile;
-use crate::keys::{self, Key, KeyReader, Table};
-use crate::rows::{self, Collector, FORMAT_VERSION, ShardRow};
+use crate::keys::{self, Key, KeyReader, RowRange, Table};
+use crate::rows::{self, Collector, FORMAT_VERSION, IndexEntries, NamespaceRow, ShardRow};
 use crate::{GroupRecord, ShardRecord};
 
 pub(crate) struct Writer<'a> {
@@ -86,34 +86,69 @@ impl<'a> Writer<'a> {
         Ok((!is_hidden).then_some(record))
     }
 
-    /// Writes a group, which has the entry `indexed_time` in the due-time index.
-    /// [`AgingTime::NEVER`] has no entry.
-    pub fn put_group(&mut self, group: &GroupKey, record: &GroupRecord, indexed_time: AgingTime) {
-        let due_time = record.placement.due_time;
-        if due_time != indexed_time {
-            self.delete_due_time(group, indexed_time);
-            if due_time != AgingTime::NEVER {
-                self.put(&keys::encode_due_time(due_time, group), &record.created_version);
-                self.collector.due_cursor = self.collector.due_cursor.min(due_time);
-            }
-        }
+    /// Writes a group, which has the entries `indexed` in the secondary indexes.
+    pub fn put_group(&mut self, group: &GroupKey, record: &GroupRecord, indexed: IndexEntries) {
+        self.update_indexes(group, record.created_version, indexed, record.get_index_entries());
         self.put(&keys::encode_group(Table::Groups, group), record);
     }
 
-    pub fn delete_due_time(&mut self, group: &GroupKey, indexed_time: AgingTime) {
-        if indexed_time != AgingTime::NEVER {
-            self.delete(&keys::encode_due_time(indexed_time, group));
+    /// Replaces the `old` entries of a group with the `new` ones.
+    pub fn update_indexes(
+        &mut self,
+        group: &GroupKey,
+        created_version: u64,
+        old: IndexEntries,
+        new: IndexEntries,
+    ) {
+        for (table, old_time, new_time) in [
+            (Table::DueTimes, old.due_time, new.due_time),
+            (Table::ExpiryTimes, old.expiry_time, new.expiry_time),
+        ] {
+            if old_time != new_time && old_time != AgingTime::NEVER {
+                self.delete(&keys::encode_time(table, old_time, group));
+            }
+            if old_time != new_time && new_time != AgingTime::NEVER {
+                self.put(&keys::encode_time(table, new_time, group), &created_version);
+            }
+        }
+        self.collector.due_cursor = self.collector.due_cursor.min(new.due_time);
+        self.collector.expiry_cursor = self.collector.expiry_cursor.min(new.expiry_time);
+        match (old.needs_dram, new.needs_dram) {
+            (false, true) => {
+                self.put(&keys::encode_group(Table::DramGroups, group), &created_version)
+            }
+            (true, false) => self.delete(&keys::encode_group(Table::DramGroups, group)),
+            _ => {}
+        }
+    }
+
+    /// Writes a namespace row, or removes one that has neither groups nor overrides.
+    pub fn put_namespace(&mut self, key: &Key, row: &NamespaceRow) {
+        if *row == NamespaceRow::new(row.created_version) {
+            self.delete(key);
+        } else {
+            self.put(key, row);
         }
     }
 
     /// Moves the cursor of the due-time index past the tombstones at its start.
     pub fn advance_due_cursor(&mut self) -> Result<()> {
-        let rows = self.read_rows(&self.collector.select_due_times(), 1)?;
-        self.collector.due_cursor = match rows.first() {
+        self.collector.due_cursor = self.find_first_time(&self.collector.select_due_times())?;
+        Ok(())
+    }
+
+    /// As [`Self::advance_due_cursor`], for the expiry index.
+    pub fn advance_expiry_cursor(&mut self) -> Result<()> {
+        self.collector.expiry_cursor =
+            self.find_first_time(&self.collector.select_expiry_times())?;
+        Ok(())
+    }
+
+    fn find_first_time(&self, entries: &RowRange) -> Result<AgingTime> {
+        Ok(match self.read_rows(entries, 1)?.first() {
             Some((key, _)) => AgingTime(KeyReader::new(key).read_integer()?),
             None => AgingTime::NEVER,
-        };
-        Ok(())
+        })
     }
 
     /// Changes a live group. An absent one is skipped.
@@ -126,7 +161,7 @@ impl<'a> Writer<'a> {
         let mut record = stored.clone();
         update(&mut record);
         if record != stored {
-            self.put_group(group, &record, stored.placement.due_time);
+            self.put_group(group, &record, stored.get_index_entries());
         }
         Ok(())
     }

@@ -12,6 +12,7 @@
 
 mod group;
 mod history;
+mod pins;
 #[cfg(test)]
 mod tests;
 
@@ -45,6 +46,7 @@ pub struct DramTier {
     history: Mutex<MoveHistory>,
     history_bytes: AtomicU64,
     used_bytes: AtomicU64,
+    reserved_bytes: AtomicU64,
     evicted_bytes: AtomicU64,
     use_count: AtomicU64,
     latest_time: AtomicU64,
@@ -78,6 +80,7 @@ impl DramTier {
             history: Mutex::new(MoveHistory::new(capacity_bytes / HISTORY_SHARE_DIVISOR)),
             history_bytes: AtomicU64::new(0),
             used_bytes: AtomicU64::new(0),
+            reserved_bytes: AtomicU64::new(0),
             evicted_bytes: AtomicU64::new(0),
             use_count: AtomicU64::new(1),
             latest_time: AtomicU64::new(0),
@@ -315,6 +318,7 @@ impl DramTier {
             state.probation_bytes -= group.charged_bytes;
         }
         self.used_bytes.fetch_sub(group.charged_bytes, Relaxed);
+        self.reserved_bytes.fetch_sub(group.reserved_bytes, Relaxed);
         self.evicted_bytes.fetch_add(group.payload_bytes, Relaxed);
         if group.is_resident {
             self.record_move(stored_key);

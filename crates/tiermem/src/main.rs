@@ -70,6 +70,8 @@ enum Command {
     Explain(data::ExplainArguments),
     /// Start to promote a group, or the most recently used groups of a namespace
     Prefetch(data::PrefetchArguments),
+    /// Set or print the latency target, pin and TTL of a namespace, a group or an object
+    Override(data::OverrideArguments),
 }
 
 #[derive(Subcommand)]
@@ -120,6 +122,7 @@ impl Command {
             Self::Move(arguments) => arguments.run().await,
             Self::Explain(arguments) => arguments.run().await,
             Self::Prefetch(arguments) => arguments.run().await,
+            Self::Override(arguments) => arguments.run().await,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tiermem_config::{Config, PolicyConfig};
+use tiermem_config::{Config, KindTargets, PolicyConfig};
 
 pub const MINUTE: Duration = Duration::from_secs(60);
 pub const DAY: Duration = Duration::from_secs(86_400);
@@ -13,6 +13,7 @@ const POLICY: PolicyConfig = PolicyConfig {
     upload_delay: MINUTE.saturating_mul(3),
     recall_window: MINUTE.saturating_mul(5),
     time_scale: 0.0,
+    targets: KindTargets { state: None, vector: None, blob: None, trace: None },
 };
 /// The periods, as multiples of a threshold.
 const PERIOD_FACTORS: [f64; 6] = [0.5, 0.8, 1.0, 1.25, 1.6, 2.5];

@@ -260,6 +260,20 @@ impl Memory for MockNode {
         Err(Status::unimplemented("Prefetch"))
     }
 
+    async fn set_overrides(
+        &self,
+        _: Request<tiermem_client::api::SetOverridesRequest>,
+    ) -> Reply<tiermem_client::api::SetOverridesResponse> {
+        Err(Status::unimplemented("SetOverrides"))
+    }
+
+    async fn get_overrides(
+        &self,
+        _: Request<tiermem_client::api::GetOverridesRequest>,
+    ) -> Reply<tiermem_client::api::Overrides> {
+        Err(Status::unimplemented("GetOverrides"))
+    }
+
     async fn r#move(&self, _: Request<MoveRequest>) -> Reply<MoveResponse> {
         Err(Status::unimplemented("Move"))
     }

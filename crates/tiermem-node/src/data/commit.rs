@@ -50,7 +50,7 @@ pub(super) fn resolve_request_id(node: &Node, id: Option<api::RequestId>) -> api
 
 /// An ID counts for the encoded key `target` alone. Reused for another group, it would otherwise
 /// acknowledge a write that was never applied.
-fn convert_request_id(id: api::RequestId, target: &[u8]) -> RequestKey {
+pub(super) fn convert_request_id(id: api::RequestId, target: &[u8]) -> RequestKey {
     let nonce = (u128::from(id.nonce_high) << 64) | u128::from(id.nonce_low);
     let nonce = nonce ^ xxhash_rust::xxh3::xxh3_128(target);
     RequestKey { issue_time_us: id.issue_time_us, nonce: nonce.to_be_bytes() }
@@ -65,14 +65,12 @@ fn convert_receipt(receipt: Receipt) -> api::CommitResponse {
 pub(super) fn resolve_failure(
     node: &Node,
     shard: &Shard,
-    group: &GroupKey,
+    target: &[u8],
     request: api::RequestId,
     error: Error,
 ) -> Result<api::CommitResponse> {
-    let result = query::get_request_result(
-        &shard.take_snapshot().rows,
-        convert_request_id(request, group.as_bytes()),
-    );
+    let result =
+        query::get_request_result(&shard.take_snapshot().rows, convert_request_id(request, target));
     match node.check_index(result)? {
         Some(WriteOutcome::Duplicate(receipt)) => Ok(convert_receipt(receipt)),
         Some(WriteOutcome::Refused(recorded)) => Err(recorded),
@@ -80,7 +78,7 @@ pub(super) fn resolve_failure(
     }
 }
 
-async fn propose_write(
+pub(super) async fn propose_write(
     node: &Node,
     shard: &Shard,
     request: api::RequestId,

@@ -3,6 +3,7 @@
 mod commit;
 mod fetch;
 mod group;
+mod overrides;
 mod pins;
 mod read;
 mod replicate;
@@ -13,6 +14,7 @@ pub(crate) use group::{
     create_absent_group_error, describe_group, explain, list_groups, list_namespaces, move_group,
     prefetch, stat,
 };
+pub(crate) use overrides::{get_overrides, set_overrides};
 pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;
 pub(crate) use read::{read_inline, read_stream};

@@ -147,7 +147,13 @@ impl CommitUpload {
         let request = commit::resolve_request_id(&self.node, self.header.request_id);
         reach_failpoint(self.node.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
-            return commit::resolve_failure(&self.node, &self.shard, &self.group, request, error);
+            return commit::resolve_failure(
+                &self.node,
+                &self.shard,
+                self.group.as_bytes(),
+                request,
+                error,
+            );
         }
         let Self { node, shard, group, header, values, cached, pin: _pin, .. } = self;
         reach_failpoint(node.id, "Commit.after_copies").await;

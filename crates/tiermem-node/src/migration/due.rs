@@ -81,6 +81,10 @@ impl Engine {
                 continue;
             }
             let Some(record) = self.get_group(&view.rows, &group)? else { continue };
+            let placement = &record.placement;
+            if !placement.requirement.allows_dram() && placement.hold_time.is_none() {
+                self.node.dram.evict_group(&group);
+            }
             let decision = evaluate_group(&view.rows, &group, &record, &view.get_context());
             match self.node.check_index(decision)? {
                 Decision::Wait(schedule) => schedules.push(schedule),

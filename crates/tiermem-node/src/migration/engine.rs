@@ -16,6 +16,7 @@ use tiermem_storage::index::Keyspace;
 use tokio::time::Instant;
 
 use super::attempt::Claims;
+use super::dram_targets::LoadedVersions;
 use super::queue::GroupQueue;
 use super::touches::Touches;
 use crate::node::Node;
@@ -89,6 +90,8 @@ pub(super) struct Engine {
     pub evacuations: GroupQueue<BTreeSet<FileId>>,
     /// Groups whose warm copy a repair may have dropped.
     pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
+    /// Locked while reservations of DRAM are checked or changed.
+    pub dram_targets: tokio::sync::Mutex<LoadedVersions>,
     /// When the archive is listed next, to find packs without a row.
     pub sweep_time: Mutex<Instant>,
     /// The damaged files, and when they were listed.
@@ -114,6 +117,7 @@ impl Engine {
             dram_promotions: GroupQueue::default(),
             evacuations: GroupQueue::default(),
             repaired_groups: Mutex::default(),
+            dram_targets: tokio::sync::Mutex::default(),
             sweep_time: Mutex::new(Instant::now() + super::packs::ORPHAN_SWEEP_DELAY),
             damaged_files: Mutex::new((BTreeSet::new(), Instant::now())),
         }

@@ -27,6 +27,8 @@ impl Leadership {
             delay_us: compute_delay_us(*time),
         });
         let (reason, description) = explanation.reason.describe();
+        let fastest = record.placement.requirement.fastest;
+        let expiry_time = Some(record.get_expiry_time()).filter(|time| *time != AgingTime::NEVER);
         let dram_bytes = node.dram.count_payload_bytes(group);
         Ok(api::ExplainResponse {
             stat: Some(describe_group(node, group, &record, access_time)),
@@ -39,6 +41,9 @@ impl Leadership {
             )),
             moves: moves.collect(),
             upload_delay_us: explanation.upload_time.map(compute_delay_us),
+            target: fastest.map(|(target, _)| target.into()),
+            target_scope: fastest.map_or("", |(_, scope)| scope.get_name()).into(),
+            expiry_delay_us: expiry_time.map(compute_delay_us),
         })
     }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiermem_config::PlacementTarget;
 use tiermem_control::NodeState;
 use tiermem_placement::ArchiveLatencyFilter;
 use tiermem_proto::{Epoch, NodeId, Result};
-use tiermem_shard::{Command, ShardRecord, query};
+use tiermem_shard::{Command, KindTargets, ShardRecord, Target, query};
 use tokio::time::Instant;
 
 use super::engine::{Engine, TICK};
@@ -16,6 +17,17 @@ use super::engine::{Engine, TICK};
 const REQUEST_FLOOR_STEP_US: u64 = 1_000_000;
 /// The pause between two entries that collect garbage, which leaves the log to commits.
 const COLLECTION_DELAY: Duration = Duration::from_millis(2);
+
+fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
+    [targets.state, targets.vector, targets.blob, targets.trace].map(|target| {
+        Some(match target? {
+            PlacementTarget::Latency(latency) => Target::Latency(latency),
+            PlacementTarget::Dram => Target::PinDram,
+            PlacementTarget::Nvme => Target::PinNvme,
+            PlacementTarget::Archive => Target::PinArchive,
+        })
+    })
+}
 
 impl Engine {
     pub(super) async fn run_housekeeping(self: Arc<Self>) {
@@ -42,6 +54,11 @@ impl Engine {
             draining.map(|(id, _)| *id).filter(|id| members.contains_key(id)).collect();
         if draining != shard.excluded_holders {
             self.shard.propose(&Command::SetExcludedHolders(draining)).await?;
+        }
+        let targets = convert_kind_targets(self.node.config.policy.targets);
+        if targets != shard.kind_targets {
+            let time = self.node.get_aging_time();
+            self.shard.propose(&Command::SetKindTargets { targets, time }).await?;
         }
         self.collect_garbage().await
     }

@@ -12,6 +12,9 @@
 //! | `moves` | Clients | Explicit moves |
 //! | `explain` | Clients | Reports the decision for one group |
 //! | `prefetch` | Clients | Touches groups before they are read |
+//! | `pins` | Clients | Refuses a pin to a full tier |
+//! | `dram_targets` | The index of DRAM targets | Keeps those groups in DRAM |
+//! | `expiry` | The expiry index | Deletes groups whose TTL has ended |
 //! | `repair` | The file table, holders | Repair, drain, segment compaction and space relief |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
@@ -22,12 +25,15 @@
 
 mod attempt;
 mod copy;
+mod dram_targets;
 mod due;
 mod engine;
+mod expiry;
 mod explain;
 mod housekeeping;
 mod moves;
 mod packs;
+mod pins;
 mod prefetch;
 mod promotion;
 mod queue;
@@ -102,6 +108,8 @@ impl Leadership {
         tasks.spawn(engine.clone().run_space_relief());
         tasks.spawn(engine.clone().run_pack_loop());
         tasks.spawn(engine.clone().run_latency_probes());
+        tasks.spawn(engine.clone().run_dram_targets());
+        tasks.spawn(engine.clone().run_expiry());
         Arc::new(Self { engine, tasks })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tiermem_placement::Job;
 use tiermem_placement::dram::select_all_payloads;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
-use tiermem_shard::{DurableTier, GroupRecord};
+use tiermem_shard::{DurableTier, GroupRecord, Target};
 
 use super::engine::Engine;
 use crate::data::create_absent_group_error;
@@ -14,7 +14,19 @@ const MAX_FAILURE_COUNT: u32 = 5;
 /// The pause while a repair or another move has the group. It grows with each failure.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A move to DRAM loads at most this many of the newest payloads.
-const MAX_DRAM_PAYLOAD_COUNT: usize = 1 << 14;
+pub(super) const MAX_DRAM_PAYLOAD_COUNT: usize = 1 << 14;
+
+/// Refuses a move to a slower tier than an object of the group is pinned to.
+fn check_pins(group: &GroupKey, record: &GroupRecord, tier: Tier) -> Result<()> {
+    let requirement = record.placement.requirement;
+    let pinned_tier = match tier {
+        Tier::Nvme | Tier::Archive if requirement.get_target() == Some(Target::PinDram) => "DRAM",
+        Tier::Archive if requirement.has_local_pin => "NVMe",
+        _ => return Ok(()),
+    };
+    let message = format!("cannot move {group:?} to tier {tier:?}: it is pinned to {pinned_tier}");
+    Err(Error::new(ErrorKind::Conflict, message))
+}
 
 impl Engine {
     pub(super) async fn move_group(&self, group: &GroupKey, tier: Tier) -> Result<()> {
@@ -31,6 +43,7 @@ impl Engine {
                 let record = self
                     .get_group(&rows, group)?
                     .ok_or_else(|| create_absent_group_error(group))?;
+                check_pins(group, &record, tier)?;
                 if tier == Tier::Dram {
                     self.check_dram_capacity(group, &record)?;
                 }

@@ -21,7 +21,9 @@ impl Leadership {
         let max_bytes = max_bytes.unwrap_or(DEFAULT_MAX_BYTES);
         let mut candidates = BTreeMap::new();
         let visit = self.engine.visit_groups(prefix, |group, record| {
-            if record.logical_bytes <= max_bytes {
+            if record.logical_bytes <= max_bytes
+                && !record.placement.requirement.is_pinned_to_archive()
+            {
                 let access_time = self.get_last_access_time(&group, &record);
                 candidates.insert((Reverse(access_time), group), record);
             }

@@ -111,6 +111,9 @@ impl Engine {
         let Some(residency) = residency.filter(|_| is_hot && !node.dram.is_resident(group)) else {
             return Ok(());
         };
+        if !self.is_dram_allowed(group)? {
+            return Ok(());
+        }
         let candidates = self.list_newest_payloads(group, CANDIDATE_ROW_COUNT)?;
         let selected = select_payloads(candidates, node.config.dram.capacity.as_u64());
         // The group is served from the archive until its promotion to NVMe has found space.
@@ -119,13 +122,19 @@ impl Engine {
             return Ok(());
         }
         self.load_into_dram(group, missing, touch_time).await?;
-        // An explicit move or a deletion may have come after the touch.
-        let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
-        if record.is_some_and(|record| record.placement.hold_time.is_none()) {
+        // An explicit move, a new target or a deletion may have come after the touch.
+        if self.is_dram_allowed(group)? {
             node.dram.mark_resident(group, touch_time);
             node.dram.retain_until(group, touch_time + residency - hot_window);
         }
         Ok(())
+    }
+
+    fn is_dram_allowed(&self, group: &GroupKey) -> Result<bool> {
+        let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
+        Ok(record.is_some_and(|GroupRecord { placement, .. }| {
+            placement.hold_time.is_none() && placement.requirement.allows_dram()
+        }))
     }
 
     pub(super) fn list_newest_payloads(

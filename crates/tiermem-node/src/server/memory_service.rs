@@ -147,6 +147,25 @@ impl Memory for Gateway {
         Ok(Response::new(call.await?))
     }
 
+    async fn set_overrides(
+        &self,
+        request: Request<api::SetOverridesRequest>,
+    ) -> Reply<api::SetOverridesResponse> {
+        let request_id = request.get_ref().request_id;
+        let forward = |message| self.forwarder.set_overrides(message);
+        let call = self.dispatch(request, Effect::Possible, NodeService::set_overrides, forward);
+        Ok(Response::new(call.await.map_err(|error| attach_request_id(error, request_id))?))
+    }
+
+    async fn get_overrides(
+        &self,
+        request: Request<api::GetOverridesRequest>,
+    ) -> Reply<api::Overrides> {
+        let forward = |message| self.forwarder.get_overrides(message);
+        let call = self.dispatch(request, Effect::None, NodeService::get_overrides, forward);
+        Ok(Response::new(call.await?))
+    }
+
     async fn list_groups(&self, request: Request<api::ListGroupsRequest>) -> Reply<api::NamePage> {
         let forward = |message| self.forwarder.list_groups_page(message);
         let call = self.dispatch(request, Effect::None, NodeService::list_groups, forward);

@@ -120,7 +120,11 @@ impl Progress {
         let is_obsolete = match job.target {
             None => false,
             Some(DurableTier::Nvme) => record.placement.hold_time.is_some(),
-            Some(DurableTier::Archive) => is_touched || record.placement.hold_time != job.hold_time,
+            Some(DurableTier::Archive) => {
+                (is_touched && !job.requirement.is_pinned_to_archive())
+                    || record.placement.hold_time != job.hold_time
+                    || record.placement.requirement != job.requirement
+            }
         };
         if is_obsolete && job.purpose != Purpose::Move && !self.is_cut_over {
             job.target = None;
@@ -312,10 +316,13 @@ impl Progress {
         match job.target {
             _ if self.is_cut_over => {}
             None => {}
-            Some(DurableTier::Nvme) => history.record_promotion(is_explicit, now),
+            Some(DurableTier::Nvme) => {
+                history.record_promotion(is_explicit || placement.requirement.has_local_pin, now)
+            }
             Some(DurableTier::Archive) => {
                 let cause = match job.purpose {
                     Purpose::Move => DemotionCause::Explicit,
+                    _ if job.requirement.is_pinned_to_archive() => DemotionCause::Explicit,
                     Purpose::SpaceRelief => DemotionCause::SpaceRelief,
                     _ => DemotionCause::Aging,
                 };

@@ -6,4 +6,5 @@ mod fixture;
 mod garbage;
 mod migrations;
 mod model;
+mod overrides;
 mod random_commands;

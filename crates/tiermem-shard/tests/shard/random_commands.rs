@@ -133,6 +133,7 @@ impl Simulation {
             observed_version: self.groups.get(&group).map_or(0, |group| group.version),
             group,
             observed_access_time: AgingTime(100),
+            observed_requirement: Default::default(),
             due_time: AgingTime::NEVER,
             due_time_if_changed: due_time,
             history: Default::default(),

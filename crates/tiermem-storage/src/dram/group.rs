@@ -34,6 +34,8 @@ pub(super) struct Group {
     pub queue: Queue,
     /// `evict_idle` treats the group as used until this time.
     pub retention_time: AgingTime,
+    /// Positive while the group is pinned. The time of its `recency` is then `AgingTime::NEVER`.
+    pub reserved_bytes: u64,
 }
 
 impl Group {
@@ -48,6 +50,7 @@ impl Group {
             entry_time: recency.0,
             queue: Queue::Probation,
             retention_time: AgingTime::default(),
+            reserved_bytes: 0,
         }
     }
 
@@ -65,7 +68,7 @@ impl Group {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.copies.is_empty() && !self.is_resident
+        self.copies.is_empty() && !self.is_resident && self.reserved_bytes == 0
     }
 
     pub fn insert_copy(&mut self, id: PayloadId, data: Bytes) {

@@ -13,6 +13,7 @@ mod devices;
 mod fixture;
 mod known_faults;
 mod membership;
+mod overrides;
 mod placement;
 mod planted_bugs;
 mod promotions;

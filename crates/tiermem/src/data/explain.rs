@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tiermem_client::ErrorKind;
 use tiermem_client::api::ExplainResponse;
 
+use super::overrides::format_target;
 use crate::address::Address;
 use crate::connection::Connection;
 use crate::output::{format_bytes, format_dollars, format_tier, print_json, print_table};
@@ -57,6 +58,9 @@ fn build_json(explanation: &ExplainResponse) -> Value {
         "tier": format_tier(stat.tier()),
         "reason": explanation.reason,
         "description": explanation.description,
+        "target": explanation.target.and_then(format_target),
+        "target_scope": explanation.target.map(|_| &explanation.target_scope),
+        "expiry_delay_seconds": explanation.expiry_delay_us.map(convert_to_seconds),
         "idle_seconds": convert_to_seconds(stat.idle_time_us),
         "fresh_bytes": stat.fresh_bytes,
         "warm_bytes": stat.warm_bytes,
@@ -104,5 +108,9 @@ fn build_rows(explanation: &ExplainResponse) -> Vec<(&'static str, String)> {
         ("moves", if moves.is_empty() { "none planned".into() } else { moves }),
     ];
     rows.extend(explanation.upload_delay_us.map(|delay_us| ("upload", format_delay(delay_us))));
+    let target = explanation.target.and_then(format_target);
+    let scope = &explanation.target_scope;
+    rows.extend(target.map(|target| ("target", format!("{target}, set for the {scope}"))));
+    rows.extend(explanation.expiry_delay_us.map(|delay_us| ("expiry", format_delay(delay_us))));
     rows
 }

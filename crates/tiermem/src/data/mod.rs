@@ -3,11 +3,13 @@
 mod explain;
 mod group;
 mod object;
+mod overrides;
 mod prefetch;
 mod trace;
 
 pub use explain::ExplainArguments;
 pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments};
 pub use object::{GetArguments, PutArguments};
+pub use overrides::OverrideArguments;
 pub use prefetch::PrefetchArguments;
 pub use trace::{AppendArguments, TailArguments};

@@ -164,3 +164,29 @@ async fn placement_commands_report_and_steer() {
     let get_stat = async || cli.get_json(&["stat", "bela/trip"]).await;
     wait_until("the prefetched group is in DRAM", get_stat, |stat| stat["tier"] == "dram").await;
 }
+
+#[tokio::test]
+async fn override_sets_targets_and_ttls() {
+    let (_cluster, cli) = start_cluster().await;
+    let overrides = cli.get_json(&["override", "bela", "--target=50ms", "--ttl=30d"]).await;
+    assert_eq!(overrides, serde_json::json!({"target": "50ms", "ttl": "30days"}));
+    expect_failure(cli.run(&["override", "bela/trip", "--ttl=1s"], b"").await, &["does not exist"]);
+    expect_failure(cli.run(&["override", "bela", "--ttl=0s"], b"").await, &["ttl is 0"]);
+    expect_failure(cli.run(&["override", "bela", "--target=ssd"], b"").await, &["ssd", "nvme"]);
+    cli.get_text(&["put", "bela/trip/state", "--value=Lisbon"]).await;
+    expect_failure(
+        cli.run(&["override", "bela/trip/state", "--ttl=1s"], b"").await,
+        &["whole group"],
+    );
+    cli.get_text(&["override", "bela/trip/state", "--target=archive"]).await;
+    let explain = async || cli.get_json(&["explain", "bela/trip"]).await;
+    let explanation =
+        wait_until("the pin takes effect", explain, |json| json["tier"] == "archive").await;
+    assert_eq!(
+        (&explanation["reason"], &explanation["target_scope"]),
+        (&"pinned".into(), &"object".into())
+    );
+    cli.get_text(&["override", "bela", "--ttl=100ms"]).await;
+    let list_groups = async || cli.get_text(&["ls", "bela"]).await;
+    wait_until("the group expires", list_groups, String::is_empty).await;
+}

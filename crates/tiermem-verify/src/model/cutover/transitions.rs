@@ -314,6 +314,7 @@ fn build_relocation(attempt: &Attempt, step: Step) -> Relocate {
             group: create_group_key(),
             observed_version: copy.version,
             observed_access_time: AgingTime(0),
+            observed_requirement: Default::default(),
             due_time: AgingTime::NEVER,
             due_time_if_changed: AgingTime::NEVER,
             history: Bytes::new(),

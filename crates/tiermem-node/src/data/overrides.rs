@@ -1,0 +1,66 @@
+//! Requests that change or read targets and TTLs.
+
+use std::time::Duration;
+
+use tiermem_proto::{DEFAULT_TENANT, GroupKey, Result, api, limits, round_up_to_microseconds};
+use tiermem_shard::{Command, OverrideAddress, OverrideChange, Target, query};
+
+use super::commit::{convert_request_id, propose_write, resolve_failure, resolve_request_id};
+use crate::node::Node;
+
+fn build_address(namespace: &str, group: Option<&str>, object: Option<&str>) -> OverrideAddress {
+    match (group.map(|group| GroupKey::new(DEFAULT_TENANT, namespace, group)), object) {
+        (Some(group), Some(object)) => OverrideAddress::Object(group, object.to_owned()),
+        (Some(group), None) => OverrideAddress::Group(group),
+        (None, _) => OverrideAddress::Namespace {
+            tenant: DEFAULT_TENANT.to_owned(),
+            namespace: namespace.to_owned(),
+        },
+    }
+}
+
+pub(crate) async fn set_overrides(
+    node: &Node,
+    request: &api::SetOverridesRequest,
+) -> Result<api::SetOverridesResponse> {
+    let prefix = limits::validate_override_change(request)?;
+    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
+    // A deposed leader must not refuse a pin from its old state.
+    shard.take_linearizable_snapshot().await?;
+    let id = resolve_request_id(node, request.request_id);
+    let address =
+        build_address(&request.namespace, request.group.as_deref(), request.object.as_deref());
+    let target = request.target.map(Target::from_message);
+    let propose = async {
+        let command = Command::SetOverrides(OverrideChange {
+            request: convert_request_id(id, &prefix),
+            address: address.clone(),
+            target,
+            ttl: request.ttl_us.map(|ttl_us| (ttl_us > 0).then(|| Duration::from_micros(ttl_us))),
+            time: node.get_aging_time(),
+        });
+        propose_write(node, &shard, id, &command).await.map(drop)
+    };
+    let leadership = shard.get_leadership()?;
+    if let Err(error) = leadership.admit_target(&address, target.flatten(), propose).await {
+        resolve_failure(node, &shard, &prefix, id, error)?;
+    }
+    Ok(api::SetOverridesResponse {})
+}
+
+pub(crate) async fn get_overrides(
+    node: &Node,
+    request: &api::GetOverridesRequest,
+) -> Result<api::Overrides> {
+    let (group, object) = (request.group.as_deref(), request.object.as_deref());
+    let prefix = limits::encode_override_scope(&request.namespace, group, object)?;
+    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
+    let address = build_address(&request.namespace, group, object);
+    let rows = shard.take_linearizable_snapshot().await?.rows;
+    let overrides = node.check_index(query::get_overrides(&rows, &address))?;
+    let overrides = overrides.ok_or_else(|| address.create_absent_error())?;
+    Ok(api::Overrides {
+        target: overrides.target.map(Into::into),
+        ttl_us: overrides.ttl.map(|ttl| round_up_to_microseconds(ttl.duration)),
+    })
+}

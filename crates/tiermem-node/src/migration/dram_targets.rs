@@ -1,0 +1,130 @@
+//! Keeps the groups in DRAM whose target needs it at every idle time.
+//!
+//! DRAM residency is local to the leader, but the shard indexes these groups, so a new leader loads
+//! them without a touch. Latency targets may reserve less than pins, so they leave space for those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_placement::dram::select_all_payloads;
+use tiermem_proto::{GroupKey, Result};
+use tiermem_shard::{GroupRecord, Target, query};
+
+use super::engine::{Engine, PAGE_LENGTH};
+use super::moves::MAX_DRAM_PAYLOAD_COUNT;
+use super::promotion::lacks_local_copies;
+
+/// Bounds the CPU share of a pass over many groups.
+const PAGE_DELAY: Duration = Duration::from_millis(20);
+/// The bookkeeping of a group and of each object in the DRAM tier, rounded up.
+const GROUP_OVERHEAD_BYTES: u64 = 1280;
+const OBJECT_OVERHEAD_BYTES: u64 = 192;
+
+/// The groups with a reservation, and the version up to which each has been loaded, or 0.
+pub(super) type LoadedVersions = BTreeMap<GroupKey, u64>;
+
+/// The DRAM that all of a group needs.
+pub(super) fn estimate_dram_bytes(record: &GroupRecord) -> u64 {
+    record.logical_bytes + GROUP_OVERHEAD_BYTES + record.object_count * OBJECT_OVERHEAD_BYTES
+}
+
+impl Engine {
+    /// The most that one group may reserve.
+    pub(super) fn get_group_reservation_limit(&self) -> u64 {
+        self.node.config.dram.capacity.as_u64() / 5
+    }
+
+    /// The total of the node up to which a pin, or else a latency target, may reserve.
+    pub(super) fn get_reservation_limit(&self, is_pin: bool) -> u64 {
+        self.node.config.dram.capacity.as_u64() / if is_pin { 2 } else { 4 }
+    }
+
+    pub(super) async fn run_dram_targets(self: Arc<Self>) {
+        loop {
+            let result = self.reconcile_dram_index().await;
+            self.pause_after("DRAM targets", result.map(|()| true)).await;
+        }
+    }
+
+    async fn reconcile_dram_index(&self) -> Result<()> {
+        let mut unlisted: BTreeSet<_> = self.dram_targets.lock().await.keys().cloned().collect();
+        let mut cursor = None;
+        loop {
+            let rows = self.shard.take_snapshot().rows;
+            let page = query::list_dram_groups(&rows, cursor.as_ref(), PAGE_LENGTH);
+            drop(rows);
+            let mut groups = self.node.check_index(page)?;
+            cursor = groups.get(PAGE_LENGTH - 1).cloned();
+            for group in &groups {
+                unlisted.remove(group);
+            }
+            if cursor.is_none() {
+                groups.extend(std::mem::take(&mut unlisted));
+            }
+            self.reconcile_dram_groups(&mut *self.dram_targets.lock().await, groups).await;
+            if cursor.is_none() {
+                return Ok(());
+            }
+            tokio::time::sleep(PAGE_DELAY).await;
+        }
+    }
+
+    /// Reserves and loads, or releases, each group. The next pass repeats a failed load.
+    pub(super) async fn reconcile_dram_groups(
+        &self,
+        loaded: &mut LoadedVersions,
+        groups: Vec<GroupKey>,
+    ) {
+        for group in groups {
+            if let Err(error) = self.reconcile_dram_group(loaded, &group).await {
+                tracing::debug!(?group, %error, "a load for a DRAM target failed");
+            }
+        }
+    }
+
+    async fn reconcile_dram_group(
+        &self,
+        loaded: &mut LoadedVersions,
+        group: &GroupKey,
+    ) -> Result<()> {
+        let (dram, now) = (&self.node.dram, self.node.get_aging_time());
+        let Some(record) = self.get_group(&self.shard.take_snapshot().rows, group)? else {
+            loaded.remove(group);
+            dram.evict_group(group);
+            return Ok(());
+        };
+        let placement = &record.placement;
+        let is_pin = placement.requirement.get_target() == Some(Target::PinDram);
+        if !placement.requirement.needs_dram() || (placement.hold_time.is_some() && !is_pin) {
+            loaded.remove(group);
+            dram.unpin_group(group, placement.last_access_time);
+            return Ok(());
+        }
+        let is_intact = dram.get_reservation(group) > 0 && dram.is_resident(group);
+        let loaded_version = loaded.get(group).copied().filter(|_| is_intact).unwrap_or(0);
+        if loaded_version == record.version {
+            return Ok(());
+        }
+        let bytes = estimate_dram_bytes(&record).min(self.get_group_reservation_limit()).max(1);
+        // A group that has grown beyond the limit keeps its earlier reservation.
+        if !dram.pin_group(group, bytes, self.get_reservation_limit(is_pin), now) && !is_intact {
+            return Ok(());
+        }
+        loaded.insert(group.clone(), loaded_version);
+        if lacks_local_copies(&record) {
+            return Ok(());
+        }
+        let min_version = record.created_version.max(loaded_version + 1);
+        let rows = self.shard.take_snapshot().rows;
+        let newest = query::list_newest_payloads(&rows, group, min_version, MAX_DRAM_PAYLOAD_COUNT);
+        drop(rows);
+        let capacity_bytes = self.node.config.dram.capacity.as_u64();
+        let selected = select_all_payloads(self.node.check_index(newest)?, capacity_bytes);
+        self.load_into_dram(group, self.list_missing_payloads(group, selected), now).await?;
+        dram.mark_resident(group, now);
+        loaded.insert(group.clone(), record.version);
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+}

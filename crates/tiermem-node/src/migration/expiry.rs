@@ -1,0 +1,45 @@
+//! Proposes the deletion of groups whose TTL has ended. The shard decides: a commit or a change of
+//! the TTL that precedes the entry in the log keeps the group.
+
+use std::sync::Arc;
+
+use tiermem_proto::Result;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_shard::{Command, query};
+
+use super::engine::{Engine, PAGE_LENGTH};
+
+impl Engine {
+    pub(super) async fn run_expiry(self: Arc<Self>) {
+        loop {
+            match self.expire_page().await {
+                Ok(PAGE_LENGTH) => {}
+                result => self.pause_after("expiry", result.map(|_| true)).await,
+            }
+        }
+    }
+
+    /// Returns the number of proposed deletions.
+    async fn expire_page(&self) -> Result<usize> {
+        let (rows, time) = (self.shard.take_snapshot().rows, self.node.get_aging_time());
+        let mut groups = Vec::new();
+        for (_, group) in
+            self.node.check_index(query::list_expired_groups(&rows, time, PAGE_LENGTH))?
+        {
+            groups.extend(self.get_group(&rows, &group)?.map(|record| (group, record.version)));
+        }
+        drop(rows);
+        if groups.is_empty() {
+            return Ok(0);
+        }
+        reach_failpoint(self.node.id, "Expiry.before_proposal").await;
+        self.shard.propose(&Command::Expire { groups: groups.clone(), time }).await?;
+        let rows = self.shard.take_snapshot().rows;
+        for (group, _) in &groups {
+            if self.get_group(&rows, group)?.is_none() {
+                self.node.dram.evict_group(group);
+            }
+        }
+        Ok(groups.len())
+    }
+}

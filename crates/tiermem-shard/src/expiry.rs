@@ -1,0 +1,26 @@
+//! Deletion of groups whose TTL has ended.
+//!
+//! No read or commit looks at a TTL. A group exists until an `Expire` entry deletes it, so expiry is
+//! one more write in the order of the log, and a wrong clock only changes when it happens.
+
+use tiermem_proto::{AgingTime, GroupKey};
+use tiermem_storage::Result;
+
+use crate::keys;
+use crate::writer::Writer;
+
+impl Writer<'_> {
+    pub fn expire_groups(&mut self, groups: &[(GroupKey, u64)], time: AgingTime) -> Result<()> {
+        for (group, version) in groups.iter().filter(|(group, _)| keys::is_well_formed(group)) {
+            // The namespace may have a longer TTL than the group has inherited so far.
+            self.refresh_group(group, time)?;
+            if let Some(record) = self.get_group(group)?
+                && record.version == *version
+                && record.get_expiry_time() < time
+            {
+                self.delete_group(group, &record)?;
+            }
+        }
+        self.advance_expiry_cursor()
+    }
+}

@@ -1,0 +1,152 @@
+//! Changes of targets and TTLs.
+//!
+//! A change for a namespace or a kind refreshes a bounded number of groups at once, and leaves the
+//! others to the queue of `CollectGarbage`. It therefore completes across a change of leader.
+
+use tiermem_proto::limits::{MAX_OBJECT_TARGET_COUNT, check_limit, validate_bound};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey};
+use tiermem_storage::Result;
+
+use crate::keys::{self, Key, Table};
+use crate::request::Execution;
+use crate::rows::{Garbage, GarbageKind, NamespaceRow, ObjectRow, get_row};
+use crate::writer::Writer;
+use crate::{KindTargets, OverrideAddress, OverrideChange, Overrides, Receipt, Ttl, WriteOutcome};
+
+impl Overrides {
+    fn apply_change(&mut self, change: &OverrideChange) {
+        self.target = change.target.unwrap_or(self.target);
+        // Setting the same TTL again must not postpone the expiry.
+        if let Some(duration) = change.ttl
+            && duration != self.ttl.map(|ttl| ttl.duration)
+        {
+            self.ttl = duration.map(|duration| Ttl { duration, start_time: change.time });
+        }
+    }
+}
+
+impl OverrideAddress {
+    /// The common prefix of the keys of its groups.
+    pub fn encode_prefix(&self) -> Vec<u8> {
+        match self {
+            Self::Namespace { tenant, namespace } => GroupKey::encode_prefix(tenant, namespace, ""),
+            Self::Group(group) | Self::Object(group, _) => group.as_bytes().to_vec(),
+        }
+    }
+
+    /// The error for an absent owner.
+    pub fn create_absent_error(&self) -> Error {
+        let owner = match self {
+            Self::Namespace { namespace, .. } => format!("namespace {namespace:?}"),
+            Self::Group(group) => format!("group {group:?}"),
+            Self::Object(group, name) => format!("object {name:?} of group {group:?}"),
+        };
+        Error::new(ErrorKind::NotFound, format!("{owner} does not exist"))
+    }
+
+    fn validate_names(&self) -> Result<(), Error> {
+        match self {
+            Self::Namespace { tenant, namespace } => {
+                validate_bound("tenant", tenant).and(validate_bound("namespace", namespace))
+            }
+            Self::Group(_) => Ok(()),
+            Self::Object(_, name) => validate_bound("object", name),
+        }
+    }
+}
+
+impl Writer<'_> {
+    pub fn set_overrides(&mut self, change: OverrideChange) -> Result<WriteOutcome> {
+        if let Err(error) = change.address.validate_names() {
+            return Ok(WriteOutcome::Refused(error));
+        }
+        let prefix = change.address.encode_prefix();
+        if !self.shard.range.contains(&prefix) {
+            return Ok(WriteOutcome::Refused(Error::not_leader(None)));
+        }
+        self.execute_once(change.request, |writer| {
+            let result = match &change.address {
+                OverrideAddress::Namespace { .. } => Ok(writer.change_namespace(&prefix, &change)?),
+                OverrideAddress::Group(group) => writer.change_group(group, None, &change)?,
+                OverrideAddress::Object(group, name) => {
+                    writer.change_group(group, Some(name), &change)?
+                }
+            };
+            Ok(match result {
+                Ok(()) => Execution::Applied { receipt: Receipt::default(), is_new_group: false },
+                Err(error) => Execution::Refused(error),
+            })
+        })
+    }
+
+    fn change_namespace(&mut self, prefix: &[u8], change: &OverrideChange) -> Result<()> {
+        let key = keys::encode_namespace(prefix);
+        let mut row = match get_row(&self.rows, &key)? {
+            Some(row) => row,
+            None => NamespaceRow::new(self.advance_counter()),
+        };
+        let previous = row.overrides;
+        row.overrides.apply_change(change);
+        if row.overrides == previous {
+            return Ok(());
+        }
+        self.put_namespace(&key, &row);
+        self.refresh_groups(prefix, change.time)
+    }
+
+    /// Changes the group, or its `object`. An inner error refuses the change.
+    fn change_group(
+        &mut self,
+        group: &GroupKey,
+        object: Option<&str>,
+        change: &OverrideChange,
+    ) -> Result<Result<(), Error>> {
+        let Some(mut record) = self.get_group(group)? else {
+            return Ok(Err(change.address.create_absent_error()));
+        };
+        let indexed = record.get_index_entries();
+        if let Some(name) = object {
+            let key = keys::encode_object(group, record.created_version, name);
+            let Some(mut row) = get_row::<ObjectRow>(&self.rows, &key)? else {
+                return Ok(Err(change.address.create_absent_error()));
+            };
+            record.overrides.remove_object(row.kind(), row.target());
+            row.set_target(change.target.unwrap_or(row.target()));
+            record.overrides.add_object(row.kind(), row.target());
+            let target_count = record.overrides.target_counts.len() as u64;
+            let quantity = "the number of distinct object targets in the group";
+            if let Err(error) = check_limit(quantity, target_count, MAX_OBJECT_TARGET_COUNT) {
+                return Ok(Err(error));
+            }
+            self.put(&key, &row);
+        } else {
+            record.overrides.own.apply_change(change);
+        }
+        record.update_requirement(&self.shard.kind_targets, change.time);
+        self.put_group(group, &record, indexed);
+        Ok(Ok(()))
+    }
+
+    pub fn set_kind_targets(&mut self, targets: KindTargets, time: AgingTime) -> Result<()> {
+        if std::mem::replace(&mut self.shard.kind_targets, targets) == targets {
+            return Ok(());
+        }
+        self.refresh_groups(&[], time)
+    }
+
+    fn refresh_groups(&mut self, prefix: &[u8], time: AgingTime) -> Result<()> {
+        let rows = Key::new(Table::Groups).with_bytes(prefix).into_prefix_range();
+        self.discard(Garbage { kind: GarbageKind::StaleOverrides { time }, rows }).map(drop)
+    }
+
+    /// Applies the current overrides of its namespace and of the kinds to a live group.
+    pub fn refresh_group(&mut self, group: &GroupKey, time: AgingTime) -> Result<()> {
+        let key = keys::encode_namespace(group.as_bytes());
+        let Some(namespace) = get_row::<NamespaceRow>(&self.rows, &key)? else { return Ok(()) };
+        let kind_targets = self.shard.kind_targets;
+        self.update_group(group, |record| {
+            record.overrides.inherited = namespace.overrides;
+            record.update_requirement(&kind_targets, time);
+        })
+    }
+}

@@ -1,0 +1,56 @@
+"""Targets and TTLs, defined once for namespaces, groups and objects."""
+
+from __future__ import annotations
+
+import math
+from datetime import timedelta
+
+from . import _native
+from ._arguments import convert_microseconds, convert_tier
+from ._errors import InvalidArgumentError
+from ._operation import Operation, run_call
+from ._types import TIERS, Overrides, Tier
+
+_NEVER_US = 2**64 - 1
+
+
+def _convert_positive_duration(parameter: str, value: object) -> int:
+    """Return microseconds, or 0 for `None`."""
+    microseconds = convert_microseconds(parameter, value, timedelta)
+    if microseconds == 0:
+        raise InvalidArgumentError(f"{parameter} is {value!r}, but must be at least 1 microsecond")
+    return microseconds or 0
+
+
+def create_duration(microseconds: int | None) -> timedelta | None:
+    if microseconds is None:
+        return None
+    return timedelta.max if microseconds == _NEVER_US else timedelta(microseconds=microseconds)
+
+
+def create_target(fields: _native.Target) -> Tier | timedelta | None:
+    latency_us, tier = fields
+    return TIERS[tier] or create_duration(latency_us or None)
+
+
+def set_target(
+    client: _native.Client, address: _native.OverrideAddress, target: object
+) -> Operation[None]:
+    if isinstance(target, str):
+        fields = (0, convert_tier(target))
+    else:
+        fields = (_convert_positive_duration("target", target), 0)
+    yield client.set_overrides(address, fields, None)
+
+
+def set_ttl(
+    client: _native.Client, address: _native.OverrideAddress, ttl: object
+) -> Operation[None]:
+    is_endless = ttl in (math.inf, timedelta.max)
+    ttl_us = _NEVER_US if is_endless else _convert_positive_duration("ttl", ttl)
+    yield client.set_overrides(address, None, ttl_us)
+
+
+def get_overrides(client: _native.Client, address: _native.OverrideAddress) -> Operation[Overrides]:
+    target, ttl_us = yield from run_call(client.get_overrides(address))
+    return Overrides(create_target(target), create_duration(ttl_us))
