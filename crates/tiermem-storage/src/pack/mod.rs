@@ -5,7 +5,6 @@
 //! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
 mod client;
-mod coalesce;
 mod connect;
 mod format;
 mod latency;
@@ -26,16 +25,24 @@ use tiermem_proto::{BootId, PackId, ShardId, api::ArchiveTraffic};
 use tokio::sync::Semaphore;
 
 use self::client::{ArchiveClient, FetchedRange};
-use self::coalesce::{MAX_RANGE_BYTES, PlannedRange, plan_ranges};
 pub use self::connect::connect;
 pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
 pub use self::latency::PROBE_INTERVAL;
 use self::single_flight::SingleFlight;
+use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
 use crate::scheduler::Priority;
 use crate::{DirectoryEntry, Extent, Result, StorageError};
 
+pub(crate) const GET_LIMITS: RangeLimits = RangeLimits {
+    // At 100 MB/s the gap takes 10 ms, a tenth of a GET's latency.
+    max_gap_bytes: 1 << 20,
+    // It covers a pack of small objects, so that a cold group takes one request.
+    max_range_bytes: 16 << 20,
+    // One connection limits throughput, so large values are read in parallel ranges.
+    max_chunk_count: 4,
+};
 /// The most concurrent GETs of one read.
 const MAX_PARALLEL_RANGES: usize = 16;
 /// The bytes that background GETs may have in flight, so that they leave bandwidth to recalls.
@@ -87,7 +94,7 @@ impl PackStore {
         priority: Priority,
     ) -> Result<Vec<Bytes>> {
         let mut payloads = vec![Bytes::new(); extents.len()];
-        let mut reads = stream::iter(plan_ranges(extents))
+        let mut reads = stream::iter(plan_ranges(extents, GET_LIMITS))
             .map(|planned| self.read_range(pack, planned, extents, priority))
             .buffer_unordered(MAX_PARALLEL_RANGES);
         while let Some(range_payloads) = reads.try_next().await? {
@@ -129,7 +136,8 @@ impl PackStore {
         let _permit = if is_urgent {
             None
         } else {
-            let weight = (range.end - range.start).clamp(MIN_BACKGROUND_GET_BYTES, MAX_RANGE_BYTES);
+            let weight = (range.end - range.start)
+                .clamp(MIN_BACKGROUND_GET_BYTES, GET_LIMITS.max_range_bytes);
             let permit = self.background_bytes.acquire_many(weight as u32).await;
             Some(permit.expect("the semaphore is never closed"))
         };

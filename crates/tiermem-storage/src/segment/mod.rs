@@ -30,6 +30,7 @@ use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{BootId, GroupKey, Location, NodeId, SegmentId};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
 use crate::disk::{Disk, FileName};
 use crate::scheduler::{CHUNK_BYTES, Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Payload, Result, StorageError, Tasks};
@@ -43,10 +44,9 @@ use writer::{Message, WriteRequest, Writer};
 const PART_CONCURRENCY: usize = 4;
 /// The disk reads of one call that are in flight at once.
 const READ_CONCURRENCY: usize = 16;
-/// Extents that are at most this far apart share a disk read.
-const MAX_READ_GAP_BYTES: u64 = 16 << 10;
-/// A disk read takes no further extent beyond this size.
-const MAX_READ_BYTES: u64 = 1 << 20;
+/// Which extents share a disk read.
+const READ_LIMITS: RangeLimits =
+    RangeLimits { max_gap_bytes: 16 << 10, max_range_bytes: 1 << 20, max_chunk_count: 1 };
 const FREE_SPACE_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a payload is expected to live. Each lifetime has its own open segment for
@@ -200,25 +200,11 @@ impl SegmentStore {
         if let Some(extent) = extents.iter().find(|extent| get_end(extent) > length) {
             return Err(create_extent_error(segment, extent, "is beyond the end of the file"));
         }
-        let mut order: Vec<usize> = (0..extents.len()).collect();
-        order.sort_by_key(|index| extents[*index].offset);
-        let mut ranges: Vec<(u64, u64, Vec<usize>)> = Vec::new();
-        for index in order {
-            let extent = &extents[index];
-            match ranges.last_mut() {
-                Some((start, end, indexes))
-                    if extent.offset <= *end + MAX_READ_GAP_BYTES
-                        && get_end(extent) - *start <= MAX_READ_BYTES =>
-                {
-                    *end = get_end(extent).max(*end);
-                    indexes.push(index);
-                }
-                _ => ranges.push((extent.offset, get_end(extent), vec![index])),
-            }
-        }
-        let reads = ranges.into_iter().map(|(start, end, indexes)| async move {
-            let data = self.files.read_range(segment, start, end - start, priority).await?;
-            Ok::<_, StorageError>((start, data, indexes))
+        let ranges = plan_ranges(extents, READ_LIMITS).into_iter();
+        let reads = ranges.map(|PlannedRange { range, extent_indexes }| async move {
+            let length = range.end - range.start;
+            let data = self.files.read_range(segment, range.start, length, priority).await?;
+            Ok::<_, StorageError>((range.start, data, extent_indexes))
         });
         let reads: Vec<_> = reads.collect();
         let read_extents = async {

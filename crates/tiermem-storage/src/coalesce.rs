@@ -1,4 +1,4 @@
-//! Plans the ranged GETs of a read.
+//! Merges the extents of a read into few disk reads or ranged GETs.
 
 use std::ops::Range;
 
@@ -6,24 +6,27 @@ use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 
 use crate::Extent;
 
-/// The longest gap that one GET spans. At 100 MB/s it takes 10 ms, a tenth of a GET's latency.
-const MAX_GAP_BYTES: u64 = 1 << 20;
-/// The longest GET. It covers a pack of small objects, so that a cold group takes one request.
-pub(super) const MAX_RANGE_BYTES: u64 = 16 << 20;
-/// One connection limits throughput, so a GET has at most this many full chunks of large values,
-/// which are then read in parallel ranges.
-const MAX_CHUNK_COUNT: usize = 4;
+/// When a range takes no further extent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RangeLimits {
+    /// The longest gap between two extents.
+    pub max_gap_bytes: u64,
+    /// The length of a range.
+    pub max_range_bytes: u64,
+    /// The full chunks of large values in a range.
+    pub max_chunk_count: usize,
+}
 
-/// One GET and the extents that it covers entirely.
+/// One request and the extents that it covers entirely.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct PlannedRange {
+pub(crate) struct PlannedRange {
     pub range: Range<u64>,
     /// Indexes into the extents of the read.
     pub extent_indexes: Vec<usize>,
 }
 
 /// Covers `extents`, which may be unordered or repeated, with few ranges.
-pub(super) fn plan_ranges(extents: &[Extent]) -> Vec<PlannedRange> {
+pub(crate) fn plan_ranges(extents: &[Extent], limits: RangeLimits) -> Vec<PlannedRange> {
     let mut indexes: Vec<usize> = (0..extents.len()).filter(|i| extents[*i].size > 0).collect();
     indexes.sort_by_key(|index| extents[*index].offset);
     let mut plan: Vec<PlannedRange> = Vec::new();
@@ -35,9 +38,9 @@ pub(super) fn plan_ranges(extents: &[Extent]) -> Vec<PlannedRange> {
         chunk_count += usize::from(is_chunk);
         match plan.last_mut() {
             Some(PlannedRange { range, extent_indexes })
-                if start <= range.end + MAX_GAP_BYTES
-                    && end - range.start <= MAX_RANGE_BYTES
-                    && chunk_count <= MAX_CHUNK_COUNT =>
+                if start <= range.end + limits.max_gap_bytes
+                    && end - range.start <= limits.max_range_bytes
+                    && chunk_count <= limits.max_chunk_count =>
             {
                 range.end = range.end.max(end);
                 extent_indexes.push(index);
@@ -74,7 +77,7 @@ mod tests {
                 .into_iter()
                 .map(|(offset, size)| Extent { offset, size: size as u32, checksum: 0 })
                 .collect();
-            let plan = plan_ranges(&extents);
+            let plan = plan_ranges(&extents, crate::pack::GET_LIMITS);
             let ranges: Vec<_> = plan.iter().map(|get| (get.range.start, get.range.end)).collect();
             assert_eq!(ranges, expected, "case: {case_name}");
         }
