@@ -60,6 +60,7 @@ These come from reading its recovery code.
 |---|---|---|
 | A truncation is forgotten once its file is purged, while copied entries remain | Discarded entries return after a restart, possibly of an older term | Store the first live index; delete and recreate a group that loses all entries |
 | A purge asserts that the entries before those that it has copied are unchanged | If they were overwritten or deleted meanwhile, the purge panics and the node stops. The randomized test failed in 10 of 60 runs on a loaded machine, and in none of 60 after the fix | A batch that overwrites entries or deletes a group waits for a running purge. Plain appends do not |
+| A purge may delete a file between the lookup of an entry and its read | `load` reports an intact log as corrupt. The randomized test hit this once in about 160 runs | `load` excludes a purge too |
 | Any damage in the last file counts as a torn write | One flipped bit silently drops synced entries and votes | Number the batches, and keep the last synced number in a marker file that needs no fsync |
 | On a full device it creates the next file, fails to write the header, and continues in the previous one | A later torn write is not in the last file | Delete empty files after a failed write |
 | `Engine::sync` writes an empty batch, which returns early | No fsync | Every batch holds its number, so none is empty |

@@ -26,7 +26,7 @@ The check now requires that such a replica has at least the index that the leade
 
 ## A failure during the review
 
-`engine_log_matches_memory_log_across_purges` failed once with a panic in the purge thread. The test is
+`engine_log_matches_memory_log_across_purges` failed in two ways, both races with a purge. The test is
 unchanged, and the log store was fixed; see `index-and-log.md`.
 
 ## Still open

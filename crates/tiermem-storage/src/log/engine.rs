@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use raft_engine::Engine;
 use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
@@ -35,6 +35,7 @@ pub struct EngineLog {
 
 struct Running {
     engine: Arc<Engine>,
+    purge_lock: Arc<Mutex<()>>,
     requests: mpsc::Sender<Request>,
     /// Dropping it stops the purge thread.
     purge_guard: mpsc::Sender<()>,
@@ -106,10 +107,10 @@ impl EngineLog {
             }
         })?;
         let (purge_guard, closed) = mpsc::channel();
-        let purged_engine = engine.clone();
+        let (purged_engine, thread_purge_lock) = (engine.clone(), purge_lock.clone());
         let purge_thread = spawn_thread("log-purge", &health, move |health| {
             while closed.recv_timeout(purge_interval) == Err(RecvTimeoutError::Timeout) {
-                let _guard = purge_lock.lock();
+                let _guard = thread_purge_lock.lock();
                 if let Err(error) =
                     health.run_write(|| purged_engine.purge_expired_files().map(drop))
                 {
@@ -118,7 +119,7 @@ impl EngineLog {
             }
         })?;
         let threads = [writer_thread, purge_thread];
-        let running = Running { engine, requests, purge_guard, threads };
+        let running = Running { engine, purge_lock, requests, purge_guard, threads };
         Ok(Self { health, running: RwLock::new(Some(running)) })
     }
 
@@ -162,7 +163,11 @@ fn spawn_thread(
 #[async_trait]
 impl LogStore for EngineLog {
     fn load(&self) -> Result<BTreeMap<ShardId, StoredLog>> {
-        self.access(|running| self.health.run_read(|| read_logs(&running.engine)))
+        self.access(|running| {
+            // A purge could delete a file between the lookup of an entry and its read.
+            let _guard = running.purge_lock.lock();
+            self.health.run_read(|| read_logs(&running.engine))
+        })
     }
 
     async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
