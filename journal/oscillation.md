@@ -26,6 +26,8 @@ Three days, one seed for each single mechanism. Runs are comparable only within 
 | | DRAM residency | 193; 9,237 | 125; 4,125 | 97% |
 | | DRAM move budget | 207; 9,241 | 31; 3,529 | 30% |
 | | All, three seeds | 2, 2, 2; 718-720 | 23, 24, 24; 4,987-5,093 | 97-98% |
+| Load 100 | Nothing | 334; 14,155 | 682; 33,215 | 99.6% |
+| | All | 2; 724 | 24; 7,179 | 99.9% |
 
 In every run, all five heating and all five cooling groups moved, and no commit was refused. Uploads
 were 1.03 to 1.13 times the written bytes, also without damping, because a promotion keeps the archive

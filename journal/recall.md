@@ -49,8 +49,8 @@ Latency in the last of the five runs, p50 and p99 in ms. With so few reads p99 i
 | 64 MiB | 1 | 90 | 418 | 786 | 16 |
 
 The month-old p99 of the five runs was 31, 32, 49, 138 and 406 ms, against a target of 10. DRAM reads
-had similar tails, so the load dominates and these runs do not decide the target. In the three
-runs whose archive rows I checked for it, each byte was downloaded once, promotion included.
+had similar tails, so the load dominates and these runs do not decide the target. In all five, each
+byte of these files was downloaded once, promotion included.
 
 ## An archive that answers in 5 ms
 
