@@ -82,3 +82,11 @@ floors add up. One run with one store missed 139 MB/s.
 | 10x slower at any rate | 15 MiB/s (the floor, less probes) | 15 MiB/s |
 
 The same constants settle at a slowdown of 9 to 12% on devices that differ tenfold.
+
+## A floor that nodes share
+
+In a real cluster, a floor of 10% of the request throughput had no relation to the rate that a wave needs, and
+five floors added up. The floor is now `scheduler.rate` divided by `scheduler.nodes_per_disk`. On a slow disk it
+is limited to that share of half the request throughput, but not below 16 MiB/s. The tables above predate this.
+The schedulers of one disk still do not coordinate their chunks in flight. Nodes now also report the latency of
+whole reads, and charge steps of CPU work. `wave.md` has the measurements.
