@@ -66,7 +66,10 @@ impl CommandBuilder<'_> {
     }
 
     fn build_server(&self, subcommand: &str, name: String, port: u16) -> Specification {
-        let data_directory = self.directory.join(&name);
+        let data_directory = match name == "archive" && tiermem_proto::is_experiment("X_SHM") {
+            true => "/dev/shm/wave-archive".into(),
+            false => self.directory.join(&name),
+        };
         let mut command = Vec::new();
         if !self.options.cpus.is_empty() {
             let cpus: Vec<_> = self.options.cpus.iter().map(usize::to_string).collect();

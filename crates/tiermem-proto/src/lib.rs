@@ -30,3 +30,11 @@ impl From<&str> for api::DeleteNamespaceRequest {
         Self { namespace: namespace.to_owned(), request_id: None }
     }
 }
+
+/// Whether the environment variable `name` selects an experiment.
+pub fn is_experiment(name: &str) -> bool {
+    static NAMES: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
+        std::env::vars().map(|(name, _)| name).filter(|name| name.starts_with("X_")).collect()
+    });
+    NAMES.iter().any(|other| other == name)
+}

@@ -81,6 +81,8 @@ struct State {
     controller: RateController,
     waiters: BTreeMap<Rank, Arc<Notify>>,
     arrival_count: u64,
+    priority_bytes: [u64; 6],
+    print_time: Instant,
     next_admission: Instant,
     in_flight_bytes: u64,
     admitted_bytes: u64,
@@ -100,6 +102,8 @@ impl Default for Scheduler {
             controller: RateController::new(now),
             waiters: BTreeMap::new(),
             arrival_count: 0,
+            priority_bytes: [0; 6],
+            print_time: now,
             next_admission: now,
             in_flight_bytes: 0,
             admitted_bytes: 0,
@@ -174,7 +178,22 @@ impl Scheduler {
         loop {
             let decision = self.state.lock().try_admit(waiter.rank, bytes, in_flight_bytes);
             match decision {
-                Decision::Admit => return,
+                Decision::Admit => {
+                    let state = &mut *self.state.lock();
+                    state.priority_bytes[priority as usize] += bytes;
+                    let seconds = state.print_time.elapsed().as_secs_f64();
+                    if seconds > 5.0 {
+                        let [_, _, p, s, d, _] =
+                            state.priority_bytes.map(|b| (b as f64 / 1e6 / seconds) as u64);
+                        eprintln!(
+                            "XS p{p}s{s}d{d}r{:.0}f{:.0}",
+                            state.controller.get_rate() / 1e6,
+                            state.controller.get_floor() / 1e6
+                        );
+                        (state.priority_bytes, state.print_time) = ([0; 6], Instant::now());
+                    }
+                    return;
+                }
                 Decision::WaitUntil(deadline) => tokio::time::sleep_until(deadline).await,
                 Decision::WaitForNotification => notify.notified().await,
             }

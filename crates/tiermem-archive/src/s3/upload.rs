@@ -51,7 +51,11 @@ impl BodyWriter {
             self.hasher.update(data);
             self.file.write_all(data)?;
         }
-        self.file.flush()
+        self.file.flush()?;
+        if tiermem_proto::is_experiment("X_SMOOTH") {
+            rustix::fs::fadvise(self.file.get_ref(), 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        Ok(())
     }
 }
 
@@ -134,7 +138,13 @@ impl Backend {
         let mut is_complete = false;
         while !is_complete {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-            while batch_bytes < WRITE_BATCH_BYTES {
+            while batch_bytes
+                < if tiermem_proto::is_experiment("X_SMOOTH") {
+                    256 << 10
+                } else {
+                    WRITE_BATCH_BYTES
+                }
+            {
                 let Some(frame) = frames.next().await else {
                     is_complete = true;
                     break;

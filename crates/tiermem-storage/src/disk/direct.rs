@@ -91,7 +91,11 @@ impl Disk for DirectDisk {
 
     async fn delete_file(&self, name: FileName) -> Result<()> {
         self.run_blocking(move |directory| {
-            let result = fs::remove_file(directory.get_path(name));
+            let path = directory.get_path(name);
+            let result = match tiermem_proto::is_experiment("X_KEEP") {
+                true => fs::rename(&path, path.with_extension("deleted")),
+                false => fs::remove_file(path),
+            };
             directory.close_file(name);
             result.map_err(directory.describe_error("delete", name))
         })

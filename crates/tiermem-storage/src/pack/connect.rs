@@ -17,6 +17,21 @@ struct FixedConnector(reqwest::Client);
 
 impl HttpConnector for FixedConnector {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        if tiermem_proto::is_experiment("X_SPAWN") {
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(1)
+                .on_thread_start(|| {
+                    let _ = rustix::process::nice(10);
+                })
+                .enable_all()
+                .build()
+                .unwrap();
+            let handle = Box::leak(Box::new(runtime)).handle().clone();
+            return Ok(HttpClient::new(object_store::client::SpawnService::new(
+                self.0.clone(),
+                handle,
+            )));
+        }
         Ok(HttpClient::new(self.0.clone()))
     }
 }
