@@ -6,10 +6,14 @@ open(counter, "w").write(str(index + 1))
 common, lines = sys.argv[1], sys.argv[2:]
 if index >= len(lines): sys.exit(0)
 for line in lines[index].split(";"):
+    if line.startswith("!"):
+        subprocess.run(line[1:], shell=True)
+        continue
     names, config, options = line.split("|")
     open("/tmp/wave.toml", "w").write(config.replace(",", "\n"))
     environment = dict(os.environ, **{"X_" + name: "1" for name in names.split()})
     command = f"timeout 420 ../candidate/target/release/tiermem-bench wave --json --data-dir /tmp/wave-data --config /tmp/wave.toml {common} {options}"
+    if "PERF" in names: subprocess.Popen("sleep 26; perf record -g -e cpu-clock -F 999 -C 0-7 -o /tmp/wave.perf sleep 3 2>/tmp/wave.perf.log; vmstat 1 2 | tail -1 >> /tmp/wave.perf.log", shell=True)
     start = time.time()
     result = subprocess.run(command.split(), env=environment, capture_output=True, text=True)
     print("##", line, f"{time.time()-start:.0f}s", [l.split()[0] for l in result.stderr.splitlines() if " s: " in l])

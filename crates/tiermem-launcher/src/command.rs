@@ -62,6 +62,9 @@ impl CommandBuilder<'_> {
             count => count,
         };
         let share = cpu_count.div_ceil(self.layout.node_ports.len()).clamp(2, MAX_WORKER_THREADS);
+        if tiermem_proto::is_experiment("X_ONE") {
+            return 1;
+        }
         self.options.worker_threads.unwrap_or(share)
     }
 
