@@ -69,7 +69,12 @@ impl RetryState {
                 self.may_be_applied |= self.semantics != Semantics::Read;
                 return self.retry_after(Error::unavailable(reason));
             }
-            Failure::Aborted(error) => return Decision::Fail(self.qualify_error(error)),
+            Failure::Aborted(mut error) => {
+                if let (ErrorKind::Unavailable, Some(cause)) = (error.kind(), &self.last_error) {
+                    error.message = format!("{error}; the previous attempt failed: {cause}");
+                }
+                return Decision::Fail(self.qualify_error(error));
+            }
             Failure::Rejected(error) if error.detail.recorded => return Decision::Fail(error),
             Failure::Rejected(error) => error,
         };
@@ -102,6 +107,9 @@ impl RetryState {
             Some(error) if error.kind() == ErrorKind::Internal => {
                 Error::internal(format!("{summary}: {error}"))
             }
+            Some(error) if error.kind() == ErrorKind::NotLeader => Error::unavailable(format!(
+                "{summary}: the shard has no reachable leader; `tiermem status` shows why"
+            )),
             Some(error) => Error::unavailable(format!("{summary}: {error}")),
         })
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use tiermem_launcher::LaunchError;
 use tiermem_proto::api::{ClusterStatus, DeclareLostRequest};
 
 use super::nemesis::{FILLER_NAMESPACE, Nemesis};
@@ -49,13 +50,16 @@ impl Nemesis {
                     self.longest_recovery = self.longest_recovery.max(start.elapsed());
                     return Ok(());
                 }
-                Err(error @ tiermem_launcher::LaunchError::Exited { .. }) => bail!(error),
+                Err(error @ LaunchError::Exited { .. }) => bail!(error),
+                Err(LaunchError::Timeout { detail, .. }) => detail,
                 Err(error) => error.to_string(),
             };
             if start.elapsed() > RECOVERY_TIMEOUT {
                 bail!("not healthy {RECOVERY_TIMEOUT:?} after the last fault: {problem}");
             }
             match self.testbed.cluster.get_status().await {
+                // A new node cannot join without a control quorum, and knows nothing of the shards.
+                Ok(status) if status.cluster_id.is_empty() => {}
                 Ok(status) if !needs_all_members(&status) => last_quorum_time = Instant::now(),
                 Ok(status) if last_quorum_time.elapsed() > OPERATOR_DELAY => {
                     self.declare_destroyed_nodes_lost(&status).await?;
