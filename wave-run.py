@@ -30,6 +30,14 @@ for line in lines[index].split(";"):
             print([round(v / 1e6) for v in r["final_bytes"].values()])
         else:
             print(*[l.split()[1] for l in open("/tmp/wave-data/logs/node-1.log") if l.startswith("XS")][-12:])
+            stalls = {}
+            begin = start + int([l.split()[0] for l in result.stderr.splitlines() if "starting the wave" in l][0]) + 1
+            for node in range(1, 6):
+                for l in open(f"/tmp/wave-data/logs/node-{node}.log"):
+                    f = l.split()
+                    if len(f) == 4 and f[0] == "XP" and begin <= float(f[1]) <= begin + r["wave"]["duration_s"]:
+                        stalls.setdefault(f[2].split("src/")[-1], []).append(int(f[3]))
+            for name, v in sorted(stalls.items(), key=lambda i: -sum(i[1]))[:6]: print(name, len(v), sum(v), max(v))
     except Exception as error:
         print(repr(error), result.stderr[-700:])
     print(*[l[:150] for l in result.stderr.splitlines() if " s: " not in l][:2])

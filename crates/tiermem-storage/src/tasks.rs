@@ -18,7 +18,20 @@ pub struct Tasks {
 
 impl Tasks {
     /// Runs `future` on the current runtime until it completes or the node stops.
+    #[track_caller]
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
+        let (caller, mut future) = (std::panic::Location::caller(), Box::pin(future));
+        let future = std::future::poll_fn(move |context| {
+            let start_time = std::time::Instant::now();
+            let result = future.as_mut().poll(context);
+            let elapsed = start_time.elapsed();
+            if elapsed.as_micros() > 3000 {
+                let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+                let line = format!("XP {time:.1} {}:{} {}\n", caller.file(), caller.line(), elapsed.as_millis());
+                eprint!("{line}");
+            }
+            result
+        });
         tokio::spawn(self.bind(future));
     }
 
