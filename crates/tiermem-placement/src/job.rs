@@ -14,6 +14,8 @@ use crate::{History, PACK_BYTES};
 pub(crate) const SAMPLE_ROW_COUNT: usize = 512;
 /// The groups of one attempt.
 const BATCH_GROUP_COUNT: usize = 512;
+/// The same for segment compaction, which fills no pack and so can keep `BeginMigration` small.
+const COMPACTION_BATCH_GROUP_COUNT: usize = 24;
 /// The rows from which the scatter of a group is judged.
 const SCATTER_ROW_COUNT: usize = 4096;
 
@@ -251,8 +253,12 @@ pub fn split_into_batches(jobs: Vec<Job>) -> Vec<Vec<Job>> {
     let (mut batches, mut batch_bytes) = (Vec::<Vec<Job>>::new(), 0);
     for job in jobs {
         batch_bytes += job.estimated_bytes;
+        let max_group_count = match job.purpose {
+            Purpose::SegmentCompaction => COMPACTION_BATCH_GROUP_COUNT,
+            _ => BATCH_GROUP_COUNT,
+        };
         match batches.last_mut() {
-            Some(batch) if batch_bytes <= PACK_BYTES && batch.len() < BATCH_GROUP_COUNT => {
+            Some(batch) if batch_bytes <= PACK_BYTES && batch.len() < max_group_count => {
                 batch.push(job);
             }
             _ => {

@@ -29,6 +29,8 @@ use controller::{Admission, RateController};
 pub const CHUNK_BYTES: u64 = 256 << 10;
 /// The charge for a small request, whose cost is not its size.
 const MIN_CHARGE_BYTES: u64 = 16 << 10;
+/// The charge for one step of CPU work.
+const CPU_STEP_BYTES: u64 = 32 << 10;
 /// The bytes in flight without foreground load.
 const IDLE_IN_FLIGHT_BYTES: u64 = 8 * CHUNK_BYTES;
 /// A chunk that has waited this long ranks with new chunks of the next higher priority.
@@ -118,6 +120,12 @@ impl Scheduler {
             self.wait_for_admission(priority, chunk_bytes, 0).await;
             remaining_bytes -= chunk_bytes;
         }
+    }
+
+    /// Waits until background work may use the CPU for another step of well under a millisecond.
+    /// A step goes ahead of queued chunks, because a task takes many in sequence.
+    pub async fn acquire_cpu_step(&self) {
+        self.acquire(Priority::Repair, CPU_STEP_BYTES).await;
     }
 
     /// Reports the latency of one foreground operation.

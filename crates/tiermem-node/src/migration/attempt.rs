@@ -175,8 +175,9 @@ impl Engine {
                         }
                     }
                     reach_step("after", step).await;
+                    self.pace_step(purpose).await;
                 }
-                Action::Yield => tokio::task::yield_now().await,
+                Action::Yield => self.pace_step(purpose).await,
                 Action::Finish => break,
             }
         }

@@ -16,7 +16,7 @@ use tiermem_proto::{
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::Payload;
 use tiermem_storage::pack::PackBuilder;
-use tiermem_storage::scheduler::Priority;
+use tiermem_storage::scheduler::{CHUNK_BYTES, Priority};
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tokio::time::Instant;
 
@@ -210,9 +210,9 @@ impl<'a> Copier<'a> {
                 Ok(offset) => offsets.push((index, offset)),
                 Err(error) => self.record_error(error.into()),
             }
-            if builder.payload_bytes() > yield_offset + TRANSFER_BYTES {
+            if builder.payload_bytes() > yield_offset + CHUNK_BYTES {
                 yield_offset = builder.payload_bytes();
-                tokio::task::yield_now().await;
+                self.engine.pace_step(self.purpose).await;
             }
         }
         if offsets.is_empty() {

@@ -10,7 +10,7 @@ use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Command, Touch, query};
 
-use super::engine::{Engine, PAGE_LENGTH};
+use super::engine::{Engine, PAGE_LENGTH, STEP_GROUP_COUNT};
 
 const UPLOAD_CONCURRENCY: usize = 3;
 /// A pass runs the jobs that it has collected when they reach one of these limits.
@@ -73,7 +73,10 @@ impl Engine {
     async fn evaluate_groups(&self, groups: Vec<GroupKey>, jobs: &mut Vec<Job>) -> Result<bool> {
         let (mut schedules, mut has_no_promotion) = (Vec::new(), true);
         let view = self.take_view()?;
-        for group in groups {
+        for (index, group) in groups.into_iter().enumerate() {
+            if (index + 1) % STEP_GROUP_COUNT == 0 {
+                self.pace_step(Purpose::Demotion).await;
+            }
             if self.claims.lock().contains(&group) || self.touches.pending.contains(&group) {
                 continue;
             }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tiermem_control::NodeState;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
-use tiermem_placement::{Context, Policy};
+use tiermem_placement::{Context, Policy, Purpose};
 use tiermem_proto::{AgingTime, FileId, GroupKey, NodeId, Result};
 use tiermem_shard::{FileRecord, GroupRecord, ShardRecord, query};
 use tiermem_storage::index::Keyspace;
@@ -27,6 +27,8 @@ pub(super) const TICK: Duration = Duration::from_millis(200);
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The rows that a loop reads before it lets other tasks run.
 pub(super) const PAGE_LENGTH: usize = 128;
+/// The groups that a paced loop evaluates in one step.
+pub(super) const STEP_GROUP_COUNT: usize = 8;
 const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
 
 /// One snapshot, with everything that decisions about it need.
@@ -231,6 +233,18 @@ impl Engine {
             }
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Ends a step of index work: lets other tasks run, and charges the step to the scheduler if
+    /// only the cost of storage depends on it.
+    pub async fn pace_step(&self, purpose: Purpose) {
+        if matches!(
+            purpose,
+            Purpose::Demotion | Purpose::SegmentCompaction | Purpose::PackCompaction
+        ) {
+            self.node.segments.scheduler().acquire_cpu_step().await;
+        }
+        tokio::task::yield_now().await;
     }
 
     /// Sleeps between two passes of a loop: longer if the pass has failed or left work undone.

@@ -12,7 +12,7 @@ use tiermem_shard::{DurableTier, FileRecord, query};
 use tokio::time::Instant;
 
 use super::attempt::Remainder;
-use super::engine::{Engine, PAGE_LENGTH, TICK, View};
+use super::engine::{Engine, STEP_GROUP_COUNT, TICK, View};
 
 const CONCURRENCY: usize = 3;
 /// A repair pass runs the jobs that it has collected when they reach one of these limits.
@@ -154,7 +154,7 @@ impl Engine {
     ) -> Result<Remainder> {
         let (requests, mut jobs) = (requests.iter().collect::<Vec<_>>(), Vec::new());
         let mut file_scopes: BTreeMap<FileId, Option<Scope>> = BTreeMap::new();
-        for page in requests.chunks(PAGE_LENGTH) {
+        for page in requests.chunks(STEP_GROUP_COUNT) {
             let view = self.take_view()?;
             for (group, files) in page {
                 for file in *files {
@@ -178,7 +178,7 @@ impl Engine {
                 jobs.extend(self.node.check_index(job)?);
             }
             drop(view);
-            tokio::task::yield_now().await;
+            self.pace_step(purpose).await;
         }
         Ok(self.run_jobs(jobs, CONCURRENCY).await)
     }

@@ -25,8 +25,13 @@ use crate::{Context, Job};
 
 /// The size of a full pack, and of a full batch of jobs.
 pub const PACK_BYTES: u64 = 16 << 20;
-/// The changes at which an entry is full. One group adds at most as many again.
-const ENTRY_CHANGE_COUNT: usize = 1024;
+/// The changes at which an entry takes no further group. Every replica applies an entry in one
+/// step, during which it confirms no read; see `journal/wave.md`.
+const ENTRY_CHANGE_COUNT: usize = 12;
+/// The most changes of one group in an entry.
+const GROUP_CHANGE_COUNT: usize = 1024;
+/// The groups whose copies one step plans.
+const STEP_GROUP_COUNT: usize = 8;
 
 /// One payload to copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,12 +86,21 @@ enum Phase {
     CuttingOver,
 }
 
+/// The tasks of the next [`Action::Copy`], which several steps collect.
+#[derive(Debug, Default)]
+struct CopyPlan {
+    visited_group_count: usize,
+    budget: Budget,
+    tasks: Vec<CopyTask>,
+}
+
 /// The state of an attempt.
 #[derive(Debug)]
 pub struct Attempt {
     epoch: Epoch,
     phase: Phase,
     groups: BTreeMap<GroupKey, Progress>,
+    copy_plan: CopyPlan,
     pack_sizes: BTreeMap<PackId, u64>,
     /// The groups of the entry that awaits its result.
     proposed: Vec<GroupKey>,
@@ -96,8 +110,8 @@ impl Attempt {
     /// Starts `jobs`, which have distinct groups, after their `BeginMigration` yielded `epoch`.
     pub fn new(epoch: Epoch, jobs: Vec<Job>) -> Self {
         let groups = jobs.into_iter().map(|job| (job.group.clone(), Progress::new(job))).collect();
-        let (pack_sizes, proposed) = Default::default();
-        Self { epoch, phase: Phase::Copying, groups, pack_sizes, proposed }
+        let (copy_plan, pack_sizes, proposed) = Default::default();
+        Self { epoch, phase: Phase::Copying, groups, copy_plan, pack_sizes, proposed }
     }
 
     /// Decides the next step. `index` includes all earlier entries of the attempt.
@@ -109,12 +123,18 @@ impl Attempt {
             }
             self.phase = Phase::Copying;
         }
-        let (epoch, mut budget) = (self.epoch, Budget::default());
+        let epoch = self.epoch;
         if self.phase == Phase::Copying {
-            let mut tasks = Vec::new();
-            for progress in self.groups.values_mut() {
-                progress.plan_copies(index, epoch, context, &mut budget, &mut tasks)?;
+            let CopyPlan { visited_group_count, budget, tasks } = &mut self.copy_plan;
+            let unvisited = self.groups.values_mut().skip(*visited_group_count);
+            for progress in unvisited.take(STEP_GROUP_COUNT) {
+                progress.plan_copies(index, epoch, context, budget, tasks)?;
+                *visited_group_count += 1;
             }
+            if *visited_group_count < self.groups.len() && !budget.is_exhausted() {
+                return Ok(Action::Yield);
+            }
+            let CopyPlan { budget, tasks, .. } = std::mem::take(&mut self.copy_plan);
             if budget.is_exhausted() {
                 self.phase = Phase::Staging;
             }
@@ -125,8 +145,8 @@ impl Attempt {
                 return Ok(Action::Yield);
             }
             self.phase = Phase::CuttingOver;
-            budget = Budget::default();
         }
+        let mut budget = Budget::default();
         let groups = self
             .collect_entry(|progress| progress.plan_cutover(index, epoch, context, &mut budget))?;
         Ok(match () {

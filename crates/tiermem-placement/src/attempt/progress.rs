@@ -9,7 +9,7 @@ use tiermem_shard::{
 };
 use tiermem_storage::{Result, index::IndexRead};
 
-use super::{CopyTask, ENTRY_CHANGE_COUNT, JobOutcome, PACK_BYTES};
+use super::{CopyTask, GROUP_CHANGE_COUNT, JobOutcome, PACK_BYTES};
 use crate::evaluation::{Unsettled, build_schedule, get_upload_cutoff};
 use crate::job::list_rows;
 use crate::planner::{merge_locations, plan_additions, plan_removals};
@@ -47,8 +47,8 @@ impl Scan {
         index: &dyn IndexRead,
         job: &Job,
     ) -> Result<(Vec<(Slot, PayloadRecord)>, bool)> {
-        let rows = list_rows(index, &job.group, self.next, self.end_version, ENTRY_CHANGE_COUNT)?;
-        let is_last = rows.len() < ENTRY_CHANGE_COUNT;
+        let rows = list_rows(index, &job.group, self.next, self.end_version, GROUP_CHANGE_COUNT)?;
+        let is_last = rows.len() < GROUP_CHANGE_COUNT;
         Ok((rows, is_last))
     }
 
@@ -193,7 +193,7 @@ impl Progress {
     pub fn stage_copies(&mut self) -> Option<GroupRelocation> {
         self.entry_name = "staging";
         let changes: Vec<_> = std::iter::from_fn(|| self.copies.pop_first())
-            .take(ENTRY_CHANGE_COUNT)
+            .take(GROUP_CHANGE_COUNT)
             .map(|(slot, (id, added))| LocationChange { slot, id, added, removed: Vec::new() })
             .collect();
         let group = self.job.group.clone();
