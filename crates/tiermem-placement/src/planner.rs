@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId};
+use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId, PayloadId};
 use tiermem_shard::{DurableTier, LOCAL_COPY_COUNT, PayloadRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -111,9 +111,11 @@ fn list_local_copies(
 
 /// Orders nodes by rendezvous hashing. The small payloads of a group prefer the same node, so a
 /// recall asks one holder. The chunks of large values spread over all nodes.
-fn rank_holder(group: &GroupKey, payload: &PayloadRecord, node: NodeId) -> u64 {
-    let is_chunk = payload.size as usize == tiermem_proto::limits::MAX_PAYLOAD_BYTES;
-    let stripe = if is_chunk { 1 + payload.id.sequence / 8 } else { 0 };
+///
+/// After the upload, the copy on the node with the lowest rank remains.
+pub fn rank_holder(group: &GroupKey, id: PayloadId, size: u32, node: NodeId) -> u64 {
+    let is_chunk = size as usize == tiermem_proto::limits::MAX_PAYLOAD_BYTES;
+    let stripe = if is_chunk { 1 + id.sequence / 8 } else { 0 };
     xxh3_64_with_seed(group.as_bytes(), stripe << 32 | u64::from(node.0))
 }
 
@@ -145,7 +147,11 @@ pub fn plan_additions(
     // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
     holders.sort_by_key(|node| {
         let is_compacted = get_condition(*node) == Some(Condition::Leaving);
-        (!is_compacted, topology.full.contains(node), rank_holder(group, payload, *node))
+        (
+            !is_compacted,
+            topology.full.contains(node),
+            rank_holder(group, payload.id, payload.size, *node),
+        )
     });
     holders.truncate(missing_count);
     Additions { upload, lacks_holders: holders.len() < missing_count, holders }
@@ -163,7 +169,7 @@ pub fn plan_removals(
     copies.sort_by_key(|(condition, node, _)| {
         let (is_eligible, is_full) =
             (topology.eligible.contains(node), topology.full.contains(node));
-        (*condition, !is_eligible, is_full, rank_holder(group, payload, *node))
+        (*condition, !is_eligible, is_full, rank_holder(group, payload.id, payload.size, *node))
     });
     let readable_count = copies.iter().filter(|copy| copy.0 != Condition::Lost).count();
     let required_count = goal.count_required_copies(is_backed);

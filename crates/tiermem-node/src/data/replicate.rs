@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tiermem_control::NodeState;
+use tiermem_placement::planner::rank_holder;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::Payload;
@@ -17,6 +18,9 @@ use crate::peer::MemberRequest;
 use crate::raft_host::Shard;
 
 const WRITE_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Smaller writes do not use `Lifetime::UntilUpload`, because a further open segment would cost a
+/// turn more in fsyncs than it saves in compaction.
+const MIN_SEPARATED_BYTES: usize = 32 << 10;
 
 impl Node {
     /// The members of `shard` that may take new copies, in ID order. Some may be unresponsive or
@@ -118,10 +122,11 @@ impl Node {
             let is_full = health.available_bytes < bytes;
             (!health.is_responsive, is_full, *holder != self.id, self.draw_random())
         });
-        let mut holders = holders.into_iter();
+        let first_holders = &holders[..copy_count.min(holders.len())];
+        let mut holders = holders.iter().copied();
         let write_copy = |holder| async move {
-            let locations =
-                self.write_payloads(holder, writes.to_vec(), Priority::Foreground).await?;
+            let writes = assign_lifetimes(writes, holder, first_holders);
+            let locations = self.write_payloads(holder, writes, Priority::Foreground).await?;
             let membership = shard.get_membership();
             let mut segments = locations.iter().filter_map(Location::segment);
             match segments.all(|segment| membership.has_rejoined(holder, segment.boot)) {
@@ -151,6 +156,27 @@ impl Node {
         }
         Ok(locations)
     }
+}
+
+/// Returns `writes` for `holder`, with the copies marked that the upload is expected to drop. A
+/// wrong prediction costs only a compaction.
+fn assign_lifetimes(
+    writes: &[SegmentWrite],
+    holder: NodeId,
+    holders: &[NodeId],
+) -> Vec<SegmentWrite> {
+    let mut writes = writes.to_vec();
+    let is_long = |write: &&mut SegmentWrite| write.lifetime == Lifetime::Long;
+    let long_bytes: usize = writes.iter_mut().filter(is_long).map(|w| w.payload.data.len()).sum();
+    if long_bytes >= MIN_SEPARATED_BYTES {
+        for SegmentWrite { group, lifetime, payload } in writes.iter_mut().filter(is_long) {
+            let get_rank = |node| rank_holder(group, payload.id, payload.data.len() as u32, node);
+            if holders.iter().any(|other| get_rank(*other) < get_rank(holder)) {
+                *lifetime = Lifetime::UntilUpload;
+            }
+        }
+    }
+    writes
 }
 
 fn measure_writes(writes: &[SegmentWrite]) -> u64 {

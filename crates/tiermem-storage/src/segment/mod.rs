@@ -57,6 +57,9 @@ pub enum Lifetime {
     Short,
     /// Trace records, blobs and migrated payloads.
     Long,
+    /// The copies of a long-lived payload that its upload makes surplus. Their segments then empty
+    /// without compaction.
+    UntilUpload,
 }
 
 /// One payload to write.

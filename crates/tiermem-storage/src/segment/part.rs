@@ -7,8 +7,8 @@ use super::format::{self, HEADER_BYTES};
 use crate::scheduler::Priority;
 
 /// One foreground writer for each `Lifetime`, and the background writer.
-pub(super) const WRITER_COUNT: usize = 3;
-const BACKGROUND_WRITER: usize = 2;
+pub(super) const WRITER_COUNT: usize = 4;
+const BACKGROUND_WRITER: usize = 3;
 
 /// Payloads of one call that are stored consecutively in one batch.
 #[derive(Default)]
