@@ -16,7 +16,7 @@ use super::aws_chunked::ChunkedDecoder;
 use crate::store::StagedData;
 
 /// The bytes that one blocking task hashes and writes.
-const WRITE_BATCH_BYTES: usize = 1 << 20;
+const WRITE_BATCH_BYTES: usize = 256 << 10;
 const CRC32: &str = "x-amz-checksum-crc32";
 const CRC32C: &str = "x-amz-checksum-crc32c";
 const CRC64NVME: &str = "x-amz-checksum-crc64nvme";
@@ -51,7 +51,12 @@ impl BodyWriter {
             self.hasher.update(data);
             self.file.write_all(data)?;
         }
-        self.file.flush()
+        self.file.flush()?;
+        // This starts the writeback. Otherwise the final fsync would queue the whole object at
+        // once, ahead of the reads of the nodes that share the disk.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(self.file.get_ref(), 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(())
     }
 }
 
