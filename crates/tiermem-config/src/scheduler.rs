@@ -55,6 +55,6 @@ pub struct SchedulerConfig {
 
 impl Default for SchedulerConfig {
     fn default() -> Self {
-        Self { mode: SchedulerMode::default(), rate: ByteSize::mb(250), nodes_per_disk: None }
+        Self { mode: SchedulerMode::default(), rate: ByteSize::mb(225), nodes_per_disk: None }
     }
 }

@@ -180,7 +180,13 @@ impl<'a> Copier<'a> {
         let _permit = pool.acquire_many(loaded_bytes).await.expect("the pool is never closed");
         let payloads: Vec<_> =
             loaded().map(|item| (&item.task.group, &item.task.payload)).collect();
+        let is_local = !payloads.is_empty() && !payloads.iter().any(|(_, p)| is_only_in_archive(p));
+        let read_guard = match is_local && self.purpose == Purpose::Demotion {
+            true => Some(node.migration_memory.pack_read_lock.lock().await),
+            false => None,
+        };
         let values = self.engine.load_payloads(&payloads, priority).await;
+        drop(read_guard);
         for (item, value) in
             items.iter_mut().filter(|item| item.passes_through_leader()).zip(values)
         {

@@ -53,10 +53,17 @@ impl Counters {
 pub(crate) struct MemoryBudget {
     pub(super) uploads: Semaphore,
     pub(super) promotions: Semaphore,
+    /// Held while a demotion reads a pack from local copies. Packs that shared the disk would all
+    /// be complete together, and their uploads would compete with recalls in one burst.
+    pub(super) pack_read_lock: tokio::sync::Mutex<()>,
 }
 
 impl Default for MemoryBudget {
     fn default() -> Self {
-        Self { uploads: Semaphore::new(96 << 20), promotions: Semaphore::new(64 << 20) }
+        Self {
+            uploads: Semaphore::new(96 << 20),
+            promotions: Semaphore::new(64 << 20),
+            pack_read_lock: Default::default(),
+        }
     }
 }
