@@ -196,3 +196,16 @@ async fn replay_on_an_external_cluster_detects_foreign_data_and_restores_the_tim
     assert_eq!(run_replay(&trace, directory.path(), &options).await.1, None);
     assert_eq!(client.get_status().await.unwrap().time_scale, 1.0);
 }
+
+#[tokio::test]
+async fn wave_uploads_the_cohort_under_verified_turns() {
+    let sizes = ["wave", "--wave-size", "10MB", "--groups", "20", "--rate", "50"];
+    let periods = ["--warmup", "0", "--quiet", "1", "--reclamation-timeout", "0"];
+    let (report, error) = run_command(&[&sizes, &periods, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["wrong_answers"], 0);
+    let wave_bytes = report["wave_bytes"].as_u64().unwrap();
+    assert!(wave_bytes >= 10_000_000, "{report}");
+    assert!(report["final_bytes"]["warm_bytes"].as_u64().unwrap() >= wave_bytes, "{report}");
+    assert!(report["quiet"]["recall"]["p99_ms"].as_f64().unwrap() > 0.0, "{report}");
+}
