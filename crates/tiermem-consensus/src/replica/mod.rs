@@ -232,6 +232,12 @@ impl Replica {
                 self.peers.values_mut().for_each(Peer::reset_reports);
             }
         }
+        if self.raw.raft.state == StateRole::PreCandidate
+            && desired_voters.first() == Some(&self.options.node)
+        {
+            // Its peers may start later. Winning now saves a transfer, which empties DRAM.
+            self.campaign();
+        }
         if self.raw.raft.election_elapsed > ELECTION_TICKS.end {
             // A learner never campaigns, so raft-rs would keep a silent leader for ever.
             self.raw.raft.leader_id = raft::INVALID_ID;
