@@ -81,3 +81,13 @@ With fewer than 100 samples, p99 is the maximum. No call failed, but the target 
 longer runs; in the run of 30 trials, 4 of 209 samples were near or above 1 s. The election timeout is 350 to 600 ms,
 so a second election would explain them, and so would a wait for a CPU or an fsync. I did not separate these causes,
 and did not tune the timeout on an overloaded machine.
+
+## Release builds on idle machines
+
+`docs/guarantees.md` has the figures. Failover is under 1 s there, so the misses above came from the
+load of the machine. Three further runs of 25 trials at commit c323e5c had 537 samples, with a maximum of
+898 ms and no client error.
+
+Seeds 104 to 106 each ran for 60 minutes at commit c323e5c: 182 rounds and 1.9 million commits, with no
+violation. Seeds 200 to 203 each ran for 16 minutes at 501355e, after the speed changes and the overrides:
+72 rounds and 633,000 commits, with no violation. The operator ran `declare-lost` 22 and 11 times.

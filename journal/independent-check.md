@@ -100,3 +100,8 @@ The two about request IDs were then fixed in the code: an ID counts for one grou
 - That a namespace is deleted atomically, and that `list_namespaces` omits a deleted one before the
   final read.
 - Narrow races: the clients made only about 40 to 170 calls a second.
+
+## Repeated after the fixes
+
+All six scenarios ran again with seed 77 against a release build of commit 501355e: 60,669 calls and no
+violation. `tier-full` was started twice, because a parallel run had taken its port the first time.

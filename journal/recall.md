@@ -34,6 +34,9 @@ I had assumed that these counts do not depend on load. Two of them do, and both 
   took 1.6 and 2.1 s. I did not isolate the cause. One candidate is the time between the end of the
   shared GET and the insertion into DRAM, in which a late reader finds neither.
 
+A later default run on an idle 8-vCPU VM also had the GET in the second read after "one object", which
+took 330 ms. So load is not the whole cause, and the case is a real miss of the target.
+
 The end-to-end test first asserted every count, and failed under load for these two reasons. It
 now asserts those of "all objects".
 

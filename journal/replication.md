@@ -87,3 +87,12 @@ The simulation found these; [simulation.md](simulation.md) has the rates.
   not applied the joint entry commits with a majority of the old voters only, and two rollbacks then
   hide that entry from all new voters. Instead, applying a configuration now forces a log write, and a
   veto carries the index and term of the removal, which commits it at the candidate.
+
+Two more came from reading and from a flaky test:
+
+- I applied the limit of two empty voters only to quorums. But a deposed leader could first fill three
+  wiped voters with its old snapshot, after which none of them was empty. An empty replica now gets an
+  offer only after a quorum has answered the leader since that replica appeared.
+- The preferred leader campaigned once at its start, often before its peers existed. In ten of ten new
+  clusters, one to four shards changed leaders within 3 s of `healthy`, and lost their DRAM. It now
+  repeats the pre-vote at each tick: in five of five new clusters, all eleven groups kept their first term.

@@ -48,7 +48,13 @@ could delete a segment without the release of a shard of which it had no replica
 could give snapshots to three wiped voters. Both now have directed scenarios that fail without the fix.
 The first needs a window of a few milliseconds, and the second more damage than the nemesis allows.
 
+## Final runs
+
+Seeds 10,000,000 to 10,099,999 passed at commit 501355e, and 20,000,000 to 20,099,999 at 8c33e26. Each
+set took under ten minutes on 160 cores.
+
 ## Not covered
 
 The LSM index, raft-engine, the TCP transport, gRPC and the real client are replaced by simulated ones.
-The chaos runs cover those. Values are at most 80 KB, so streaming is also left to them.
+The chaos runs cover those. Values are at most 80 KB, so streaming is also left to them. Random seeds set no
+latency targets or TTLs; only scripted scenarios do.

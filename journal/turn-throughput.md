@@ -59,6 +59,14 @@ Two guesses without code, on one VM: one worker thread for each node instead of 
 2,810 turns/s, and turning off the page purging of mimalloc gave 2,971. Neither is clearly beyond the
 noise.
 
+## Against the baseline and the peers
+
+The default `turn` on an idle 32-vCPU VM, alternating with [the baseline](baseline.md): 4,852, 4,357 and
+4,664 turns/s at commit 8c33e26, against 3,669, 3,798 and 3,698. The medians differ by 26%, and the
+ranges do not overlap. That commit also has the other changes since the baseline. In the third run,
+PostgreSQL reached 4,226 and Valkey 7,146. Twice the best peer is thus about three times today's rate,
+which small changes like these will not reach.
+
 ## What I would try next
 
 1. One fsync for payloads and log: small payloads inside the entry, or the log inside the segments.
