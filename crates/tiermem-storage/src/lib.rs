@@ -15,6 +15,9 @@ mod pacer;
 pub mod pack;
 mod payload;
 pub mod scheduler;
+mod scrub;
+#[cfg(test)]
+mod scrub_tests;
 pub mod segment;
 mod tasks;
 

@@ -5,7 +5,8 @@
 //! - Each snapshot pins its own memtables and tables, so a flush or compaction keeps only the
 //!   newest version of each key.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
@@ -20,8 +21,9 @@ use tokio::sync::oneshot;
 
 use super::lsm_files::{ErrorReporter, delete_unreferenced_tables, open_tree};
 use super::view::{Snapshot, TableSet, View};
-use super::{Index, IndexRead, WriteBatch};
+use super::{Index, IndexRead, WriteBatch, lsm_purge, lsm_scrub};
 use crate::failure::catch_panic;
+use crate::scheduler::Scheduler;
 use crate::{Result, StorageError, Tasks};
 
 /// The memtable size that starts a flush. Larger memtables write less, but insert more slowly.
@@ -56,6 +58,8 @@ struct Shared {
     table_files: RwLock<()>,
     /// Replaced views. The flush thread frees them, so that no reader frees a memtable.
     retired_views: Mutex<Vec<Arc<View>>>,
+    /// Callers that wait for a rewrite of all tables, and receive the files that it has replaced.
+    purge_requests: Mutex<Vec<oneshot::Sender<Result<BTreeSet<PathBuf>>>>>,
 }
 
 impl LsmIndex {
@@ -79,6 +83,7 @@ impl LsmIndex {
             publication: Mutex::default(),
             table_files: RwLock::default(),
             retired_views: Mutex::default(),
+            purge_requests: Mutex::default(),
         });
         let (flush_requests, flush_receiver) = mpsc::channel();
         let (compaction_requests, compaction_receiver) = mpsc::sync_channel(1);
@@ -154,6 +159,20 @@ impl Index for LsmIndex {
             let directory = self.shared.errors.directory.display();
             Err(StorageError::Fatal(format!("index {directory} is closed")))
         })
+    }
+
+    async fn scrub(&self, scheduler: &Scheduler) -> Result<u64> {
+        lsm_scrub::scrub_tree(&self.shared.tree, scheduler).await
+    }
+
+    async fn purge(&self) -> Result<()> {
+        self.flush().await?;
+        let (reply, result) = oneshot::channel();
+        self.shared.purge_requests.lock().push(reply);
+        // Each flush wakes the compaction thread.
+        self.flush().await?;
+        let closed = |_| StorageError::Unavailable("the index was closed during a purge".into());
+        lsm_purge::wait_for_deletion(&self.shared.tree, result.await.map_err(closed)??).await
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -233,6 +252,7 @@ impl Shared {
     fn run_compactions(&self, requests: &mpsc::Receiver<()>) {
         while requests.recv().is_ok() {
             loop {
+                self.serve_purge_requests();
                 match self.write_tables(|| self.compact_once()) {
                     Ok(true) if requests.try_recv() != Err(mpsc::TryRecvError::Disconnected) => {}
                     Ok(_) | Err(StorageError::Full(_)) => break,
@@ -240,6 +260,18 @@ impl Shared {
                 }
             }
         }
+    }
+
+    fn serve_purge_requests(&self) {
+        let replies = std::mem::take(&mut *self.purge_requests.lock());
+        if replies.is_empty() {
+            return;
+        }
+        let result = self.write_tables(|| lsm_purge::rewrite_tables(&self.tree));
+        let _publication = self.publication.lock();
+        let tables = Arc::new(TableSet::capture(&self.tree));
+        self.replace_view(|view| view.tables = tables);
+        replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
     }
 
     /// Runs at most one compaction, and returns whether the version has changed.

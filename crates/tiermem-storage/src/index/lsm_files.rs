@@ -33,7 +33,7 @@ impl ErrorReporter {
     }
 }
 
-fn classify_error(directory: &Path, error: Error) -> StorageError {
+pub(super) fn classify_error(directory: &Path, error: Error) -> StorageError {
     let subject = format!("index {}", directory.display());
     match error {
         Error::Io(error) => classify_io_error(&subject, &error),
@@ -68,7 +68,7 @@ pub(super) fn open_tree(directory: &Path) -> Result<Tree> {
 }
 
 /// Verifies the manifest against the checksum that lsm-tree writes but never reads.
-fn verify_manifest(directory: &Path) -> lsm_tree::Result<()> {
+pub(super) fn verify_manifest(directory: &Path) -> lsm_tree::Result<()> {
     let pointer = match std::fs::read(directory.join(CURRENT_VERSION_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             let has_tables = std::fs::read_dir(directory.join(TABLES_FOLDER))

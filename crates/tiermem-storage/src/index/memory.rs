@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::{Direction, Index, IndexRead, Rows, WriteBatch};
 use crate::Result;
+use crate::scheduler::Scheduler;
 
 type Table = OrdMap<Bytes, Bytes>;
 
@@ -46,6 +47,14 @@ impl Index for MemoryIndex {
     async fn flush(&self) -> Result<()> {
         *self.flushed.lock() = self.current.lock().clone();
         Ok(())
+    }
+
+    async fn scrub(&self, _: &Scheduler) -> Result<u64> {
+        Ok(0)
+    }
+
+    async fn purge(&self) -> Result<()> {
+        self.flush().await
     }
 
     fn disk_bytes(&self) -> u64 {

@@ -3,6 +3,8 @@
 mod keyspace;
 mod lsm;
 mod lsm_files;
+mod lsm_purge;
+mod lsm_scrub;
 mod memory;
 mod scan;
 #[cfg(test)]
@@ -21,6 +23,7 @@ pub use memory::MemoryIndex;
 pub use transaction::Transaction;
 
 use crate::Result;
+use crate::scheduler::Scheduler;
 
 /// Writes that become visible together. `None` deletes the key. Keys are distinct and non-empty.
 pub type WriteBatch = Vec<(Bytes, Option<Bytes>)>;
@@ -58,6 +61,14 @@ pub trait Index: Send + Sync {
 
     /// Makes all written batches durable. After `Full`, a later call can succeed.
     async fn flush(&self) -> Result<()>;
+
+    /// Reads all files at the scrub priority of `scheduler`, and returns the bytes read. Damage is
+    /// `Corrupt`, and does not stop the node.
+    async fn scrub(&self, scheduler: &Scheduler) -> Result<u64>;
+
+    /// Flushes, and returns once no file holds a row that was deleted or overwritten before the
+    /// call. It rewrites the whole index, and waits for the snapshots that use the old files.
+    async fn purge(&self) -> Result<()>;
 
     /// The size of the index files.
     fn disk_bytes(&self) -> u64;

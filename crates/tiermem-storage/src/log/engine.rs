@@ -15,9 +15,11 @@ use raft_engine::Engine;
 use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
 
+use super::engine_scrub::{FileLengths, is_in_use, verify_file};
 use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs};
 use super::{LogStore, LogWrite, StoredLog};
 use crate::failure::{catch_panic, catch_recovery_panic};
+use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
 
 /// The size of one log file. Eight files start a purge, after which files are reused.
@@ -29,6 +31,7 @@ const PURGE_INTERVAL: Duration = Duration::from_secs(3);
 /// A [`LogStore`] on raft-engine.
 pub struct EngineLog {
     health: Arc<Health>,
+    file_lengths: Arc<FileLengths>,
     /// `None` after [`EngineLog::close`].
     running: RwLock<Option<Running>>,
 }
@@ -43,9 +46,13 @@ struct Running {
 }
 
 struct Request {
-    batch: Vec<(ShardId, LogWrite)>,
-    sync: bool,
+    operation: Operation,
     reply: oneshot::Sender<Result<()>>,
+}
+
+enum Operation {
+    Write { batch: Vec<(ShardId, LogWrite)>, sync: bool },
+    Purge,
 }
 
 struct Health {
@@ -81,7 +88,7 @@ impl EngineLog {
         Self::open_with(directory.as_ref(), FILE_BYTES, PURGE_INTERVAL)
     }
 
-    pub(super) fn open_with(
+    pub(crate) fn open_with(
         directory: &Path,
         file_bytes: u64,
         purge_interval: Duration,
@@ -90,7 +97,9 @@ impl EngineLog {
             StorageError::Fatal(format!("log directory {directory:?} is not valid UTF-8"))
         })?;
         let health = Arc::new(Health { directory: directory.to_owned(), failure: OnceLock::new() });
-        let engine = Arc::new(health.run_read(|| open_engine(directory, file_bytes))?);
+        let file_lengths = Arc::default();
+        let engine =
+            Arc::new(health.run_read(|| open_engine(directory, file_bytes, &file_lengths))?);
         let mut writer = health.run_read(|| EngineWriter::open(engine.clone()))?;
         // A process crash can leave batches only in the page cache, and the node will rely on
         // them. On a full device the engine syncs them too, as it tries its next file.
@@ -102,8 +111,11 @@ impl EngineLog {
         let purge_lock = writer.purge_lock.clone();
         let (requests, receiver) = mpsc::channel::<Request>();
         let writer_thread = spawn_thread("log-write", &health, move |health| {
-            for Request { batch, sync, reply } in receiver {
-                let _ = reply.send(health.run_write(|| writer.write(batch, sync)));
+            for Request { operation, reply } in receiver {
+                let _ = reply.send(health.run_write(|| match operation {
+                    Operation::Write { batch, sync } => writer.write(batch, sync),
+                    Operation::Purge => writer.purge(),
+                }));
             }
         })?;
         let (purge_guard, closed) = mpsc::channel();
@@ -120,7 +132,7 @@ impl EngineLog {
         })?;
         let threads = [writer_thread, purge_thread];
         let running = Running { engine, purge_lock, requests, purge_guard, threads };
-        Ok(Self { health, running: RwLock::new(Some(running)) })
+        Ok(Self { health, file_lengths, running: RwLock::new(Some(running)) })
     }
 
     /// Completes the queued writes and releases the directory. Later calls fail.
@@ -138,6 +150,15 @@ impl EngineLog {
 
     fn access<T>(&self, operation: impl FnOnce(&Running) -> Result<T>) -> Result<T> {
         self.running.read().as_ref().map_or_else(|| Err(self.make_closed_error()), operation)
+    }
+
+    async fn call_writer(&self, operation: Operation) -> Result<()> {
+        let (reply, result) = oneshot::channel();
+        self.access(|running| {
+            let request = Request { operation, reply };
+            running.requests.send(request).map_err(|_| self.make_closed_error())
+        })?;
+        result.await.unwrap_or_else(|_| Err(self.make_closed_error()))
     }
 
     fn make_closed_error(&self) -> StorageError {
@@ -171,12 +192,23 @@ impl LogStore for EngineLog {
     }
 
     async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
-        let (reply, result) = oneshot::channel();
-        let request = Request { batch: batch.to_vec(), sync, reply };
-        self.access(|running| {
-            running.requests.send(request).map_err(|_| self.make_closed_error())
-        })?;
-        result.await.unwrap_or_else(|_| Err(self.make_closed_error()))
+        self.call_writer(Operation::Write { batch: batch.to_vec(), sync }).await
+    }
+
+    async fn scrub(&self, scheduler: &Scheduler) -> Result<u64> {
+        let mut total_bytes = 0;
+        for file @ (id, length) in self.file_lengths.list_files() {
+            let result = verify_file(Path::new(&self.health.directory), file, scheduler).await;
+            if self.access(|running| Ok(is_in_use(&running.engine, id)))? {
+                result?;
+                total_bytes += length;
+            }
+        }
+        Ok(total_bytes)
+    }
+
+    async fn purge(&self) -> Result<()> {
+        self.call_writer(Operation::Purge).await
     }
 
     fn disk_bytes(&self) -> u64 {

@@ -23,6 +23,7 @@ use raft::eraftpb::{Entry, HardState};
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use tiermem_proto::{ShardId, codec};
 
+use super::engine_scrub::FileLengths;
 use super::{LogWrite, StoredLog};
 use crate::failure::classify_io_error;
 use crate::{Result, StorageError};
@@ -56,16 +57,23 @@ pub(super) fn classify_error(directory: &str, error: Error) -> StorageError {
 }
 
 /// Opens or creates the engine in `directory`, with files of `file_bytes` each.
-pub(super) fn open_engine(directory: &str, file_bytes: u64) -> Result<Engine, Error> {
+pub(super) fn open_engine(
+    directory: &str,
+    file_bytes: u64,
+    lengths: &Arc<FileLengths>,
+) -> Result<Engine, Error> {
     std::fs::create_dir_all(directory)?;
-    Engine::open(Config {
+    let config = Config {
         dir: directory.to_owned(),
         // Entries are mostly random IDs and checksums, and live for seconds.
         batch_compression_threshold: ReadableSize(0),
         target_file_size: ReadableSize(file_bytes),
         purge_threshold: ReadableSize(8 * file_bytes),
         ..Config::default()
-    })
+    };
+    let engine = Engine::open_with_listeners(config, vec![lengths.clone()])?;
+    lengths.measure_files(Path::new(directory))?;
+    Ok(engine)
 }
 
 /// Reads the logs of all groups that have entries or a hard state.
@@ -220,6 +228,14 @@ impl EngineWriter {
         self.commit(builder.batch, sync || builder.requires_sync)?;
         self.groups.extend(changed_groups);
         Ok(())
+    }
+
+    /// Removes all discarded entries from the files.
+    pub fn purge(&mut self) -> Result<(), Error> {
+        // The rewrite makes truncations durable, so the rest of their batches must be durable too.
+        self.write(Vec::new(), true)?;
+        let _guard = self.purge_lock.lock();
+        super::engine_purge::rewrite_files(&self.engine)
     }
 
     fn commit(&mut self, mut batch: LogBatch, sync: bool) -> Result<(), Error> {

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use tiermem_proto::ShardId;
 
 use super::{LogStore, LogWrite, StoredLog};
+use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
 
 type Logs = BTreeMap<ShardId, StoredLog>;
@@ -26,6 +27,7 @@ struct State {
     synced_batch_count: usize,
     unsynced: Vec<Batch>,
     is_full: bool,
+    is_damaged: bool,
     random: SmallRng,
 }
 
@@ -44,6 +46,7 @@ impl MemoryLog {
             synced_batch_count: 0,
             unsynced: Vec::new(),
             is_full: false,
+            is_damaged: false,
             random: SmallRng::seed_from_u64(seed),
         };
         Self { max_sync_latency, state: Mutex::new(state) }
@@ -63,6 +66,11 @@ impl MemoryLog {
     /// Makes all writes fail with `Full`, or succeed again.
     pub fn set_full(&self, is_full: bool) {
         self.state.lock().is_full = is_full;
+    }
+
+    /// Makes every later scrub fail with `Corrupt`.
+    pub fn inject_damage(&self) {
+        self.state.lock().is_damaged = true;
     }
 
     /// Makes the batches written so far durable, after the latency.
@@ -140,6 +148,17 @@ impl LogStore for MemoryLog {
             self.sync_batches().await;
         }
         Ok(())
+    }
+
+    async fn scrub(&self, _: &Scheduler) -> Result<u64> {
+        if self.state.lock().is_damaged {
+            return Err(StorageError::Corrupt("the log has injected damage".into()));
+        }
+        Ok(0)
+    }
+
+    async fn purge(&self) -> Result<()> {
+        self.write(&[], true).await
     }
 
     fn disk_bytes(&self) -> u64 {

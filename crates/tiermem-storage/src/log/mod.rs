@@ -1,6 +1,8 @@
 //! The write-ahead log that all Raft groups of a node share.
 
 mod engine;
+mod engine_purge;
+mod engine_scrub;
 mod engine_store;
 mod memory;
 #[cfg(test)]
@@ -15,6 +17,7 @@ use raft::eraftpb::{Entry, HardState};
 use tiermem_proto::ShardId;
 
 use crate::Result;
+use crate::scheduler::Scheduler;
 
 /// One change of the log of one Raft group.
 #[derive(Clone, Debug, PartialEq)]
@@ -50,6 +53,14 @@ pub trait LogStore: Send + Sync {
     /// Applies `batch` atomically and in order. The node has one call in flight. After `Full`,
     /// nothing was written, and the same batch can be retried.
     async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()>;
+
+    /// Reads all files at the scrub priority of `scheduler`, and returns the bytes read. Damage is
+    /// `Corrupt`, and does not fail later writes.
+    async fn scrub(&self, scheduler: &Scheduler) -> Result<u64>;
+
+    /// Returns once no file holds an entry that a completed write has discarded or replaced. Writes
+    /// wait while it copies the live entries.
+    async fn purge(&self) -> Result<()>;
 
     /// The size of the log files.
     fn disk_bytes(&self) -> u64;

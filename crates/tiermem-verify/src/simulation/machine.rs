@@ -11,6 +11,7 @@ use tiermem_proto::BootId;
 use tiermem_storage::disk::MemoryDisk;
 use tiermem_storage::index::{Index, IndexRead, MemoryIndex, WriteBatch};
 use tiermem_storage::log::MemoryLog;
+use tiermem_storage::scheduler::Scheduler;
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::time::Instant;
 
@@ -25,6 +26,7 @@ pub(super) struct SimulatedIndex {
     rows: MemoryIndex,
     pub has_changed: AtomicBool,
     pub is_full: AtomicBool,
+    is_damaged: AtomicBool,
 }
 
 #[async_trait]
@@ -44,6 +46,17 @@ impl Index for SimulatedIndex {
             return Err(StorageError::Full("the index has no space".into()));
         }
         self.rows.flush().await
+    }
+
+    async fn scrub(&self, _: &Scheduler) -> Result<u64> {
+        if self.is_damaged.load(Ordering::Relaxed) {
+            return Err(StorageError::Corrupt("the index has injected damage".into()));
+        }
+        Ok(0)
+    }
+
+    async fn purge(&self) -> Result<()> {
+        self.flush().await
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -74,6 +87,16 @@ impl DiskImage {
             log: Arc::new(self.log.copy_durable_state(seed)),
             index: Arc::new(SimulatedIndex { rows, ..SimulatedIndex::default() }),
         }
+    }
+
+    /// Damages the index where only a scrub reads it.
+    pub fn damage_index(&self) {
+        self.index.is_damaged.store(true, Ordering::Relaxed);
+    }
+
+    /// Damages the Raft log where only a scrub reads it.
+    pub fn damage_log(&self) {
+        self.log.inject_damage();
     }
 
     /// Makes all writes fail with ENOSPC, or succeed again.

@@ -1,0 +1,44 @@
+//! Removes deleted and overwritten rows from the files of the LSM index.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lsm_tree::file::TABLES_FOLDER;
+use lsm_tree::{AbstractTree, SeqNo, Tree};
+
+use crate::Result;
+use crate::scrub::run_blocking;
+
+const TABLE_BYTES: u64 = 64 << 20;
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Merges all tables into the last level, which drops tombstones and what they hide. Returns the
+/// table files that existed before, including those that only snapshots use.
+pub(super) fn rewrite_tables(tree: &Tree) -> lsm_tree::Result<BTreeSet<PathBuf>> {
+    let files = std::fs::read_dir(tree.tree_config().path.join(TABLES_FOLDER))?;
+    let paths = files.map(|file| Ok(file?.path())).collect::<std::io::Result<_>>()?;
+    if tree.table_count() > 0 {
+        tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
+    }
+    Ok(paths)
+}
+
+/// Waits until snapshots have released `paths`. A path that is still part of `tree` belongs to a
+/// flush that was running when [`rewrite_tables`] began.
+pub(super) async fn wait_for_deletion(tree: &Tree, mut paths: BTreeSet<PathBuf>) -> Result<()> {
+    loop {
+        let tree = tree.clone();
+        paths = run_blocking(move || {
+            let version = tree.current_version();
+            let is_live = |path: &PathBuf| version.iter_tables().any(|t| *t.path == *path);
+            paths.retain(|path| path.exists() && !is_live(path));
+            Ok(paths)
+        })
+        .await?;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        tokio::time::sleep(DELETION_POLL_INTERVAL).await;
+    }
+}
