@@ -1,7 +1,8 @@
 //! The commands in the log of the control group.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Error, NodeId};
+use tiermem_proto::{Error, NodeId, ShardId};
 
 use crate::map::REPLICA_COUNT;
 use crate::{ClusterMap, NodeInfo, NodeRecord, NodeState, plan_assignments};
@@ -21,6 +22,20 @@ pub enum Command {
         node: NodeId,
         /// See [`NodeState::Lost`].
         accept_data_loss: bool,
+    },
+    /// Reserves a shard ID, and asks the leader of `shard` to split it.
+    BeginSplit {
+        /// The parent.
+        shard: ShardId,
+        /// The first key of the child.
+        key: Bytes,
+    },
+    /// Reports that the log of `shard` has committed the requested split.
+    FinishSplit {
+        /// The parent.
+        shard: ShardId,
+        /// The reserved ID.
+        child: ShardId,
     },
     /// Changes the speed of the aging clock.
     SetTimeScale {
@@ -45,6 +60,8 @@ impl ClusterMap {
             Command::DeclareLost { node, accept_data_loss } => {
                 self.set_state(node, NodeState::Lost { accept_data_loss });
             }
+            Command::BeginSplit { shard, key } => self.begin_split(shard, key)?,
+            Command::FinishSplit { shard, child } => self.finish_split(shard, child),
             Command::SetTimeScale { wall_time_us, scale, is_configured } => {
                 if !(0.0..=1e9).contains(&scale) {
                     let message = format!("time_scale is {scale}; it must be between 0 and 1e9");

@@ -6,7 +6,9 @@
 mod balancer;
 mod command;
 mod map;
+mod splits;
 
 pub use balancer::plan_assignments;
 pub use command::Command;
 pub use map::{ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, ShardAssignment};
+pub use splits::SplitRequest;

@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId};
 
+use crate::SplitRequest;
+
 /// The voters of every Raft group.
 pub(crate) const REPLICA_COUNT: usize = 5;
-const MAX_SHARD_COUNT: u32 = 4096;
+pub(crate) const MAX_SHARD_COUNT: u32 = 4096;
 
 /// What a node states about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,10 @@ pub struct ClusterMap {
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// The control group, then the data shards.
     pub shards: BTreeMap<ShardId, ShardAssignment>,
+    /// The splits that have been requested and not reported yet, by parent.
+    pub split_requests: BTreeMap<ShardId, SplitRequest>,
+    /// The ratio of shards to nodes with which the cluster was created.
+    pub initial_shards_per_node: f64,
     /// The clock of placement.
     pub clock: AgingClock,
     /// The latest `policy.time_scale` that a control leader had in its configuration.
@@ -127,13 +133,15 @@ impl ClusterMap {
             cluster_id,
             version: 1,
             shards: shards.collect(),
+            split_requests: BTreeMap::new(),
+            initial_shards_per_node: f64::from(shard_count) / founders.len() as f64,
             nodes,
             clock: AgingClock { wall_origin_us: wall_time_us, origin, scale: time_scale },
             configured_time_scale: time_scale,
         })
     }
 
-    /// The data shards, in key order.
+    /// The data shards, in the order of their IDs. After a split, that is not the key order.
     pub fn data_shards(&self) -> impl Iterator<Item = (ShardId, &ShardAssignment)> {
         self.shards.range(ShardId(1)..).map(|(id, shard)| (*id, shard))
     }

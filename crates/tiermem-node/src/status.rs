@@ -37,11 +37,13 @@ pub(crate) fn describe_routing(node: &Node) -> api::Routing {
         replica_ids: convert_ids(shard.replicas.iter().copied()),
         leader_id: node.get_shard(id).and_then(|shard| shard.get_leader()).unwrap_or_default().0,
     });
+    let mut shards: Vec<_> = shards.collect();
+    shards.sort_by(|left, right| left.start_key.cmp(&right.start_key));
     api::Routing {
         map_version: map.version,
         cluster_time_us: node.get_unix_time_us(),
         nodes: nodes.collect(),
-        shards: shards.collect(),
+        shards,
     }
 }
 

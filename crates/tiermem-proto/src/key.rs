@@ -84,6 +84,34 @@ impl KeyRange {
         key >= &self.start[..] && (self.end.is_empty() || key < &self.end[..])
     }
 
+    /// Whether a key is in both ranges.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.contains(&other.start) || other.contains(&self.start)
+    }
+
+    /// Whether the range contains a key that starts with `prefix`.
+    pub fn overlaps_prefix(&self, prefix: &[u8]) -> bool {
+        self.contains(prefix) || self.start.starts_with(prefix)
+    }
+
+    /// Whether the range has keys both below `key` and from `key` on.
+    pub fn can_split_at(&self, key: &[u8]) -> bool {
+        self.contains(key) && key != self.start
+    }
+
+    /// The number of namespace hashes from the start to the end.
+    pub fn count_hashes(&self) -> u64 {
+        let end = if self.end.is_empty() { 1 << 32 } else { decode_hash(&self.end) };
+        end - decode_hash(&self.start)
+    }
+
+    /// The key that halves the hashes of the range, if it has more than one.
+    pub fn find_hash_midpoint(&self) -> Option<Bytes> {
+        let half_count = Some(self.count_hashes() / 2).filter(|count| *count > 0)?;
+        let hash = (decode_hash(&self.start) + half_count) as u32;
+        Some(Bytes::copy_from_slice(&hash.to_be_bytes()))
+    }
+
     /// Divides the key space into `count` ranges of equal hash width.
     pub fn split_evenly(count: u32) -> Vec<Self> {
         let encode_boundary = |index: u32| match index {
@@ -98,6 +126,10 @@ impl KeyRange {
             .map(|index| Self { start: encode_boundary(index), end: encode_boundary(index + 1) })
             .collect()
     }
+}
+
+fn decode_hash(key: &[u8]) -> u64 {
+    (0..HASH_LENGTH).fold(0, |hash, index| hash << 8 | u64::from(*key.get(index).unwrap_or(&0)))
 }
 
 #[cfg(test)]
