@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 
+use crate::api::admin_client::AdminClient;
 use crate::api::{
     ClusterStatus, DeclareLostRequest, DeclareLostResponse, DrainRequest, DrainResponse,
     GetStatusRequest, InitRequest, InitResponse, NodeStatus, SetTimeScaleRequest,
     SetTimeScaleResponse,
 };
+use crate::channel::ChannelFactory;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
-use crate::{Client, Result};
+use crate::{Client, ClientCredentials, Result};
 
 /// The limit for one endpoint to report whether it belongs to a cluster.
 const MEMBER_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,7 +43,8 @@ impl Client {
     /// Returns a client for the first endpoint that reports a cluster ID.
     async fn find_member(&self) -> Option<Client> {
         let check_endpoint = |endpoint: String| async move {
-            let client = Client::new(&endpoint, self.options).ok()?;
+            let router = self.router.fork(&endpoint).ok()?.into();
+            let client = Client { router, ..self.clone() };
             let timeout = MEMBER_PROBE_TIMEOUT.min(self.options.timeout);
             let status = client.with_timeout(timeout).get_node_status().await.ok()?;
             (!status.cluster_id.is_empty()).then_some(client)
@@ -102,4 +105,14 @@ impl Client {
         })
         .await
     }
+}
+
+/// Asks one node for its status, in one attempt on a new connection and without a timeout.
+pub async fn probe_node_status(
+    endpoint: &str,
+    credentials: &ClientCredentials,
+) -> Option<NodeStatus> {
+    let channels = ChannelFactory::new(credentials);
+    let channel = channels.connect_lazily(&channels.create_endpoint(endpoint).ok()?);
+    Some(AdminClient::new(channel).get_node_status(GetStatusRequest {}).await.ok()?.into_inner())
 }

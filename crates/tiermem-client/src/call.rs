@@ -8,10 +8,11 @@ use tiermem_proto::DIRECT_METADATA_KEY;
 use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::memory_client::MemoryClient;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tonic::codegen::http::HeaderValue;
 use tonic::metadata::MetadataValue;
-use tonic::transport::Channel;
 use tonic::{Code, Request, Status};
 
+use crate::channel::Channel;
 use crate::peer::{describe_status, iterate_causes};
 use crate::request_id::generate_request_id;
 use crate::retry::{Decision, Failure, RetryState, Semantics};
@@ -44,16 +45,18 @@ pub(crate) struct Attempt {
     pub route: Route,
     pub request_id: Option<RequestId>,
     pub progress: Arc<Mutex<Progress>>,
+    /// The tenant that the client has selected instead of that of its token.
+    pub tenant: Option<HeaderValue>,
 }
 
 impl Attempt {
     pub fn create_memory_stub(&self) -> MemoryClient<Channel> {
-        MemoryClient::new(self.route.connection.channel.clone())
+        MemoryClient::new(self.route.connection.channel.with_tenant(self.tenant.as_ref()))
             .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
     }
 
     pub fn create_admin_stub(&self) -> AdminClient<Channel> {
-        AdminClient::new(self.route.connection.channel.clone())
+        AdminClient::new(self.route.connection.channel.with_tenant(self.tenant.as_ref()))
             .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
     }
 
@@ -150,10 +153,16 @@ impl Client {
                 state.handle_failure(Failure::NotSent(self.router.describe_problems(target)));
                 break;
             };
+            let route = route.map_err(|denial| state.qualify_error(denial))?;
             if state.needs_request_id() {
                 state.request_id = self.router.get_cluster_time_us().map(generate_request_id);
             }
-            let attempt = Attempt { route, request_id: state.request_id, progress: Arc::default() };
+            let attempt = Attempt {
+                route,
+                request_id: state.request_id,
+                progress: Arc::default(),
+                tenant: self.selected_tenant.clone(),
+            };
             let future = Box::pin(run_attempt(attempt.clone()));
             let failure = match self.supervise(target, &attempt, deadline, future).await {
                 Ok(value) => return Ok(value),
@@ -165,7 +174,9 @@ impl Client {
                     ErrorKind::NotLeader => {
                         self.router.record_hint(target, &attempt.route, error.detail.leader_id);
                     }
-                    ErrorKind::TierFull => backoff = REJECTED_WRITE_BACKOFF,
+                    ErrorKind::TierFull | ErrorKind::QuotaExceeded | ErrorKind::RateLimited => {
+                        backoff = REJECTED_WRITE_BACKOFF
+                    }
                     _ => {}
                 }
             }

@@ -4,23 +4,25 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_proto::{DEFAULT_TENANT, GroupKey};
+use tiermem_proto::GroupKey;
+use tonic::codegen::http::HeaderValue;
 
 use crate::api::{
     DeleteNamespaceRequest, DeleteNamespaceResponse, GetRoutingRequest, MoveRequest, MoveResponse,
     Routing, StatRequest, StatResponse,
 };
+use crate::channel::ChannelFactory;
 use crate::request_id::generate_request_id;
 use crate::retry::{RetryState, Semantics};
 use crate::router::Router;
 use crate::shard_map::Target;
-use crate::{Error, Group, RequestId, Result, Tier, limits};
+use crate::{ClientCredentials, Error, Group, RequestId, Result, Tier, limits};
 
 /// Longer timeouts are clamped, so that deadlines cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// The settings of a [`Client`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// The limit for one call, retries included. For a stream of data it is the limit for a period
     /// without progress. The default is 10 seconds.
@@ -29,11 +31,14 @@ pub struct ClientOptions {
     /// Requests are then never forwarded a second time, [`Client::read`] keeps the size limit of
     /// `Read`, and a supplied request ID does not imply an earlier attempt.
     pub forwarding: bool,
+    /// The token and the CA certificate. The default, `None`, takes them from the environment; see
+    /// [`ClientCredentials::resolve`].
+    pub credentials: Option<ClientCredentials>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(10), forwarding: false }
+        Self { timeout: Duration::from_secs(10), forwarding: false, credentials: None }
     }
 }
 
@@ -41,7 +46,10 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) router: Arc<Router>,
+    /// Without the credentials, which the router holds.
     pub(crate) options: ClientOptions,
+    /// Set by [`Client::with_tenant`]. Each call of this handle must send it.
+    pub(crate) selected_tenant: Option<HeaderValue>,
 }
 
 impl fmt::Debug for Client {
@@ -52,27 +60,48 @@ impl fmt::Debug for Client {
     }
 }
 
-/// Validates the address of a group and encodes its key.
-pub(crate) fn encode_group_key(namespace: &str, group: &str) -> Result<GroupKey> {
-    limits::validate_group(namespace, group)?;
-    Ok(GroupKey::new(DEFAULT_TENANT, namespace, group))
-}
-
 impl Client {
     /// Creates a client for `endpoints`, a comma-separated list of `HOST:PORT` of any nodes. It
     /// connects at the first call and learns the other nodes.
-    pub fn new(endpoints: &str, options: ClientOptions) -> Result<Self> {
+    pub fn new(endpoints: &str, mut options: ClientOptions) -> Result<Self> {
         if options.timeout.is_zero() {
             return Err(Error::invalid_argument("timeout is 0, but must be positive"));
         }
-        let router = Arc::new(Router::new(endpoints, !options.forwarding)?);
-        Ok(Self { router, options }.with_timeout(options.timeout))
+        let credentials = match options.credentials.take() {
+            Some(credentials) => credentials,
+            None => ClientCredentials::resolve(None, None)?,
+        };
+        let router =
+            Router::new(endpoints, !options.forwarding, ChannelFactory::new(&credentials))?;
+        options.timeout = options.timeout.min(MAX_TIMEOUT);
+        Ok(Self { router: Arc::new(router), options, selected_tenant: None })
     }
 
     /// Returns a client with the same connections and another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        let options = ClientOptions { timeout: timeout.min(MAX_TIMEOUT), ..self.options };
-        Self { router: self.router.clone(), options }
+        let mut client = self.clone();
+        client.options.timeout = timeout.min(MAX_TIMEOUT);
+        client
+    }
+
+    /// Returns a client with the same connections that addresses the data of `tenant`. Any tenant
+    /// but that of the token requires the admin role.
+    pub fn with_tenant(&self, tenant: &str) -> Result<Self> {
+        limits::validate_tenant(tenant)?;
+        let selected_tenant = Some(tenant.parse().expect("a tenant name is printable ASCII"));
+        Ok(Self { selected_tenant, ..self.clone() })
+    }
+
+    /// The tenant whose data this client addresses.
+    pub fn get_tenant(&self) -> &str {
+        let selected = self.selected_tenant.as_ref().and_then(|tenant| tenant.to_str().ok());
+        selected.unwrap_or(&self.router.channels.tenant)
+    }
+
+    /// Validates the address of a group and encodes its key.
+    pub(crate) fn encode_group_key(&self, namespace: &str, group: &str) -> Result<GroupKey> {
+        limits::validate_group(namespace, group)?;
+        Ok(GroupKey::new(self.get_tenant(), namespace, group))
     }
 
     /// Returns a handle to a sibling group, which need not exist.
@@ -102,7 +131,7 @@ impl Client {
 
     /// Describes a group. It is not a touch.
     pub async fn stat(&self, request: StatRequest) -> Result<StatResponse> {
-        let key = encode_group_key(&request.namespace, &request.group)?;
+        let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
             attempt.create_memory_stub().stat(attempt.wrap_message(request.clone())).await
@@ -113,7 +142,7 @@ impl Client {
     /// Migrates a group and returns after the cutover. After a timeout the error is
     /// `OutcomeUnknown`, and the call can be repeated.
     pub async fn move_group(&self, request: MoveRequest) -> Result<MoveResponse> {
-        let key = encode_group_key(&request.namespace, &request.group)?;
+        let key = self.encode_group_key(&request.namespace, &request.group)?;
         if request.tier() == Tier::Unspecified {
             let message = format!("tier is {}, but must be DRAM, NVMe or archive", request.tier);
             return Err(Error::invalid_argument(message));
@@ -132,7 +161,7 @@ impl Client {
     ) -> Result<DeleteNamespaceResponse> {
         let DeleteNamespaceRequest { namespace, request_id } = request.into();
         limits::validate_name("namespace", &namespace)?;
-        let key = GroupKey::encode_prefix(DEFAULT_TENANT, &namespace, "");
+        let key = GroupKey::encode_prefix(self.get_tenant(), &namespace, "");
         let namespace = &namespace;
         self.call_unary(Target::Key(&key), self.begin_write(request_id), |attempt| async move {
             let request_id = attempt.request_id;

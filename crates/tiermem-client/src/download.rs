@@ -16,7 +16,6 @@ use tonic::Streaming;
 use crate::api::read_part::Part;
 use crate::api::{ObjectRead, ReadPart, ReadRequest, ReadResponse};
 use crate::call::Attempt;
-use crate::client::encode_group_key;
 use crate::retry::{Failure, RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Object, Result, limits};
@@ -120,7 +119,7 @@ impl Client {
     /// Reads one version of a group into memory. The response is never `streamed`.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
         limits::validate_read(&request)?;
-        let key = encode_group_key(&request.namespace, &request.group)?;
+        let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, target) = (&request, Target::Key(key.as_bytes()));
         let state = RetryState::new(Semantics::Read, None);
         if !self.options.forwarding {
@@ -137,7 +136,7 @@ impl Client {
     /// part is an item of the stream.
     pub async fn read_stream(&self, request: ReadRequest) -> Result<(ReadResponse, DataStream)> {
         limits::validate_read(&request)?;
-        let key = encode_group_key(&request.namespace, &request.group)?;
+        let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         let open_stream = |attempt| async move {
             let (header, mut reader) = PartReader::open(attempt, request).await?;

@@ -20,6 +20,7 @@
 
 mod admin;
 mod call;
+mod channel;
 mod client;
 mod commit;
 mod download;
@@ -34,6 +35,7 @@ mod router;
 mod shard_map;
 mod upload;
 
+pub use admin::probe_node_status;
 pub use bytes::Bytes;
 pub use client::{Client, ClientOptions};
 pub use commit::{CommitBuilder, CommitResult, Put};
@@ -47,4 +49,5 @@ pub use tiermem_proto::api::{
     NameRange, Object, RangeRead, RequestId, StatResponse, Target, Trace,
 };
 pub use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api, limits};
+pub use tiermem_security::{ClientCredentials, SecurityError, Token};
 pub use upload::REPLAY_LIMIT_BYTES;

@@ -2,7 +2,7 @@
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tiermem_proto::{DEFAULT_TENANT, GroupKey};
+use tiermem_proto::GroupKey;
 
 use crate::api::{ListGroupsRequest, ListNamespacesRequest, NamePage};
 use crate::retry::{RetryState, Semantics};
@@ -43,7 +43,7 @@ impl Client {
         limits::validate_bound("group", &request.cursor)?;
         limits::resolve_page_length(request.limit)?;
         let start = (&request.prefix).max(&request.cursor);
-        let key = GroupKey::encode_prefix(DEFAULT_TENANT, &request.namespace, start);
+        let key = GroupKey::encode_prefix(self.get_tenant(), &request.namespace, start);
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         self.call_unary(Target::Key(&key), state, |attempt| async move {
             attempt.create_memory_stub().list_groups(attempt.wrap_message(request.clone())).await

@@ -11,9 +11,10 @@ use tiermem_proto::api::memory_client::MemoryClient;
 use tiermem_proto::api::{GetRoutingRequest, Routing};
 use tokio::time::{Instant, sleep_until};
 use tonic::Status;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 
-use crate::{Error, Result, limits};
+use crate::channel::{Channel, ChannelFactory};
+use crate::{Error, ErrorKind, Result, limits};
 
 /// A connection that delivers nothing for this long during a probe, plus four times the lowest
 /// round-trip time, is replaced.
@@ -51,11 +52,14 @@ struct PeerState {
     last_activity: Option<Instant>,
     round_trip_time: Option<Duration>,
     last_error: Option<String>,
+    /// How the latest probe was refused, and when it started.
+    denial: Option<(Error, Instant)>,
 }
 
 pub(crate) struct Peer {
     pub address: Arc<str>,
     endpoint: Endpoint,
+    channels: ChannelFactory,
     state: Mutex<PeerState>,
 }
 
@@ -63,23 +67,20 @@ pub(crate) struct Peer {
 pub(crate) struct Probe(pub Arc<Peer>);
 
 impl Peer {
-    pub fn new(address: &str) -> Result<Self> {
-        let authority = address.strip_prefix("http://").unwrap_or(address);
-        let endpoint = Endpoint::from_shared(format!("http://{authority}"))
-            .ok()
-            .filter(|endpoint| {
-                let uri = endpoint.uri();
-                uri.port().is_some() && uri.path() == "/" && uri.host() != Some("")
-            })
-            .ok_or_else(|| {
-                Error::invalid_argument(format!("endpoint {address:?} is not HOST:PORT"))
-            })?
+    pub fn new(address: &str, channels: &ChannelFactory) -> Result<Self> {
+        let endpoint = channels
+            .create_endpoint(address)?
             .tcp_nodelay(true)
             .connect_timeout(CONNECT_TIMEOUT)
             .max_frame_size(FRAME_BYTES)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        Ok(Self { address: address.into(), endpoint, state: Mutex::default() })
+        Ok(Self {
+            address: address.into(),
+            endpoint,
+            channels: channels.clone(),
+            state: Mutex::default(),
+        })
     }
 
     /// The connection, if the peer is reachable.
@@ -99,6 +100,12 @@ impl Peer {
         let silence = state.unreachable_since.map(|_| "no reply");
         let reason = state.last_error.as_deref().or(silence)?;
         Some(format!("{}: {reason}", self.address))
+    }
+
+    /// The `PermissionDenied` answer to a probe that started at or after `time`.
+    pub fn get_denial_since(&self, time: Instant) -> Option<Error> {
+        let state = self.state.lock();
+        state.denial.as_ref().filter(|(_, start)| *start >= time).map(|(error, _)| error.clone())
     }
 
     /// Notes that a stream has advanced, so that a probe behind its data does not time out.
@@ -148,7 +155,7 @@ impl Probe {
             PeerState { channel: Some(channel), round_trip_time: Some(time), .. } => {
                 (channel.clone(), SILENCE_TIMEOUT + 4 * *time)
             }
-            _ => (peer.endpoint.connect_lazy(), CONNECT_TIMEOUT),
+            _ => (peer.channels.connect_lazily(&peer.endpoint), CONNECT_TIMEOUT),
         };
         let mut stub =
             MemoryClient::new(channel.clone()).max_decoding_message_size(limits::MAX_MESSAGE_BYTES);
@@ -159,7 +166,14 @@ impl Probe {
         };
         let mut state = peer.state.lock();
         state.last_error = result.as_ref().err().map(describe_status);
-        if result.as_ref().is_err_and(|status| Error::from_status(status).is_none()) {
+        let error = result.as_ref().err().map(Error::from_status);
+        let denial = error.clone().flatten().filter(|e| e.kind() == ErrorKind::PermissionDenied);
+        state.denial = denial.map(|denial| (denial, start));
+        if let (Err(status), Some(None)) = (&result, error) {
+            if state.round_trip_time.is_none() && is_handshake_failure(status) {
+                let advice = peer.channels.get_handshake_advice();
+                state.last_error = Some(format!("{} ({advice})", describe_status(status)));
+            }
             state.channel = None;
             state.generation += 1;
             state.unreachable_since.get_or_insert(start);
@@ -184,6 +198,18 @@ pub(crate) fn iterate_causes(
     status: &Status,
 ) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
     std::iter::successors(std::error::Error::source(status), |cause| cause.source())
+}
+
+/// Whether the node was reached, but the connection then failed.
+fn is_handshake_failure(status: &Status) -> bool {
+    use std::io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData, UnexpectedEof};
+    let mut causes = iterate_causes(status).peekable();
+    let has_cause = causes.peek().is_some();
+    let kind = causes.filter_map(|cause| cause.downcast_ref::<std::io::Error>()).last();
+    has_cause
+        && kind.is_none_or(|cause| {
+            matches!(cause.kind(), BrokenPipe | ConnectionReset | InvalidData | UnexpectedEof)
+        })
 }
 
 /// The root cause of `status`.

@@ -6,7 +6,6 @@ use crate::api::{
     ExplainRequest, ExplainResponse, GetOverridesRequest, Overrides, PrefetchRequest,
     PrefetchResponse, SetOverridesRequest, SetOverridesResponse,
 };
-use crate::client::encode_group_key;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Error, Result, limits};
@@ -14,7 +13,7 @@ use crate::{Client, Error, Result, limits};
 impl Client {
     /// Reports where a group is, why, what it costs and when it moves. It is not a touch.
     pub async fn explain(&self, request: ExplainRequest) -> Result<ExplainResponse> {
-        let key = encode_group_key(&request.namespace, &request.group)?;
+        let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
             attempt.create_memory_stub().explain(attempt.wrap_message(request.clone())).await
@@ -25,7 +24,8 @@ impl Client {
     /// Touches one group, or the most recently used groups of a namespace, within a byte budget.
     /// It returns while their promotion runs.
     pub async fn prefetch(&self, request: PrefetchRequest) -> Result<PrefetchResponse> {
-        let key = limits::encode_scope(&request.namespace, request.group.as_deref())?;
+        let key =
+            limits::encode_scope(self.get_tenant(), &request.namespace, request.group.as_deref())?;
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         self.call_unary(Target::Key(&key), state, |attempt| async move {
             attempt.create_memory_stub().prefetch(attempt.wrap_message(request.clone())).await
@@ -38,7 +38,7 @@ impl Client {
         &self,
         request: SetOverridesRequest,
     ) -> Result<SetOverridesResponse> {
-        let key = limits::validate_override_change(&request)?;
+        let key = limits::validate_override_change(self.get_tenant(), &request)?;
         let (request, state) = (&request, self.begin_write(request.request_id));
         self.call_unary(Target::Key(&key), state, |attempt| async move {
             let request = SetOverridesRequest { request_id: attempt.request_id, ..request.clone() };
@@ -50,7 +50,8 @@ impl Client {
     /// Returns what is set for a namespace, a group or an object, without inherited values.
     pub async fn get_overrides(&self, request: GetOverridesRequest) -> Result<Overrides> {
         let (group, object) = (request.group.as_deref(), request.object.as_deref());
-        let key = limits::encode_override_scope(&request.namespace, group, object)?;
+        let key =
+            limits::encode_override_scope(self.get_tenant(), &request.namespace, group, object)?;
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         self.call_unary(Target::Key(&key), state, |attempt| async move {
             attempt.create_memory_stub().get_overrides(attempt.wrap_message(request.clone())).await

@@ -79,7 +79,9 @@ impl RetryState {
             Failure::Rejected(error) => error,
         };
         match error.kind() {
-            ErrorKind::NotLeader | ErrorKind::Unavailable => self.retry_after(error),
+            ErrorKind::NotLeader | ErrorKind::Unavailable | ErrorKind::RateLimited => {
+                self.retry_after(error)
+            }
             ErrorKind::Internal | ErrorKind::OutcomeUnknown => {
                 self.may_be_applied |= self.semantics != Semantics::Read;
                 self.retry_after(error)
@@ -91,8 +93,11 @@ impl RetryState {
                 self.last_error = Some(error);
                 Decision::Reissue { cluster_time_us }
             }
-            // The floor of accepted issue times only rises, so no retry can learn the result.
-            ErrorKind::RequestExpired => Decision::Fail(self.qualify_error(error)),
+            // The floor of accepted issue times only rises, and a token stays revoked, so no retry
+            // can learn the result.
+            ErrorKind::RequestExpired | ErrorKind::PermissionDenied => {
+                Decision::Fail(self.qualify_error(error))
+            }
             _ if self.may_be_applied && self.semantics != Semantics::Idempotent => {
                 self.retry_after(error)
             }
@@ -104,8 +109,8 @@ impl RetryState {
     pub fn describe_timeout(&self, summary: &str) -> Error {
         self.qualify_error(match &self.last_error {
             None => Error::unavailable(summary),
-            Some(error) if error.kind() == ErrorKind::Internal => {
-                Error::internal(format!("{summary}: {error}"))
+            Some(error) if matches!(error.kind(), ErrorKind::Internal | ErrorKind::RateLimited) => {
+                Error::new(error.kind(), format!("{summary}: {error}"))
             }
             Some(error) if error.kind() == ErrorKind::NotLeader => Error::unavailable(format!(
                 "{summary}: the shard has no reachable leader; `tiermem status` shows why"
@@ -120,7 +125,7 @@ impl RetryState {
     }
 
     /// Replaces an error that claims "no effect" if an earlier attempt may have had one.
-    fn qualify_error(&self, error: Error) -> Error {
+    pub fn qualify_error(&self, error: Error) -> Error {
         if !self.may_be_applied {
             return error;
         }

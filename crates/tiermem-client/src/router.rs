@@ -12,6 +12,7 @@ use tiermem_proto::api::Routing;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::channel::ChannelFactory;
 use crate::peer::{Connection, Peer};
 use crate::shard_map::{ShardMap, Target};
 use crate::{Error, Result};
@@ -45,11 +46,11 @@ struct RouterState {
 }
 
 impl RouterState {
-    fn intern_peer(&mut self, address: &str) -> Result<Arc<Peer>> {
+    fn intern_peer(&mut self, address: &str, channels: &ChannelFactory) -> Result<Arc<Peer>> {
         if let Some(peer) = self.peers.iter().find(|peer| *peer.address == *address) {
             return Ok(peer.clone());
         }
-        let peer = Arc::new(Peer::new(address)?);
+        let peer = Arc::new(Peer::new(address, channels)?);
         self.peers.push(peer.clone());
         Ok(peer)
     }
@@ -61,6 +62,7 @@ impl RouterState {
 }
 
 pub(crate) struct Router {
+    pub channels: ChannelFactory,
     seed_count: usize,
     allows_forwarding: bool,
     state: RwLock<RouterState>,
@@ -68,10 +70,10 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub fn new(endpoints: &str, allows_forwarding: bool) -> Result<Self> {
+    pub fn new(endpoints: &str, allows_forwarding: bool, channels: ChannelFactory) -> Result<Self> {
         let mut state = RouterState::default();
         for address in endpoints.split(',').map(str::trim).filter(|address| !address.is_empty()) {
-            state.intern_peer(address)?;
+            state.intern_peer(address, &channels)?;
         }
         let seed_count = state.peers.len();
         if seed_count == 0 {
@@ -79,11 +81,17 @@ impl Router {
             return Err(Error::invalid_argument(message));
         }
         Ok(Self {
+            channels,
             seed_count,
             allows_forwarding,
             state: state.into(),
             probe_finished: Notify::new(),
         })
+    }
+
+    /// A router with the same settings for other `endpoints`.
+    pub fn fork(&self, endpoints: &str) -> Result<Self> {
+        Self::new(endpoints, self.allows_forwarding, self.channels.clone())
     }
 
     /// The endpoints that the user named.
@@ -128,16 +136,22 @@ impl Router {
         self.start_probe(&route.connection.peer, PROBE_INTERVAL);
     }
 
-    /// Waits until a node can take the attempt numbered `attempt_index`.
+    /// Waits until a node can take the attempt numbered `attempt_index`, or refuses the token.
     pub async fn wait_for_route(
         self: &Arc<Self>,
         target: Target<'_>,
         attempt_index: usize,
-    ) -> Route {
+    ) -> Result<Route> {
+        let mut wait_start = None;
         loop {
             let probe_finished = self.probe_finished.notified();
             if let Some(route) = self.select_route(target, attempt_index) {
-                return route;
+                return Ok(route);
+            }
+            let wait_start = *wait_start.get_or_insert_with(Instant::now);
+            let get_denial = |peer: &Arc<Peer>| peer.get_denial_since(wait_start);
+            if let Some(denial) = self.state.read().peers.iter().find_map(get_denial) {
+                return Err(denial);
             }
             self.probe_target(target, PROBE_INTERVAL);
             let _ = timeout(PROBE_INTERVAL, probe_finished).await;
@@ -235,7 +249,7 @@ impl Router {
             let known = state.peers_by_node.get(&node.node_id);
             // A node with a malformed endpoint is left out, so its calls are forwarded.
             if known.is_none_or(|peer| *peer.address != node.endpoint)
-                && let Ok(peer) = state.intern_peer(&node.endpoint)
+                && let Ok(peer) = state.intern_peer(&node.endpoint, &self.channels)
             {
                 state.peers_by_node.insert(node.node_id, peer);
             }

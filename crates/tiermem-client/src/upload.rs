@@ -11,7 +11,6 @@ use tokio::sync::{Mutex, mpsc};
 use crate::api::commit_part::{AppendRecords, End, Part, PutData};
 use crate::api::{CommitPart, CommitRequest, CommitResponse};
 use crate::call::Attempt;
-use crate::client::encode_group_key;
 use crate::retry::Failure;
 use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Result, limits};
@@ -59,7 +58,7 @@ impl Client {
             return self.commit_stream(request, stream::iter([Ok(Part::End(End {}))])).await;
         }
         limits::validate_commit(&request)?;
-        let key = encode_group_key(&request.namespace, &request.group)?;
+        let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, self.begin_write(request.request_id));
         self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
             let request = CommitRequest { request_id: attempt.request_id, ..request.clone() };
@@ -77,7 +76,7 @@ impl Client {
         parts: impl Stream<Item = Result<Part>> + Send + 'static,
     ) -> Result<CommitResponse> {
         limits::validate_commit(&header)?;
-        let key = encode_group_key(&header.namespace, &header.group)?;
+        let key = self.encode_group_key(&header.namespace, &header.group)?;
         let mut validator = PartValidator::new(&header);
         let source = parts.map(move |part| part.and_then(|part| validator.validate_part(part)));
         let retained = Some(extract_parts(&mut header));

@@ -46,6 +46,8 @@ pub enum Command {
         /// The value comes from the configuration file, not from an API call.
         is_configured: bool,
     },
+    /// Changes a tenant or a token.
+    Access(crate::AccessCommand),
 }
 
 impl ClusterMap {
@@ -56,6 +58,9 @@ impl ClusterMap {
             Command::Register(info) => self.register(info)?,
             Command::MarkDown(node) if self.is_up(node) => self.set_state(node, NodeState::Down),
             Command::MarkDown(_) => {}
+            Command::Access(command) => {
+                std::sync::Arc::make_mut(&mut self.access).apply(command)?;
+            }
             Command::Drain(node) => self.drain(node)?,
             Command::DeclareLost { node, accept_data_loss } => {
                 self.set_state(node, NodeState::Lost { accept_data_loss });

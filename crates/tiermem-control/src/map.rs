@@ -86,6 +86,8 @@ pub struct ClusterMap {
     pub clock: AgingClock,
     /// The latest `policy.time_scale` that a control leader had in its configuration.
     pub configured_time_scale: f64,
+    /// The tenants and tokens. Every node needs them, also while the control group is down.
+    pub access: std::sync::Arc<crate::AccessTable>,
 }
 
 impl ClusterMap {
@@ -138,6 +140,7 @@ impl ClusterMap {
             nodes,
             clock: AgingClock { wall_origin_us: wall_time_us, origin, scale: time_scale },
             configured_time_scale: time_scale,
+            access: Default::default(),
         })
     }
 

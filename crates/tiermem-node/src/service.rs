@@ -67,84 +67,117 @@ impl NodeService {
     }
 
     /// Serves `Memory.Commit`.
-    pub async fn commit(&self, request: &api::CommitRequest) -> Result<api::CommitResponse> {
-        self.begin_commit(request)?.finish().await
+    pub async fn commit(
+        &self,
+        tenant: &str,
+        request: &api::CommitRequest,
+    ) -> Result<api::CommitResponse> {
+        self.begin_commit(tenant, request)?.finish().await
     }
 
     /// Starts to serve `Memory.CommitStream`. It fails at once if this node does not lead.
-    pub fn begin_commit(&self, header: &api::CommitRequest) -> Result<CommitUpload> {
-        CommitUpload::begin(self.get_node()?.clone(), header)
+    pub fn begin_commit(&self, tenant: &str, header: &api::CommitRequest) -> Result<CommitUpload> {
+        CommitUpload::begin(self.get_node()?.clone(), tenant, header)
     }
 
     /// Serves `Memory.Read`.
-    pub async fn read(&self, request: &api::ReadRequest) -> Result<api::ReadResponse> {
-        data::read_inline(self.get_node()?, request).await
+    pub async fn read(
+        &self,
+        tenant: &str,
+        request: &api::ReadRequest,
+    ) -> Result<api::ReadResponse> {
+        data::read_inline(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.ReadStream`. The stream is present if the response is `streamed`.
     pub async fn read_stream(
         &self,
+        tenant: &str,
         request: &api::ReadRequest,
     ) -> Result<(api::ReadResponse, Option<DataStream>)> {
-        data::read_stream(self.get_node()?, request).await
+        data::read_stream(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.Stat`.
-    pub async fn stat(&self, request: &api::StatRequest) -> Result<api::StatResponse> {
-        data::stat(self.get_node()?, request).await
+    pub async fn stat(
+        &self,
+        tenant: &str,
+        request: &api::StatRequest,
+    ) -> Result<api::StatResponse> {
+        data::stat(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.Move`.
-    pub async fn move_group(&self, request: &api::MoveRequest) -> Result<api::MoveResponse> {
-        data::move_group(self.get_node()?, request).await
+    pub async fn move_group(
+        &self,
+        tenant: &str,
+        request: &api::MoveRequest,
+    ) -> Result<api::MoveResponse> {
+        data::move_group(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.Explain`.
-    pub async fn explain(&self, request: &api::ExplainRequest) -> Result<api::ExplainResponse> {
-        data::explain(self.get_node()?, request).await
+    pub async fn explain(
+        &self,
+        tenant: &str,
+        request: &api::ExplainRequest,
+    ) -> Result<api::ExplainResponse> {
+        data::explain(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.Prefetch`.
-    pub async fn prefetch(&self, request: &api::PrefetchRequest) -> Result<api::PrefetchResponse> {
-        data::prefetch(self.get_node()?, request).await
+    pub async fn prefetch(
+        &self,
+        tenant: &str,
+        request: &api::PrefetchRequest,
+    ) -> Result<api::PrefetchResponse> {
+        data::prefetch(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.SetOverrides`.
     pub async fn set_overrides(
         &self,
+        tenant: &str,
         request: &api::SetOverridesRequest,
     ) -> Result<api::SetOverridesResponse> {
-        data::set_overrides(self.get_node()?, request).await
+        data::set_overrides(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.GetOverrides`.
     pub async fn get_overrides(
         &self,
+        tenant: &str,
         request: &api::GetOverridesRequest,
     ) -> Result<api::Overrides> {
-        data::get_overrides(self.get_node()?, request).await
+        data::get_overrides(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.ListGroups`.
-    pub async fn list_groups(&self, request: &api::ListGroupsRequest) -> Result<api::NamePage> {
-        data::list_groups(self.get_node()?, request).await
+    pub async fn list_groups(
+        &self,
+        tenant: &str,
+        request: &api::ListGroupsRequest,
+    ) -> Result<api::NamePage> {
+        data::list_groups(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.ListNamespaces` for the one shard `shard_id`.
     pub async fn list_namespaces(
         &self,
+        tenant: &str,
         shard_id: u32,
         request: &api::ListNamespacesRequest,
     ) -> Result<api::NamePage> {
-        data::list_namespaces(self.get_node()?, ShardId(shard_id), request).await
+        data::list_namespaces(self.get_node()?, tenant, ShardId(shard_id), request).await
     }
 
     /// Serves `Memory.DeleteNamespace`.
     pub async fn delete_namespace(
         &self,
+        tenant: &str,
         request: &api::DeleteNamespaceRequest,
     ) -> Result<api::DeleteNamespaceResponse> {
-        data::delete_namespace(self.get_node()?, request).await
+        data::delete_namespace(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.GetRouting`.

@@ -81,7 +81,9 @@ impl From<Error> for Status {
         let code = match error.kind() {
             ErrorKind::Internal => Code::Internal,
             ErrorKind::Conflict => Code::Aborted,
-            ErrorKind::TierFull => Code::ResourceExhausted,
+            ErrorKind::TierFull | ErrorKind::QuotaExceeded | ErrorKind::RateLimited => {
+                Code::ResourceExhausted
+            }
             ErrorKind::LimitExceeded => Code::OutOfRange,
             ErrorKind::InvalidArgument => Code::InvalidArgument,
             ErrorKind::PermissionDenied => Code::PermissionDenied,

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// The tenant of every request while there is no authentication.
+/// The tenant of a request that has no tenant token and selects no tenant.
 pub const DEFAULT_TENANT: &str = "default";
 
 const HASH_LENGTH: usize = 4;
@@ -45,6 +45,20 @@ impl GroupKey {
             bytes.iter().enumerate().skip(HASH_LENGTH).filter(|(_, byte)| **byte == 0);
         let length = terminators.nth(2)?.0 + 1;
         Some((Self(bytes.slice(..length)), bytes.slice(length..)))
+    }
+
+    /// Returns a shard boundary that names no tenant but `tenant`, and that divides the keys of
+    /// `tenant` exactly as `boundary` does.
+    pub fn redact_boundary(boundary: &Bytes, tenant: &str) -> Bytes {
+        let Some((hash, names)) = boundary.split_at_checked(HASH_LENGTH) else {
+            return boundary.clone();
+        };
+        let tenant: Vec<u8> = tenant.bytes().map(|byte| byte + 1).chain([0]).collect();
+        match names {
+            _ if names.starts_with(&tenant) => boundary.clone(),
+            _ if names < &tenant[..] => boundary.slice(..HASH_LENGTH),
+            _ => [hash, &[0xFF]].concat().into(),
+        }
     }
 
     /// The encoded key.
@@ -146,6 +160,24 @@ mod tests {
             let extended = Bytes::from([key.as_bytes(), b"\0rest"].concat());
             let expected = (key.clone(), Bytes::from_static(b"\0rest"));
             assert_eq!(GroupKey::split_from(&extended), Some(expected));
+        }
+    }
+
+    #[test]
+    fn redacted_boundary_divides_the_keys_of_the_tenant_alike() {
+        // One hash for all, so that the names decide the order.
+        let encode = |tenant, group| {
+            Bytes::from(
+                [&[7; HASH_LENGTH], &GroupKey::new(tenant, "n", group).0[HASH_LENGTH..]].concat(),
+            )
+        };
+        for owner in ["a", "b", "bb", "c"] {
+            let boundary = encode(owner, "m");
+            let redacted = GroupKey::redact_boundary(&boundary, "b");
+            assert!(owner == "b" || redacted.len() <= HASH_LENGTH + 1);
+            for key in [encode("b", "a"), encode("b", "z")] {
+                assert_eq!(key < redacted, key < boundary, "{owner}");
+            }
         }
     }
 

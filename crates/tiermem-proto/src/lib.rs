@@ -24,6 +24,8 @@ pub use time::{AgingClock, AgingTime};
 
 /// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.
 pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";
+/// The gRPC metadata entry with which an admin selects the tenant of a call.
+pub const TENANT_METADATA_KEY: &str = "tiermem-tenant";
 
 impl From<&str> for api::DeleteNamespaceRequest {
     fn from(namespace: &str) -> Self {

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use crate::api::{CommitRequest, NameRange, ReadRequest, SetOverridesRequest, target};
-use crate::{DEFAULT_TENANT, Error, ErrorKind, GroupKey, Kind, Result, Tier};
+use crate::{Error, ErrorKind, GroupKey, Kind, Result, Tier};
 
 /// The longest namespace, group or object name.
 pub const MAX_NAME_BYTES: u64 = 1024;
+/// The length of a tenant name.
+pub const MAX_TENANT_BYTES: usize = 63;
 /// The largest object.
 pub const MAX_OBJECT_BYTES: u64 = 1 << 30;
 /// The largest trace record.
@@ -49,6 +51,17 @@ pub fn validate_bound(role: &str, name: &str) -> Result<()> {
     check_limit(quantity, name.len() as u64, MAX_NAME_BYTES)
 }
 
+/// Checks the name of a tenant. An error does not quote it, because it may be a misplaced token.
+pub fn validate_tenant(name: &str) -> Result<()> {
+    let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+    if (1..=MAX_TENANT_BYTES).contains(&name.len()) && name.bytes().all(is_allowed) {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "a tenant name must have 1 to {MAX_TENANT_BYTES} characters from a-z, 0-9, - and _"
+    )))
+}
+
 /// Checks the address of a group.
 pub fn validate_group(namespace: &str, group: &str) -> Result<()> {
     validate_name("namespace", namespace)?;
@@ -56,17 +69,18 @@ pub fn validate_group(namespace: &str, group: &str) -> Result<()> {
 }
 
 /// Checks the address of a namespace or of one group, and encodes the prefix of its group keys.
-pub fn encode_scope(namespace: &str, group: Option<&str>) -> Result<Vec<u8>> {
+pub fn encode_scope(tenant: &str, namespace: &str, group: Option<&str>) -> Result<Vec<u8>> {
     validate_name("namespace", namespace)?;
     let Some(group) = group else {
-        return Ok(GroupKey::encode_prefix(DEFAULT_TENANT, namespace, ""));
+        return Ok(GroupKey::encode_prefix(tenant, namespace, ""));
     };
     validate_name("group", group)?;
-    Ok(GroupKey::new(DEFAULT_TENANT, namespace, group).as_bytes().to_vec())
+    Ok(GroupKey::new(tenant, namespace, group).as_bytes().to_vec())
 }
 
 /// As [`encode_scope`], for an address that may name an object.
 pub fn encode_override_scope(
+    tenant: &str,
     namespace: &str,
     group: Option<&str>,
     object: Option<&str>,
@@ -79,13 +93,13 @@ pub fn encode_override_scope(
             )));
         }
     }
-    encode_scope(namespace, group)
+    encode_scope(tenant, namespace, group)
 }
 
 /// Checks a change of overrides, and encodes the prefix of the group keys that it concerns.
-pub fn validate_override_change(request: &SetOverridesRequest) -> Result<Vec<u8>> {
+pub fn validate_override_change(tenant: &str, request: &SetOverridesRequest) -> Result<Vec<u8>> {
     let SetOverridesRequest { namespace, group, object, target, ttl_us, .. } = request;
-    let prefix = encode_override_scope(namespace, group.as_deref(), object.as_deref())?;
+    let prefix = encode_override_scope(tenant, namespace, group.as_deref(), object.as_deref())?;
     let defect = match (target.and_then(|target| target.value), object) {
         (Some(target::Value::LatencyUs(0)), _) => {
             "the latency target is 0, but must be positive".into()
@@ -122,6 +136,12 @@ pub fn validate_operation_count(count: u64) -> Result<()> {
 pub fn resolve_page_length(limit: u32) -> Result<usize> {
     check_limit("the page limit", limit.into(), MAX_PAGE_LENGTH)?;
     Ok(if limit == 0 { DEFAULT_PAGE_LENGTH } else { limit as usize })
+}
+
+/// Whether a commit only deletes. No quota refuses such a commit.
+pub fn is_deletion(request: &CommitRequest) -> bool {
+    let deletes = request.delete_group || request.deletes.len() + request.delete_ranges.len() > 0;
+    deletes && request.puts.is_empty() && request.appends.is_empty()
 }
 
 /// Counts the operations of a commit. An append counts once for each record, and at least once.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rand::Rng;
 use tiermem_proto::api::commit_request::Imported;
-use tiermem_proto::{ErrorKind, Tier, api};
+use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
 use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient, run_scenario};
 use tiermem_verify::workload::Store;
 use tokio::time::{Instant, sleep};
@@ -91,7 +91,7 @@ impl Fixture {
         let mut stats = Vec::new();
         for group in groups {
             let request = api::StatRequest { namespace: group.to_string(), group: "files".into() };
-            stats.push(service.stat(&request).await?);
+            stats.push(service.stat(DEFAULT_TENANT, &request).await?);
         }
         Ok(stats)
     }

@@ -103,6 +103,7 @@ impl NodeArguments {
             advertise_peer_address: self.advertise_peer_address,
             seed_endpoints: self.join,
             config,
+            credentials: None,
         })
         .await?;
         Ok(node.serve(announce_readiness(self.listen)?).await?)

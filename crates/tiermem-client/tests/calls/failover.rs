@@ -74,7 +74,8 @@ async fn unreachable_advertised_endpoints_are_bypassed_except_by_nodes() {
     let endpoint = &cluster.private_endpoints[2];
     commit_value(&Client::new(endpoint, ClientOptions::default()).unwrap()).await.unwrap();
 
-    let options = ClientOptions { timeout: Duration::from_millis(1500), forwarding: true };
+    let options =
+        ClientOptions { timeout: Duration::from_millis(1500), forwarding: true, credentials: None };
     let error = commit_value(&Client::new(endpoint, options).unwrap()).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable);
     assert_eq!(cluster.state.lock().calls, [false]);
@@ -86,7 +87,8 @@ async fn unreachable_cluster_is_unavailable_and_named() {
     cluster.proxies[0].kill();
     cluster.proxies[1].pause();
     let endpoints = format!("{},{}", cluster.proxies[0].endpoint, cluster.proxies[1].endpoint);
-    let options = ClientOptions { timeout: Duration::from_millis(300), forwarding: false };
+    let options =
+        ClientOptions { timeout: Duration::from_millis(300), forwarding: false, credentials: None };
     let error = commit_value(&Client::new(&endpoints, options).unwrap()).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable);
     assert!(error.message.contains(&endpoints), "message: {error}");

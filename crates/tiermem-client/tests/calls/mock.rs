@@ -80,7 +80,11 @@ impl MockCluster {
 
     /// Creates a client that knows only node 1.
     pub fn connect(&self) -> Client {
-        let options = ClientOptions { timeout: Duration::from_secs(60), forwarding: false };
+        let options = ClientOptions {
+            timeout: Duration::from_secs(60),
+            forwarding: false,
+            credentials: None,
+        };
         Client::new(&self.proxies[0].endpoint, options).unwrap()
     }
 

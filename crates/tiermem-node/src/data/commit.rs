@@ -6,8 +6,7 @@ use std::time::Duration;
 use tiermem_proto::api::{commit_request::Imported, condition::Expected};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{
-    AgingTime, DEFAULT_TENANT, Error, ErrorKind, GroupKey, KeyRange, Kind, Result, SegmentId, api,
-    limits,
+    AgingTime, Error, ErrorKind, GroupKey, KeyRange, Kind, Result, SegmentId, api, limits,
 };
 use tiermem_shard::{
     Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
@@ -231,15 +230,16 @@ async fn replace_stale_copies(
 
 pub(crate) async fn delete_namespace(
     node: &Arc<Node>,
+    tenant: &str,
     request: &api::DeleteNamespaceRequest,
 ) -> Result<api::DeleteNamespaceResponse> {
     limits::validate_name("namespace", &request.namespace)?;
-    let prefix = GroupKey::encode_prefix(DEFAULT_TENANT, &request.namespace, "");
+    let prefix = GroupKey::encode_prefix(tenant, &request.namespace, "");
     let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
     let id = resolve_request_id(node, request.request_id);
     let command = Command::DeleteNamespace {
         request: convert_request_id(id, &prefix),
-        tenant: DEFAULT_TENANT.to_owned(),
+        tenant: tenant.to_owned(),
         namespace: request.namespace.clone(),
     };
     if let WriteOutcome::Applied { .. } = propose_write(node, &shard, id, &command).await? {

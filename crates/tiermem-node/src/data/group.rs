@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use tiermem_proto::{
-    AgingTime, DEFAULT_TENANT, Error, ErrorKind, GroupKey, Result, ShardId, Tier, api, limits,
-};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, ShardId, Tier, api, limits};
 use tiermem_shard::{DurableTier, GroupRecord, query};
 
 use crate::node::Node;
@@ -17,13 +15,17 @@ pub(super) fn get_serving_tier(node: &Node, group: &GroupKey, record: &GroupReco
     }
 }
 
-fn resolve_group(namespace: &str, group: &str) -> Result<GroupKey> {
+fn resolve_group(tenant: &str, namespace: &str, group: &str) -> Result<GroupKey> {
     limits::validate_group(namespace, group)?;
-    Ok(GroupKey::new(DEFAULT_TENANT, namespace, group))
+    Ok(GroupKey::new(tenant, namespace, group))
 }
 
-pub(crate) async fn stat(node: &Node, request: &api::StatRequest) -> Result<api::StatResponse> {
-    let group = resolve_group(&request.namespace, &request.group)?;
+pub(crate) async fn stat(
+    node: &Node,
+    tenant: &str,
+    request: &api::StatRequest,
+) -> Result<api::StatResponse> {
+    let group = resolve_group(tenant, &request.namespace, &request.group)?;
     let shard = node.find_led_shard(&group)?;
     let snapshot = shard.take_linearizable_snapshot().await?;
     let Some(record) = node.check_index(query::get_group(&snapshot.rows, &group))? else {
@@ -62,9 +64,10 @@ pub(crate) fn create_absent_group_error(group: &GroupKey) -> Error {
 
 pub(crate) async fn explain(
     node: &Node,
+    tenant: &str,
     request: &api::ExplainRequest,
 ) -> Result<api::ExplainResponse> {
-    let group = resolve_group(&request.namespace, &request.group)?;
+    let group = resolve_group(tenant, &request.namespace, &request.group)?;
     let shard = node.find_led_shard(&group)?;
     shard.take_linearizable_snapshot().await?;
     shard.get_leadership()?.explain_group(&group)
@@ -72,13 +75,14 @@ pub(crate) async fn explain(
 
 pub(crate) async fn prefetch(
     node: &Node,
+    tenant: &str,
     request: &api::PrefetchRequest,
 ) -> Result<api::PrefetchResponse> {
-    let prefix = limits::encode_scope(&request.namespace, request.group.as_deref())?;
+    let prefix = limits::encode_scope(tenant, &request.namespace, request.group.as_deref())?;
     let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
     let rows = shard.take_linearizable_snapshot().await?.rows;
     if let Some(name) = &request.group {
-        let group = resolve_group(&request.namespace, name)?;
+        let group = resolve_group(tenant, &request.namespace, name)?;
         let record = node.check_index(query::get_group(&rows, &group))?;
         record.ok_or_else(|| create_absent_group_error(&group))?;
     }
@@ -88,9 +92,10 @@ pub(crate) async fn prefetch(
 
 pub(crate) async fn move_group(
     node: &Arc<Node>,
+    tenant: &str,
     request: &api::MoveRequest,
 ) -> Result<api::MoveResponse> {
-    let group = resolve_group(&request.namespace, &request.group)?;
+    let group = resolve_group(tenant, &request.namespace, &request.group)?;
     if request.tier() == Tier::Unspecified {
         let message = format!("tier is {}; it must be DRAM, NVME or ARCHIVE", request.tier);
         return Err(Error::invalid_argument(message));
@@ -104,6 +109,7 @@ pub(crate) async fn move_group(
 
 pub(crate) async fn list_groups(
     node: &Node,
+    tenant: &str,
     request: &api::ListGroupsRequest,
 ) -> Result<api::NamePage> {
     let api::ListGroupsRequest { namespace, prefix, cursor, limit } = request;
@@ -111,14 +117,15 @@ pub(crate) async fn list_groups(
     limits::validate_bound("group", prefix)?;
     limits::validate_bound("group", cursor)?;
     let limit = limits::resolve_page_length(*limit)?;
-    let key = GroupKey::encode_prefix(DEFAULT_TENANT, namespace, "");
+    let key = GroupKey::encode_prefix(tenant, namespace, "");
     let shard = node.get_led_shard(node.get_map().find_shard(&key))?;
     let rows = shard.take_linearizable_snapshot().await?.rows;
-    node.check_index(query::list_groups(&rows, DEFAULT_TENANT, namespace, prefix, cursor, limit))
+    node.check_index(query::list_groups(&rows, tenant, namespace, prefix, cursor, limit))
 }
 
 pub(crate) async fn list_namespaces(
     node: &Node,
+    tenant: &str,
     shard: ShardId,
     request: &api::ListNamespacesRequest,
 ) -> Result<api::NamePage> {
@@ -130,5 +137,5 @@ pub(crate) async fn list_namespaces(
         return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
     }
     let rows = node.get_led_shard(shard)?.take_linearizable_snapshot().await?.rows;
-    node.check_index(query::list_namespaces(&rows, DEFAULT_TENANT, prefix, cursor, limit))
+    node.check_index(query::list_namespaces(&rows, tenant, prefix, cursor, limit))
 }

@@ -2,18 +2,23 @@
 
 use std::time::Duration;
 
-use tiermem_proto::{DEFAULT_TENANT, GroupKey, Result, api, limits, round_up_to_microseconds};
+use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
 use tiermem_shard::{Command, OverrideAddress, OverrideChange, Target, query};
 
 use super::commit::{convert_request_id, propose_write, resolve_failure, resolve_request_id};
 use crate::node::Node;
 
-fn build_address(namespace: &str, group: Option<&str>, object: Option<&str>) -> OverrideAddress {
-    match (group.map(|group| GroupKey::new(DEFAULT_TENANT, namespace, group)), object) {
+fn build_address(
+    tenant: &str,
+    namespace: &str,
+    group: Option<&str>,
+    object: Option<&str>,
+) -> OverrideAddress {
+    match (group.map(|group| GroupKey::new(tenant, namespace, group)), object) {
         (Some(group), Some(object)) => OverrideAddress::Object(group, object.to_owned()),
         (Some(group), None) => OverrideAddress::Group(group),
         (None, _) => OverrideAddress::Namespace {
-            tenant: DEFAULT_TENANT.to_owned(),
+            tenant: tenant.to_owned(),
             namespace: namespace.to_owned(),
         },
     }
@@ -21,15 +26,20 @@ fn build_address(namespace: &str, group: Option<&str>, object: Option<&str>) -> 
 
 pub(crate) async fn set_overrides(
     node: &Node,
+    tenant: &str,
     request: &api::SetOverridesRequest,
 ) -> Result<api::SetOverridesResponse> {
-    let prefix = limits::validate_override_change(request)?;
+    let prefix = limits::validate_override_change(tenant, request)?;
     let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
     // A deposed leader must not refuse a pin from its old state.
     shard.take_linearizable_snapshot().await?;
     let id = resolve_request_id(node, request.request_id);
-    let address =
-        build_address(&request.namespace, request.group.as_deref(), request.object.as_deref());
+    let address = build_address(
+        tenant,
+        &request.namespace,
+        request.group.as_deref(),
+        request.object.as_deref(),
+    );
     let target = request.target.map(Target::from_message);
     let propose = async {
         let command = Command::SetOverrides(OverrideChange {
@@ -50,12 +60,13 @@ pub(crate) async fn set_overrides(
 
 pub(crate) async fn get_overrides(
     node: &Node,
+    tenant: &str,
     request: &api::GetOverridesRequest,
 ) -> Result<api::Overrides> {
     let (group, object) = (request.group.as_deref(), request.object.as_deref());
-    let prefix = limits::encode_override_scope(&request.namespace, group, object)?;
+    let prefix = limits::encode_override_scope(tenant, &request.namespace, group, object)?;
     let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
-    let address = build_address(&request.namespace, group, object);
+    let address = build_address(tenant, &request.namespace, group, object);
     let rows = shard.take_linearizable_snapshot().await?.rows;
     let overrides = node.check_index(query::get_overrides(&rows, &address))?;
     let overrides = overrides.ok_or_else(|| address.create_absent_error())?;

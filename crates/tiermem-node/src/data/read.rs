@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
-use tiermem_proto::{AgingTime, DEFAULT_TENANT, Error, GroupKey, PayloadId, Result, api, limits};
+use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
 use tiermem_shard::query::{self, Slice};
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
 use tokio::time::Instant;
@@ -41,26 +41,29 @@ fn measure_slices(slices: &[Slice]) -> u64 {
 
 pub(crate) async fn read_inline(
     node: &Arc<Node>,
+    tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<api::ReadResponse> {
-    Ok(read(node, request, false).await?.0)
+    Ok(read(node, tenant, request, false).await?.0)
 }
 
 pub(crate) async fn read_stream(
     node: &Arc<Node>,
+    tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
-    read(node, request, true).await
+    read(node, tenant, request, true).await
 }
 
 async fn read(
     node: &Arc<Node>,
+    tenant: &str,
     request: &api::ReadRequest,
     may_stream: bool,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
     limits::validate_read(request)?;
     let start_time = Instant::now();
-    let group = GroupKey::new(DEFAULT_TENANT, &request.namespace, &request.group);
+    let group = GroupKey::new(tenant, &request.namespace, &request.group);
     let shard = node.find_led_shard(&group)?;
     let touch_time = (!request.no_touch).then(|| node.get_aging_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
-use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Location, Result, api, codec};
+use tiermem_proto::{Error, GroupKey, Location, Result, api, codec};
 use tiermem_shard::{NewPayload, ObjectKind};
 use tiermem_storage::Payload;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
@@ -67,9 +67,13 @@ pub struct CommitUpload {
 }
 
 impl CommitUpload {
-    pub(crate) fn begin(node: Arc<Node>, request: &api::CommitRequest) -> Result<Self> {
+    pub(crate) fn begin(
+        node: Arc<Node>,
+        tenant: &str,
+        request: &api::CommitRequest,
+    ) -> Result<Self> {
         limits::validate_commit(request)?;
-        let group = GroupKey::new(DEFAULT_TENANT, &request.namespace, &request.group);
+        let group = GroupKey::new(tenant, &request.namespace, &request.group);
         let mut upload = Self {
             shard: node.find_led_shard(&group)?,
             node,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
+use tiermem_client::ClientCredentials;
 use tiermem_control::{NodeRecord, NodeState};
-use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::admin_server::Admin;
 use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
 use tiermem_proto::{Error, NodeId};
@@ -26,7 +26,7 @@ type Reply<T> = Result<Response<T>, Status>;
 #[tonic::async_trait]
 impl Admin for Gateway {
     async fn init(&self, request: Request<api::InitRequest>) -> Reply<api::InitResponse> {
-        let (service, request) = (self.get_service()?, request.into_inner());
+        let (service, request) = (self.authorize_admin(&request)?, request.into_inner());
         let addresses = request.endpoints.iter().map(|endpoint| derive_peer_address(endpoint));
         let addresses: Vec<_> =
             addresses.collect::<Result<_, _>>().map_err(Error::invalid_argument)?;
@@ -35,19 +35,22 @@ impl Admin for Gateway {
         Ok(Response::new(api::InitResponse { cluster_id }))
     }
 
-    async fn get_status(&self, _: Request<GetStatusRequest>) -> Reply<ClusterStatus> {
-        Ok(Response::new(collect_cluster_status(&*self.get_service()?).await))
+    async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<ClusterStatus> {
+        Ok(Response::new(
+            collect_cluster_status(&*self.authorize_admin(&request)?, &self.client_credentials)
+                .await,
+        ))
     }
 
-    async fn get_node_status(&self, _: Request<GetStatusRequest>) -> Reply<NodeStatus> {
-        Ok(Response::new(describe_process(&*self.get_service()?)))
+    async fn get_node_status(&self, request: Request<GetStatusRequest>) -> Reply<NodeStatus> {
+        Ok(Response::new(describe_process(&*self.authorize_admin(&request)?)))
     }
 
     async fn set_time_scale(
         &self,
         request: Request<api::SetTimeScaleRequest>,
     ) -> Reply<api::SetTimeScaleResponse> {
-        let service = self.get_service()?;
+        let service = self.authorize_admin(&request)?;
         let call = service.set_time_scale(request.get_ref().time_scale);
         run_until_stopped(&service, Effect::Possible, call).await?;
         Ok(Response::new(api::SetTimeScaleResponse {}))
@@ -57,14 +60,14 @@ impl Admin for Gateway {
         &self,
         request: Request<api::DeclareLostRequest>,
     ) -> Reply<api::DeclareLostResponse> {
-        let service = self.get_service()?;
+        let service = self.authorize_admin(&request)?;
         run_until_stopped(&service, Effect::Possible, service.declare_lost(request.get_ref()))
             .await?;
         Ok(Response::new(api::DeclareLostResponse {}))
     }
 
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
-        let service = self.get_service()?;
+        let service = self.authorize_admin(&request)?;
         run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))
             .await?;
         Ok(Response::new(api::DrainResponse {}))
@@ -76,7 +79,10 @@ fn describe_process(service: &NodeService) -> NodeStatus {
     NodeStatus { cpu_time_us: cpu_time.as_micros() as u64, ..service.get_node_status() }
 }
 
-async fn collect_cluster_status(service: &NodeService) -> ClusterStatus {
+async fn collect_cluster_status(
+    service: &NodeService,
+    credentials: &ClientCredentials,
+) -> ClusterStatus {
     let (local, prices) = (describe_process(service), &service.config().prices);
     let Ok(map) = service.get_map() else {
         return summarize_cluster(vec![local], &BTreeMap::new(), prices);
@@ -86,7 +92,7 @@ async fn collect_cluster_status(service: &NodeService) -> ClusterStatus {
         let reported = match record.state {
             _ if id.0 == local.node_id => Some(local.clone()),
             NodeState::Lost { .. } => None,
-            _ => fetch_node_status(&record.info.endpoint).await,
+            _ => fetch_node_status(&record.info.endpoint, credentials).await,
         };
         merge_node_status(*id, record, cluster_id, reported)
     });
@@ -101,11 +107,8 @@ async fn collect_cluster_status(service: &NodeService) -> ClusterStatus {
 }
 
 /// Makes one attempt on a new connection, so a stopped node costs no timeout.
-async fn fetch_node_status(endpoint: &str) -> Option<NodeStatus> {
-    let fetch = async {
-        let mut client = AdminClient::connect(format!("http://{endpoint}")).await.ok()?;
-        Some(client.get_node_status(GetStatusRequest {}).await.ok()?.into_inner())
-    };
+async fn fetch_node_status(endpoint: &str, credentials: &ClientCredentials) -> Option<NodeStatus> {
+    let fetch = tiermem_client::probe_node_status(endpoint, credentials);
     tokio::time::timeout(NODE_STATUS_TIMEOUT, fetch).await.ok().flatten()
 }
 

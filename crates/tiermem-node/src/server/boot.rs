@@ -14,6 +14,7 @@ use tokio::net::TcpListener;
 use super::ServerError;
 use super::directory::DataDirectory;
 use super::network::PeerProtocol;
+use super::security::Security;
 use super::transport::{Transport, serve_peers};
 use crate::{Clock, Environment, NodeOptions, NodeService};
 
@@ -26,6 +27,7 @@ pub(super) struct Host {
     pub directory: Arc<DataDirectory>,
     pub peer_listener: Arc<TcpListener>,
     pub archive: Arc<dyn ObjectStore>,
+    pub security: Security,
 }
 
 /// A running node. Dropping it stops its tasks.
@@ -109,7 +111,11 @@ impl Host {
         options.seed_addresses.extend(self.directory.read_peer_addresses());
         let environment = Environment {
             clock: Arc::new(SystemClock),
-            network: Arc::new(Transport::<PeerProtocol>::new(name, &tasks)),
+            network: Arc::new(Transport::<PeerProtocol>::new(
+                name,
+                self.security.peer_connector.clone(),
+                &tasks,
+            )),
             disk: Arc::new(disk),
             index: metadata.index.clone(),
             log: metadata.log.clone(),
@@ -117,7 +123,8 @@ impl Host {
             tasks: tasks.clone(),
         };
         let service = NodeService::start(options, environment).await?;
-        serve_peers(self.peer_listener.clone(), name, service.clone(), &tasks);
+        let acceptor = self.security.peer_acceptor.clone();
+        serve_peers(self.peer_listener.clone(), acceptor, name, service.clone(), &tasks);
         tasks.spawn(store_peer_addresses(service.clone(), Arc::downgrade(&self.directory)));
         Ok(Boot { service, tasks, metadata })
     }

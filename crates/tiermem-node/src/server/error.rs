@@ -12,6 +12,9 @@ pub enum ServerError {
     /// An option or a configuration value is invalid.
     #[error("{0}")]
     InvalidOptions(String),
+    /// The credentials are missing or unusable.
+    #[error(transparent)]
+    Security(#[from] tiermem_security::SecurityError),
     /// A port is in use or not available.
     #[error("cannot listen on {address} (the {port_name} port): {cause}")]
     Listen {

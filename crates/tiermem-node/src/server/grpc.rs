@@ -5,20 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tiermem_client::{Client, ClientOptions};
+use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_proto::api::admin_server::AdminServer;
 use tiermem_proto::api::memory_server::MemoryServer;
 use tiermem_proto::limits::MAX_MESSAGE_BYTES;
 use tiermem_proto::{Error, ErrorKind, Result};
+use tiermem_security::Identity;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::codegen::http;
-use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
-use tonic::{Code, Status};
+use tonic::transport::{Server, ServerTlsConfig};
+use tonic::{Code, Request, Status};
 use tower::util::MapResponseLayer;
 
 use super::ServerError;
+use super::access::{AccessControl, Metering, Principal, extract_bearer_token};
+use super::security::Security;
 use crate::NodeService;
 
 const FRAME_BYTES: u32 = 64 << 10;
@@ -26,14 +29,18 @@ const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 /// Pings find a client that has vanished, and so release its upload or its read stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client cancels all its calls to a node at once when that node stops leading.
 const MAX_PENDING_RESET_STREAMS: usize = 16_384;
 
 /// Implements both services on the current boot.
 pub(super) struct Gateway {
     service: RwLock<Arc<NodeService>>,
-    /// Takes requests to the leader of their shard.
-    pub forwarder: Client,
+    /// Has the admin role, so it must only be used through [`Gateway::get_forwarder`].
+    forwarder: Client,
+    pub access: Arc<AccessControl>,
+    /// For calls to the gRPC API of other nodes.
+    pub client_credentials: ClientCredentials,
 }
 
 /// Whether a call that is interrupted may have changed the cluster.
@@ -45,11 +52,43 @@ pub(super) enum Effect {
 
 impl Gateway {
     /// The forwarder learns the cluster through `local_endpoint`.
-    pub fn new(service: Arc<NodeService>, local_endpoint: SocketAddr) -> Result<Self, ServerError> {
-        let options = ClientOptions { forwarding: true, ..ClientOptions::default() };
+    pub fn new(
+        service: Arc<NodeService>,
+        local_endpoint: SocketAddr,
+        security: &Security,
+    ) -> Result<Self, ServerError> {
+        let client_credentials = security.client_credentials.clone();
+        let credentials = Some(client_credentials.clone());
+        let options = ClientOptions { forwarding: true, credentials, ..ClientOptions::default() };
         let forwarder = Client::new(&local_endpoint.to_string(), options)
             .map_err(|error| ServerError::InvalidOptions(error.message))?;
-        Ok(Self { service: RwLock::new(service), forwarder })
+        let access = Arc::new(AccessControl::new(security.credentials.as_ref()));
+        Ok(Self { service: RwLock::new(service), forwarder, access, client_credentials })
+    }
+
+    /// The client that takes the requests of `tenant` to the leader of their shard.
+    pub fn get_forwarder(&self, tenant: &str) -> Result<Client> {
+        self.forwarder.with_tenant(tenant)
+    }
+
+    /// Authenticates and admits a call. A stream admits each further request of its principal with
+    /// [`AccessControl::admit`].
+    pub fn authorize<T>(
+        &self,
+        request: &Request<T>,
+        metering: Metering,
+    ) -> Result<(Arc<NodeService>, Principal)> {
+        let service = self.get_service()?;
+        let principal = self.access.authenticate(&service, request.metadata().as_ref())?;
+        self.access.admit(&service, &principal, metering)?;
+        Ok((service, principal))
+    }
+
+    /// The current boot, if the caller is an admin.
+    pub fn authorize_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+        let service = self.get_service()?;
+        self.access.require_admin(&service, extract_bearer_token(request.metadata().as_ref())?)?;
+        Ok(service)
     }
 
     pub fn replace_service(&self, service: Arc<NodeService>) {
@@ -88,12 +127,19 @@ fn create_stop_error(service: &NodeService, effect: Effect) -> Error {
 pub(super) async fn serve(
     gateway: Arc<Gateway>,
     listener: TcpListener,
+    identity: Option<Identity>,
     stop: CancellationToken,
 ) -> Result<(), tonic::transport::Error> {
     let memory =
         MemoryServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
-    Server::builder()
+    let mut server = Server::builder();
+    if let Some(Identity { certificate, key, .. }) = identity {
+        let identity = tonic::transport::Identity::from_pem(certificate, key.expose());
+        let config = ServerTlsConfig::new().identity(identity).timeout(TLS_HANDSHAKE_TIMEOUT);
+        server = server.tls_config(config)?;
+    }
+    server
         .max_frame_size(FRAME_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use tiermem_client::Client;
 use tiermem_proto::api::memory_server::Memory;
 use tiermem_proto::api::{self, commit_part, read_part};
 use tiermem_proto::{DIRECT_METADATA_KEY, Error, ErrorKind, Result};
 use tonic::{Request, Response, Status, Streaming};
 
+use super::access::{Metering, Principal};
 use super::grpc::{Effect, Gateway, convert_receive_error, run_until_stopped};
 use crate::{CommitUpload, DataStream, NodeService};
 
@@ -35,22 +37,38 @@ fn attach_request_id(error: Error, request_id: Option<api::RequestId>) -> Error 
 }
 
 impl Gateway {
-    /// Runs `run_locally`, and then `forward` if this node does not lead and `request` allows it.
+    /// Authorizes `request`, runs `run_locally`, and then `forward` if this node does not lead and `request` allows it.
     async fn dispatch<Message, T, Forwarded: Future<Output = Result<T>>>(
         &self,
         request: Request<Message>,
         effect: Effect,
-        run_locally: impl AsyncFnOnce(&NodeService, &Message) -> Result<T>,
-        forward: impl FnOnce(Message) -> Forwarded,
+        metering: Metering,
+        run_locally: impl AsyncFnOnce(&NodeService, &str, &Message) -> Result<T>,
+        forward: impl FnOnce(Client, Message) -> Forwarded,
     ) -> Result<T> {
+        let (service, principal) = self.authorize(&request, metering)?;
         let (may_forward, message) = (allows_forwarding(&request), request.into_inner());
-        let service = self.get_service()?;
-        let result = run_until_stopped(&service, effect, run_locally(&service, &message)).await;
+        let tenant = principal.get_tenant();
+        let result =
+            run_until_stopped(&service, effect, run_locally(&service, tenant, &message)).await;
         if may_forward && is_not_leader(&result) {
+            let forwarder = self.get_forwarder(tenant)?;
             // Boxed, so that the common path does not carry the state of a whole client call.
-            return run_until_stopped(&service, effect, Box::pin(forward(message))).await;
+            return run_until_stopped(&service, effect, Box::pin(forward(forwarder, message)))
+                .await;
         }
         result
+    }
+
+    /// Fails the parts of a stream from the moment that the token of `principal` is revoked.
+    fn check_each_part<T, Parts: Stream<Item = Result<T>>>(
+        &self,
+        service: Arc<NodeService>,
+        principal: Principal,
+        parts: Parts,
+    ) -> impl Stream<Item = Result<T>> + use<T, Parts> {
+        let access = self.access.clone();
+        parts.map(move |part| access.admit(&service, &principal, Metering::Exempt).and(part))
     }
 }
 
@@ -58,8 +76,10 @@ impl Gateway {
 impl Memory for Gateway {
     async fn commit(&self, request: Request<api::CommitRequest>) -> Reply<api::CommitResponse> {
         let request_id = request.get_ref().request_id;
-        let forward = |message| self.forwarder.commit(message);
-        let result = self.dispatch(request, Effect::Possible, NodeService::commit, forward).await;
+        let metering = Metering::for_commit(request.get_ref());
+        let forward = async |client: Client, message| client.commit(message).await;
+        let result =
+            self.dispatch(request, Effect::Possible, metering, NodeService::commit, forward).await;
         Ok(Response::new(result.map_err(|error| attach_request_id(error, request_id))?))
     }
 
@@ -67,6 +87,7 @@ impl Memory for Gateway {
         &self,
         request: Request<Streaming<api::CommitPart>>,
     ) -> Reply<api::CommitResponse> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
         let may_forward = allows_forwarding(&request);
         let mut parts = request.into_inner().map(|message| {
             let part = message.map_err(|status| convert_receive_error(&status))?.part;
@@ -77,11 +98,13 @@ impl Memory for Gateway {
                 Error::invalid_argument("the commit stream must begin with `header`").into()
             );
         };
-        let (service, request_id) = (self.get_service()?, header.request_id);
+        self.access.admit(&service, &principal, Metering::for_commit(&header))?;
+        let parts = self.check_each_part(service.clone(), principal.clone(), parts);
+        let (tenant, request_id) = (principal.get_tenant(), header.request_id);
         let commit = async {
-            let upload = service.begin_commit(&header);
+            let upload = service.begin_commit(tenant, &header);
             if may_forward && is_not_leader(&upload) {
-                return self.forwarder.commit_stream(header, parts).await;
+                return self.get_forwarder(tenant)?.commit_stream(header, parts).await;
             }
             let result = receive_upload(upload?, parts).await;
             if may_forward && is_not_leader(&result) {
@@ -94,8 +117,11 @@ impl Memory for Gateway {
     }
 
     async fn read(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadResponse> {
-        let forward = |message| self.forwarder.read(message);
-        Ok(Response::new(self.dispatch(request, Effect::None, NodeService::read, forward).await?))
+        let forward = async |client: Client, message| client.read(message).await;
+        Ok(Response::new(
+            self.dispatch(request, Effect::None, Metering::Counted, NodeService::read, forward)
+                .await?,
+        ))
     }
 
     type ReadStreamStream = BoxStream<'static, Result<api::ReadPart, Status>>;
@@ -104,37 +130,50 @@ impl Memory for Gateway {
         &self,
         request: Request<api::ReadRequest>,
     ) -> Reply<Self::ReadStreamStream> {
-        let service = self.get_service()?;
-        let forward = |message| async {
-            let (header, data) = self.forwarder.read_stream(message).await?;
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let forward = async |client: Client, message| {
+            let (header, data) = client.read_stream(message).await?;
             Ok((header, Some(data)))
         };
-        let (header, data) =
-            self.dispatch(request, Effect::None, NodeService::read_stream, forward).await?;
+        let (header, data) = self
+            .dispatch(request, Effect::None, Metering::Counted, NodeService::read_stream, forward)
+            .await?;
         let make_part = |part| api::ReadPart { part: Some(part) };
         let header = stream::iter([Ok(make_part(read_part::Part::Header(header)))]);
         let Some(data) = data else { return Ok(Response::new(header.boxed())) };
-        let data = stream_until_stopped(service, data)
+        let data = stream_until_stopped(service.clone(), data);
+        let data = self
+            .check_each_part(service, principal, data)
             .map(move |data| Ok(make_part(read_part::Part::Data(data?))));
         Ok(Response::new(header.chain(data).boxed()))
     }
 
     async fn stat(&self, request: Request<api::StatRequest>) -> Reply<api::StatResponse> {
-        let forward = |message| self.forwarder.stat(message);
-        Ok(Response::new(self.dispatch(request, Effect::None, NodeService::stat, forward).await?))
+        let forward = async |client: Client, message| client.stat(message).await;
+        Ok(Response::new(
+            self.dispatch(request, Effect::None, Metering::Counted, NodeService::stat, forward)
+                .await?,
+        ))
     }
 
     async fn r#move(&self, request: Request<api::MoveRequest>) -> Reply<api::MoveResponse> {
-        let forward = |message| async {
-            self.forwarder.with_timeout(FORWARDED_MOVE_TIMEOUT).move_group(message).await
+        let forward = async |client: Client, message| {
+            client.with_timeout(FORWARDED_MOVE_TIMEOUT).move_group(message).await
         };
-        let call = self.dispatch(request, Effect::Possible, NodeService::move_group, forward);
+        let call = self.dispatch(
+            request,
+            Effect::Possible,
+            Metering::Counted,
+            NodeService::move_group,
+            forward,
+        );
         Ok(Response::new(call.await?))
     }
 
     async fn explain(&self, request: Request<api::ExplainRequest>) -> Reply<api::ExplainResponse> {
-        let forward = |message| self.forwarder.explain(message);
-        let call = self.dispatch(request, Effect::None, NodeService::explain, forward);
+        let forward = async |client: Client, message| client.explain(message).await;
+        let call =
+            self.dispatch(request, Effect::None, Metering::Counted, NodeService::explain, forward);
         Ok(Response::new(call.await?))
     }
 
@@ -142,8 +181,9 @@ impl Memory for Gateway {
         &self,
         request: Request<api::PrefetchRequest>,
     ) -> Reply<api::PrefetchResponse> {
-        let forward = |message| self.forwarder.prefetch(message);
-        let call = self.dispatch(request, Effect::None, NodeService::prefetch, forward);
+        let forward = async |client: Client, message| client.prefetch(message).await;
+        let call =
+            self.dispatch(request, Effect::None, Metering::Counted, NodeService::prefetch, forward);
         Ok(Response::new(call.await?))
     }
 
@@ -152,8 +192,14 @@ impl Memory for Gateway {
         request: Request<api::SetOverridesRequest>,
     ) -> Reply<api::SetOverridesResponse> {
         let request_id = request.get_ref().request_id;
-        let forward = |message| self.forwarder.set_overrides(message);
-        let call = self.dispatch(request, Effect::Possible, NodeService::set_overrides, forward);
+        let forward = async |client: Client, message| client.set_overrides(message).await;
+        let call = self.dispatch(
+            request,
+            Effect::Possible,
+            Metering::Counted,
+            NodeService::set_overrides,
+            forward,
+        );
         Ok(Response::new(call.await.map_err(|error| attach_request_id(error, request_id))?))
     }
 
@@ -161,14 +207,26 @@ impl Memory for Gateway {
         &self,
         request: Request<api::GetOverridesRequest>,
     ) -> Reply<api::Overrides> {
-        let forward = |message| self.forwarder.get_overrides(message);
-        let call = self.dispatch(request, Effect::None, NodeService::get_overrides, forward);
+        let forward = async |client: Client, message| client.get_overrides(message).await;
+        let call = self.dispatch(
+            request,
+            Effect::None,
+            Metering::Counted,
+            NodeService::get_overrides,
+            forward,
+        );
         Ok(Response::new(call.await?))
     }
 
     async fn list_groups(&self, request: Request<api::ListGroupsRequest>) -> Reply<api::NamePage> {
-        let forward = |message| self.forwarder.list_groups_page(message);
-        let call = self.dispatch(request, Effect::None, NodeService::list_groups, forward);
+        let forward = async |client: Client, message| client.list_groups_page(message).await;
+        let call = self.dispatch(
+            request,
+            Effect::None,
+            Metering::Counted,
+            NodeService::list_groups,
+            forward,
+        );
         Ok(Response::new(call.await?))
     }
 
@@ -176,16 +234,21 @@ impl Memory for Gateway {
         &self,
         request: Request<api::ListNamespacesRequest>,
     ) -> Reply<api::NamePage> {
-        let forward = |message| self.forwarder.list_namespaces_page(message);
+        let forward = async |client: Client, message| client.list_namespaces_page(message).await;
         let Some(shard_id) = request.get_ref().shard_id else {
             // Without a cluster, the forwarder would retry until its timeout.
-            self.get_service()?.get_node()?;
-            return Ok(Response::new(forward(request.into_inner()).await?));
+            let (service, principal) = self.authorize(&request, Metering::Counted)?;
+            service.get_node()?;
+            let forwarder = self.get_forwarder(principal.get_tenant())?;
+            return Ok(Response::new(forward(forwarder, request.into_inner()).await?));
         };
-        let list = async |service: &NodeService, message: &api::ListNamespacesRequest| {
-            service.list_namespaces(shard_id, message).await
-        };
-        Ok(Response::new(self.dispatch(request, Effect::None, list, forward).await?))
+        let list =
+            async |service: &NodeService, tenant: &str, message: &api::ListNamespacesRequest| {
+                service.list_namespaces(tenant, shard_id, message).await
+            };
+        Ok(Response::new(
+            self.dispatch(request, Effect::None, Metering::Counted, list, forward).await?,
+        ))
     }
 
     async fn delete_namespace(
@@ -193,14 +256,22 @@ impl Memory for Gateway {
         request: Request<api::DeleteNamespaceRequest>,
     ) -> Reply<api::DeleteNamespaceResponse> {
         let request_id = request.get_ref().request_id;
-        let forward =
-            |message: api::DeleteNamespaceRequest| self.forwarder.delete_namespace(message);
-        let call = self.dispatch(request, Effect::Possible, NodeService::delete_namespace, forward);
+        let forward = async |client: Client, message: api::DeleteNamespaceRequest| {
+            client.delete_namespace(message).await
+        };
+        let call = self.dispatch(
+            request,
+            Effect::Possible,
+            Metering::Exempt,
+            NodeService::delete_namespace,
+            forward,
+        );
         Ok(Response::new(call.await.map_err(|error| attach_request_id(error, request_id))?))
     }
 
-    async fn get_routing(&self, _: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
-        Ok(Response::new(self.get_service()?.get_routing()?))
+    async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        Ok(Response::new(principal.redact_routing(service.get_routing()?)))
     }
 }
 

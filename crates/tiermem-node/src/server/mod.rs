@@ -4,6 +4,7 @@
 //! boot of the node at a time: corrupt metadata ends a boot, and the next one starts with an empty
 //! index and log and catches up from its peers.
 
+mod access;
 mod admin_service;
 mod boot;
 mod directory;
@@ -12,6 +13,8 @@ mod grpc;
 mod memory_service;
 mod network;
 mod options;
+mod rate_limit;
+mod security;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -32,6 +35,7 @@ use self::directory::DataDirectory;
 pub use self::error::ServerError;
 use self::grpc::Gateway;
 pub use self::options::ServerOptions;
+use self::security::Security;
 
 /// How long clients have to receive their last replies.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,14 +55,19 @@ impl NodeServer {
     /// Locks the data directory, binds both ports, and recovers the stored state.
     pub async fn bind(options: ServerOptions) -> Result<Self, ServerError> {
         let node_options = options.resolve()?;
+        let security = Security::new(&options)?;
         let archive = options.connect_archive()?;
         let directory = Arc::new(DataDirectory::open(&options.data_directory, &options.name)?);
         let client_listener = bind_listener(options.listen_address, "client").await?;
         let peer_listener =
             Arc::new(bind_listener(options.get_peer_listen_address(), "peer").await?);
-        let host = Host { options: node_options, directory, peer_listener, archive };
+        let host = Host { options: node_options, directory, peer_listener, archive, security };
         let boot = host.start_boot().await?;
-        let gateway = Arc::new(Gateway::new(boot.service.clone(), options.get_local_endpoint())?);
+        let gateway = Arc::new(Gateway::new(
+            boot.service.clone(),
+            options.get_local_endpoint(),
+            &host.security,
+        )?);
         Ok(Self { boot, gateway, client_listener, host })
     }
 
@@ -67,8 +76,12 @@ impl NodeServer {
         let Self { mut boot, gateway, client_listener, host } = self;
         let stop_grpc = CancellationToken::new();
         let _stop_grpc_on_drop = stop_grpc.clone().drop_guard();
-        let mut grpc =
-            tokio::spawn(grpc::serve(gateway.clone(), client_listener, stop_grpc.clone()));
+        let mut grpc = tokio::spawn(grpc::serve(
+            gateway.clone(),
+            client_listener,
+            host.security.identity.clone(),
+            stop_grpc.clone(),
+        ));
         let mut shutdown = std::pin::pin!(shutdown);
         let mut recovery_times = Vec::<Instant>::new();
         let result = loop {

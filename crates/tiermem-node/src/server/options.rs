@@ -8,6 +8,7 @@ use object_store::ObjectStore;
 use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_proto::BootId;
+use tiermem_security::Credentials;
 
 use super::ServerError;
 use crate::NodeOptions;
@@ -33,6 +34,8 @@ pub struct ServerOptions {
     pub seed_endpoints: Vec<String>,
     /// The configuration. `archive.url` must be set.
     pub config: Config,
+    /// They turn on TLS and token checks. A `listen_address` beyond loopback requires them.
+    pub credentials: Option<Credentials>,
 }
 
 impl ServerOptions {
@@ -111,7 +114,7 @@ pub(super) fn derive_peer_address(endpoint: &str) -> Result<String, String> {
 }
 
 fn split_address(address: &str) -> Result<(&str, u16), String> {
-    let authority = address.trim().trim_start_matches("http://");
+    let authority = address.trim().trim_start_matches("http://").trim_start_matches("https://");
     let is_host = |host: &str| match host.strip_prefix('[').and_then(|host| host.strip_suffix(']'))
     {
         Some(literal) => literal.parse::<Ipv6Addr>().is_ok(),

@@ -35,6 +35,7 @@ impl TestNode {
             advertise_peer_address: None,
             seed_endpoints: Vec::new(),
             config: Default::default(),
+            credentials: None,
         };
         options.config.archive.url = Some("s3://tiermem".into());
         options.config.archive.endpoint = Some(format!("http://{archive_address}"));

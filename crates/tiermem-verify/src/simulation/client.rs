@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use rand::Rng;
 use tiermem_node::NodeService;
-use tiermem_proto::{Error, ErrorKind, Result, api};
+use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Result, api};
 use tokio::time::Instant;
 
 use super::Cluster;
@@ -78,7 +78,10 @@ impl Store for SimulatedClient {
             let (nonce_high, nonce_low) = self.cluster.random.lock().random();
             api::RequestId { issue_time_us: self.cluster.get_unix_time_us(), nonce_high, nonce_low }
         });
-        match self.call(|service| async move { service.commit(&request).await }).await {
+        match self
+            .call(|service| async move { service.commit(DEFAULT_TENANT, &request).await })
+            .await
+        {
             (Err(error), is_unknown) if (is_unknown || is_retry) && !error.detail.recorded => {
                 Err(Error::new(ErrorKind::OutcomeUnknown, error.message).with_request_id(id))
             }
@@ -87,10 +90,13 @@ impl Store for SimulatedClient {
     }
 
     async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse> {
-        self.call(|service| async move { service.read(&request).await }).await.0
+        self.call(|service| async move { service.read(DEFAULT_TENANT, &request).await }).await.0
     }
 
     async fn move_group(&self, request: api::MoveRequest) -> Result<()> {
-        self.call(|service| async move { service.move_group(&request).await }).await.0.map(drop)
+        self.call(|service| async move { service.move_group(DEFAULT_TENANT, &request).await })
+            .await
+            .0
+            .map(drop)
     }
 }

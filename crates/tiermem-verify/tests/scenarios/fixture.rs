@@ -199,7 +199,7 @@ impl Scenario {
     pub async fn stat_group(&self, group: usize) -> Result<api::StatResponse> {
         let (namespace, group) = self.workload.name_group(group);
         let request = api::StatRequest { namespace, group };
-        Ok(self.get_service(self.find_leader()?)?.stat(&request).await?)
+        Ok(self.get_service(self.find_leader()?)?.stat(DEFAULT_TENANT, &request).await?)
     }
 
     /// Runs a client concurrently with the script.
@@ -312,14 +312,14 @@ impl Store for DirectClient {
         &self,
         request: api::CommitRequest,
     ) -> tiermem_proto::Result<api::CommitResponse> {
-        self.0.commit(&request).await
+        self.0.commit(DEFAULT_TENANT, &request).await
     }
 
     async fn read(&self, request: api::ReadRequest) -> tiermem_proto::Result<api::ReadResponse> {
-        self.0.read(&request).await
+        self.0.read(DEFAULT_TENANT, &request).await
     }
 
     async fn move_group(&self, request: api::MoveRequest) -> tiermem_proto::Result<()> {
-        self.0.move_group(&request).await.map(drop)
+        self.0.move_group(DEFAULT_TENANT, &request).await.map(drop)
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use tiermem_config::PlacementTarget;
 use tiermem_proto::api::Target;
-use tiermem_proto::{Error, ErrorKind, Tier, api};
+use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
 use tiermem_verify::simulation::ArchiveFaults;
 use tiermem_verify::workload::Store;
 use tokio::time::Instant;
@@ -32,7 +32,7 @@ async fn set_overrides(
         target,
         ttl_us: ttl_seconds.map(|seconds| seconds * 1_000_000),
     };
-    scenario.get_service(scenario.find_leader()?)?.set_overrides(&request).await?;
+    scenario.get_service(scenario.find_leader()?)?.set_overrides(DEFAULT_TENANT, &request).await?;
     Ok(())
 }
 

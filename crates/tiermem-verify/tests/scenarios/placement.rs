@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tiermem_proto::api::commit_request::Imported;
-use tiermem_proto::{Tier, api};
+use tiermem_proto::{DEFAULT_TENANT, Tier, api};
 use tiermem_verify::simulation::ClusterOptions;
 use tiermem_verify::workload::Store;
 
@@ -50,7 +50,7 @@ pub async fn import_group(
 
 pub async fn explain_group(scenario: &Scenario, group: &str) -> Result<api::ExplainResponse> {
     let request = api::ExplainRequest { namespace: NAMESPACE.into(), group: group.into() };
-    Ok(scenario.get_service(scenario.find_leader()?)?.explain(&request).await?)
+    Ok(scenario.get_service(scenario.find_leader()?)?.explain(DEFAULT_TENANT, &request).await?)
 }
 
 /// Waits until `group` is on `tier` for `reason`.
@@ -114,8 +114,10 @@ fn prefetch_promotes_most_recently_used_groups_within_budget() -> Result<()> {
             max_bytes: Some(3000),
         };
         for _ in 0..2 {
-            let response =
-                scenario.get_service(scenario.find_leader()?)?.prefetch(&request).await?;
+            let response = scenario
+                .get_service(scenario.find_leader()?)?
+                .prefetch(DEFAULT_TENANT, &request)
+                .await?;
             ensure!(
                 response.groups == ["c", "a"] && response.logical_bytes == 2000,
                 "{response:?}"

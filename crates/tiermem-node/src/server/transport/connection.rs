@@ -1,4 +1,4 @@
-//! One TCP connection: framing, the handshake, batched writes and the detection of a dead peer.
+//! One connection: framing, the handshake, batched writes and the detection of a dead peer.
 
 use std::convert::Infallible;
 use std::io;
@@ -10,11 +10,12 @@ use futures::{SinkExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tiermem_security::Stream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::MissedTickBehavior;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 
 /// Exceeds the largest Raft entry, which holds the names and metadata of one commit.
@@ -30,20 +31,22 @@ const MAX_SILENT_TICKS: u32 = 6;
 /// Sends the magic, `version` and `local_name`, and returns the name of the peer. The layout of
 /// the handshake is the same in all versions.
 pub(super) async fn exchange_handshake(
-    stream: &mut TcpStream,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     version: u32,
     local_name: &str,
 ) -> io::Result<String> {
-    stream.set_nodelay(true)?;
     let name = &local_name.as_bytes()[..local_name.len().min(u8::MAX.into())];
     stream
         .write_all(&[&MAGIC[..], &version.to_be_bytes(), &[name.len() as u8], name].concat())
         .await?;
+    stream.flush().await?;
 
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     if magic != MAGIC {
-        return Err(make_protocol_error("the other end does not use the tiermem peer protocol"));
+        return Err(make_protocol_error(
+            "the other end does not use the tiermem peer protocol, or only it has credentials",
+        ));
     }
     let peer_version = stream.read_u32().await?;
     let mut peer_name = vec![0; stream.read_u8().await?.into()];
@@ -90,17 +93,31 @@ pub(super) fn encode_frame(frame: &impl Serialize) -> Result<Bytes, String> {
     Ok(bytes.into())
 }
 
+/// The halves of a TLS stream share a lock, which those of a plain stream do not need.
+fn split_stream(stream: &mut Stream) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin) {
+    match stream {
+        Either::Left(plain) => {
+            let (reader, writer) = plain.split();
+            (Either::Left(reader), Either::Left(writer))
+        }
+        Either::Right(encrypted) => {
+            let (reader, writer) = tokio::io::split(encrypted);
+            (Either::Right(reader), Either::Right(writer))
+        }
+    }
+}
+
 /// Runs a connection until it fails. It writes the frames that `prepare_frame` makes of
 /// `first_item` and the items of `queue`, and passes each received frame to `handle_frame`.
 pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
-    mut stream: TcpStream,
+    mut stream: Stream,
     first_item: Option<Item>,
     queue: &mut mpsc::UnboundedReceiver<Item>,
     mut prepare_frame: impl FnMut(Item) -> Option<Bytes>,
     mut handle_frame: impl FnMut(Frame),
 ) -> io::Error {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
-    let (reader, writer) = stream.split();
+    let (reader, writer) = split_stream(&mut stream);
     let (silent_ticks, ping_due) = (AtomicU32::new(0), Notify::new());
 
     // Any byte counts as activity, so a large frame on a slow link is not taken for silence.

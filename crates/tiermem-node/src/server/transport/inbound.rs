@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_security::Acceptor;
 use tiermem_storage::Tasks;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -22,6 +23,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 /// Accepts connections and passes what they carry to `handler`, until `tasks` stops.
 pub(in crate::server) fn serve_peers<P: Protocol>(
     listener: Arc<TcpListener>,
+    acceptor: Acceptor,
     local_name: &str,
     handler: Arc<impl Handler<P>>,
     tasks: &Tasks,
@@ -39,6 +41,7 @@ pub(in crate::server) fn serve_peers<P: Protocol>(
             };
             let connection = serve_connection(
                 stream,
+                acceptor.clone(),
                 local_name.clone(),
                 handler.clone(),
                 connection_tasks.clone(),
@@ -56,14 +59,18 @@ pub(in crate::server) fn serve_peers<P: Protocol>(
 }
 
 async fn serve_connection<P: Protocol>(
-    mut stream: TcpStream,
+    stream: TcpStream,
+    acceptor: Acceptor,
     local_name: Arc<str>,
     handler: Arc<impl Handler<P>>,
     tasks: Tasks,
 ) -> io::Error {
-    let handshake = exchange_handshake(&mut stream, P::VERSION, &local_name);
-    let peer_name = match tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
-        Ok(Ok(peer_name)) => peer_name,
+    let handshake = async {
+        let mut stream = acceptor.accept(stream).await?;
+        io::Result::Ok((exchange_handshake(&mut stream, P::VERSION, &local_name).await?, stream))
+    };
+    let (peer_name, stream) = match tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
+        Ok(Ok(connection)) => connection,
         Ok(Err(error)) => return error,
         Err(elapsed) => return elapsed.into(),
     };

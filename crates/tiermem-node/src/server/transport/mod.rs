@@ -1,4 +1,4 @@
-//! The peer transport: one-way messages and multiplexed calls over TCP.
+//! The peer transport: one-way messages and multiplexed calls over TCP or mutual TLS.
 //!
 //! - Each [`Lane`] to a peer has its own connection, so bulk data never delays a heartbeat.
 //! - A message or request is delivered at most once. One connection delivers them in order.

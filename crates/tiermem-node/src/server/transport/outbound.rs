@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tiermem_security::{Connector, Stream};
 use tiermem_storage::Tasks;
-use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -30,6 +30,7 @@ type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, String>>;
 /// The sending side of a node.
 pub(in crate::server) struct Transport<P: Protocol> {
     local_name: Arc<str>,
+    connector: Connector,
     tasks: Tasks,
     next_call_id: AtomicU64,
     /// For each lane, by peer address.
@@ -64,9 +65,10 @@ impl<P: Protocol> Outgoing<P> {
 
 impl<P: Protocol> Transport<P> {
     /// Creates a transport whose connections end when `tasks` stops.
-    pub fn new(local_name: &str, tasks: &Tasks) -> Self {
+    pub fn new(local_name: &str, connector: Connector, tasks: &Tasks) -> Self {
         Self {
             local_name: local_name.into(),
+            connector,
             tasks: tasks.clone(),
             next_call_id: AtomicU64::new(0),
             links: Default::default(),
@@ -112,7 +114,12 @@ impl<P: Protocol> Transport<P> {
         }
         let start_link = || {
             let (queue, receiver) = mpsc::unbounded_channel();
-            self.tasks.spawn(run_link(address.to_owned(), self.local_name.clone(), receiver));
+            self.tasks.spawn(run_link(
+                address.to_owned(),
+                self.local_name.clone(),
+                self.connector.clone(),
+                receiver,
+            ));
             Link { queue, free_bytes: Arc::new(Semaphore::new(QUEUE_BYTES)) }
         };
         links.write().entry(address.to_owned()).or_insert_with(start_link).clone()
@@ -128,12 +135,13 @@ fn compute_queue_cost(frame: &Bytes) -> u32 {
 async fn run_link<P: Protocol>(
     address: String,
     local_name: Arc<str>,
+    connector: Connector,
     mut queue: mpsc::UnboundedReceiver<Outgoing<P>>,
 ) {
     let mut has_reported_mismatch = false;
     while let Some(first) = queue.recv().await {
         let connect = async {
-            let mut stream = TcpStream::connect(&address).await?;
+            let mut stream = connector.connect(&address).await?;
             exchange_handshake(&mut stream, P::VERSION, &local_name).await?;
             io::Result::Ok(stream)
         };
@@ -163,7 +171,7 @@ async fn run_link<P: Protocol>(
 
 /// Runs one connection, and fails the calls that it has not answered.
 async fn run_calls<P: Protocol>(
-    stream: TcpStream,
+    stream: Stream,
     first: Outgoing<P>,
     queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
 ) -> io::Error {

@@ -43,12 +43,12 @@ async fn bind_listener() -> (Arc<TcpListener>, String) {
 
 fn start_server(listener: Arc<TcpListener>) -> (Tasks, mpsc::UnboundedReceiver<u32>) {
     let (tasks, (sender, messages)) = (Tasks::default(), mpsc::unbounded_channel());
-    serve_peers(listener, "server", Arc::new(sender), &tasks);
+    serve_peers(listener, Default::default(), "server", Arc::new(sender), &tasks);
     (tasks, messages)
 }
 
 fn create_transport() -> Transport<Echo> {
-    Transport::new("caller", &Tasks::default())
+    Transport::new("caller", Default::default(), &Tasks::default())
 }
 
 async fn call_once(transport: &Transport<Echo>, address: &str) -> Result<Bytes, TransportError> {
@@ -114,7 +114,7 @@ async fn silent_connection_is_replaced() {
 async fn other_version_is_refused_with_both_versions() {
     let (listener, address) = bind_listener().await;
     let _server = start_server(listener);
-    let transport = Transport::<Echo<2>>::new("caller", &Tasks::default());
+    let transport = Transport::<Echo<2>>::new("caller", Default::default(), &Tasks::default());
     let error = transport.call(&address, Lane::Raft, Default::default()).await.unwrap_err();
     let expected = "node server has peer protocol version 1, but node caller has version 2";
     assert!(error.to_string().contains(expected), "{error}");

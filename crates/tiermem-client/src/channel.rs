@@ -1,0 +1,120 @@
+//! Channels that carry the credentials of a client: TLS below them, and the token in each request.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use tiermem_proto::{DEFAULT_TENANT, TENANT_METADATA_KEY};
+use tiermem_security::{ClientCredentials, SERVER_NAME, is_loopback_host};
+use tonic::body::Body;
+use tonic::codegen::Service;
+use tonic::codegen::http::header::AUTHORIZATION;
+use tonic::codegen::http::{HeaderValue, Request};
+use tonic::transport::{self, Certificate, ClientTlsConfig, Endpoint};
+
+use crate::{Error, Result};
+
+/// Opens the channels of one client.
+#[derive(Clone)]
+pub(crate) struct ChannelFactory {
+    tls: Option<ClientTlsConfig>,
+    authorization: Option<HeaderValue>,
+    /// The tenant of the token, or the default one.
+    pub tenant: Arc<str>,
+}
+
+impl ChannelFactory {
+    pub fn new(credentials: &ClientCredentials) -> Self {
+        let tls = credentials.ca_certificate.as_ref().map(|certificate| {
+            let certificate = Certificate::from_pem(certificate);
+            ClientTlsConfig::new().ca_certificate(certificate).domain_name(SERVER_NAME)
+        });
+        let token = credentials.token.as_ref();
+        let authorization = token.map(|token| {
+            let value = HeaderValue::try_from(format!("Bearer {}", token.expose()));
+            let mut value = value.expect("a token is printable ASCII");
+            value.set_sensitive(true);
+            value
+        });
+        let tenant = token.and_then(|token| token.get_parts().tenant).unwrap_or(DEFAULT_TENANT);
+        Self { tls, authorization, tenant: tenant.into() }
+    }
+
+    /// Validates `address`, and selects TLS if there is a CA certificate.
+    pub fn create_endpoint(&self, address: &str) -> Result<Endpoint> {
+        let scheme = if self.tls.is_some() { "https://" } else { "http://" };
+        let authority = address.strip_prefix("http://").or(address.strip_prefix("https://"));
+        let endpoint = Endpoint::from_shared(format!("{scheme}{}", authority.unwrap_or(address)))
+            .ok()
+            .filter(|endpoint| {
+                let uri = endpoint.uri();
+                uri.port().is_some() && uri.path() == "/" && uri.host() != Some("")
+            })
+            .ok_or_else(|| {
+                Error::invalid_argument(format!("endpoint {address:?} is not HOST:PORT"))
+            })?;
+        let is_remote = !endpoint.uri().host().is_some_and(is_loopback_host);
+        match &self.tls {
+            Some(tls) => endpoint.tls_config(tls.clone()).map_err(|error| {
+                Error::invalid_argument(format!("the CA certificate is unusable: {error:?}"))
+            }),
+            None if address.starts_with("https://")
+                || is_remote && self.authorization.is_some() =>
+            {
+                Err(Error::invalid_argument(format!(
+                    "endpoint {address:?} requires TLS, but there is no CA certificate; set \
+                     TIERMEM_CA_CERTIFICATE"
+                )))
+            }
+            None => Ok(endpoint),
+        }
+    }
+
+    /// A channel that connects at its first call.
+    pub fn connect_lazily(&self, endpoint: &Endpoint) -> Channel {
+        let authorization = self.authorization.clone();
+        Channel { inner: endpoint.connect_lazy(), authorization, tenant: None }
+    }
+
+    /// What to check if a connection fails after it was opened.
+    pub fn get_handshake_advice(&self) -> &'static str {
+        match self.tls {
+            Some(_) => "the client uses TLS, which needs a node with the same credentials",
+            None => "if the node has credentials, set TIERMEM_CA_CERTIFICATE and TIERMEM_TOKEN",
+        }
+    }
+}
+
+/// A gRPC channel that adds the token, and the tenant that an admin has selected, to each request.
+#[derive(Clone)]
+pub(crate) struct Channel {
+    inner: transport::Channel,
+    authorization: Option<HeaderValue>,
+    tenant: Option<HeaderValue>,
+}
+
+impl Channel {
+    /// The same connection, for calls on behalf of `tenant`.
+    pub fn with_tenant(&self, tenant: Option<&HeaderValue>) -> Self {
+        Self { tenant: tenant.cloned(), ..self.clone() }
+    }
+}
+
+impl Service<Request<Body>> for Channel {
+    type Response = <transport::Channel as Service<Request<Body>>>::Response;
+    type Error = transport::Error;
+    type Future = transport::channel::ResponseFuture;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.inner.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        if let Some(authorization) = &self.authorization {
+            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        }
+        if let Some(tenant) = &self.tenant {
+            request.headers_mut().insert(TENANT_METADATA_KEY, tenant.clone());
+        }
+        self.inner.call(request)
+    }
+}

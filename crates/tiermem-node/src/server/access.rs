@@ -1,0 +1,192 @@
+//! Who makes a call, and whether it may proceed.
+//!
+//! - [`AccessControl::authenticate`] runs once for each call or stream. It hashes the token.
+//! - [`AccessControl::admit`] runs for each request, also within a stream. It sees a revocation
+//!   as soon as the cluster map of this node has it, and counts the request.
+//! - Both read only local state, so they work while the control group is down.
+
+use std::sync::Arc;
+
+use tiermem_control::{AccessTable, ClusterMap};
+use tiermem_proto::{
+    DEFAULT_TENANT, Error, ErrorKind, GroupKey, Result, TENANT_METADATA_KEY, api, limits,
+};
+use tiermem_security::{Credentials, SecretHash, TokenParts};
+use tonic::codegen::http::HeaderMap;
+use tonic::codegen::http::header::{AUTHORIZATION, ORIGIN};
+
+use super::rate_limit::RateLimiter;
+use crate::NodeService;
+
+/// An authenticated caller.
+#[derive(Clone, Debug)]
+pub(super) struct Principal {
+    role: Role,
+    /// The tenant of the token, or the one that an admin has selected. `None` is the default.
+    tenant: Option<Arc<str>>,
+    /// `None` if the token is not in the access table, and so cannot be revoked.
+    token_id: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role {
+    Tenant,
+    Admin,
+}
+
+impl Principal {
+    /// The tenant whose data the caller addresses.
+    pub fn get_tenant(&self) -> &str {
+        self.tenant.as_deref().unwrap_or(DEFAULT_TENANT)
+    }
+
+    /// Removes the names of other tenants from the shard boundaries, unless the caller is an admin.
+    pub fn redact_routing(&self, mut routing: api::Routing) -> api::Routing {
+        if self.role == Role::Tenant {
+            for shard in &mut routing.shards {
+                shard.start_key = GroupKey::redact_boundary(&shard.start_key, self.get_tenant());
+                shard.end_key = GroupKey::redact_boundary(&shard.end_key, self.get_tenant());
+            }
+        }
+        routing
+    }
+}
+
+/// Whether a request counts against the request rate of its tenant.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Metering {
+    Counted,
+    /// Deletes, routing, and further parts of a request that has been counted.
+    Exempt,
+}
+
+impl Metering {
+    pub fn for_commit(request: &api::CommitRequest) -> Self {
+        if limits::is_deletion(request) { Self::Exempt } else { Self::Counted }
+    }
+}
+
+/// The checks of one process.
+pub(super) struct AccessControl {
+    /// The tokens of the credentials directory. If there is none, callers need no token.
+    file_tokens: Vec<SecretHash>,
+    rate_limiter: RateLimiter,
+}
+
+fn create_denial(message: impl Into<String>) -> Error {
+    Error::new(ErrorKind::PermissionDenied, message)
+}
+
+fn create_token_denial(id: u64) -> Error {
+    create_denial(format!("token {id} has been revoked, or does not belong to this cluster"))
+}
+
+fn get_map(service: &NodeService) -> Result<Arc<ClusterMap>> {
+    Ok(service.get_node()?.get_map())
+}
+
+impl AccessControl {
+    pub fn new(credentials: Option<&Credentials>) -> Self {
+        let node_token = credentials.map(Credentials::derive_node_token);
+        let tokens = node_token.iter().chain(credentials.and_then(Credentials::get_admin_token));
+        let file_tokens = tokens.map(|token| token.get_parts().secret_hash).collect();
+        Self { file_tokens, rate_limiter: RateLimiter::default() }
+    }
+
+    /// Identifies the caller of a gRPC call, whose `headers` are `request.metadata().as_ref()`.
+    pub fn authenticate(&self, service: &NodeService, headers: &HeaderMap) -> Result<Principal> {
+        let mut principal = self.verify_token(service, extract_bearer_token(headers)?)?;
+        if let Some(selection) = headers.get(TENANT_METADATA_KEY) {
+            let selection = selection.to_str().unwrap_or_default();
+            limits::validate_tenant(selection)?;
+            if principal.role == Role::Tenant && selection != principal.get_tenant() {
+                let tenant = principal.get_tenant();
+                return Err(create_denial(format!(
+                    "the token of tenant {tenant:?} gives no access to tenant {selection:?}"
+                )));
+            }
+            principal.tenant = Some(selection.into());
+        }
+        Ok(principal)
+    }
+
+    /// Passes only an admin, or any local caller without a token if the node has no credentials.
+    /// It is the check for every operator interface.
+    pub fn require_admin(&self, service: &NodeService, token: Option<&str>) -> Result<()> {
+        let principal = self.verify_token(service, token)?;
+        match principal.role {
+            Role::Admin => Ok(()),
+            Role::Tenant => Err(create_denial(format!(
+                "the call requires an admin token, but the token belongs to tenant {:?}",
+                principal.get_tenant()
+            ))),
+        }
+    }
+
+    /// Admits one request of `principal` for the data of its tenant.
+    pub fn admit(
+        &self,
+        service: &NodeService,
+        principal: &Principal,
+        metering: Metering,
+    ) -> Result<()> {
+        if principal.token_id.is_none() && principal.tenant.is_none() {
+            return Ok(());
+        }
+        let (map, tenant) = (get_map(service)?, principal.get_tenant());
+        if let Some(id) = principal.token_id.filter(|id| !map.access.tokens.contains_key(id)) {
+            return Err(create_token_denial(id));
+        }
+        match map.access.get_quota(tenant)?.requests_per_second {
+            // A node forwards as an admin, so a forwarded request counts once.
+            Some(rate) if (principal.role, metering) == (Role::Tenant, Metering::Counted) => {
+                self.rate_limiter.admit(tenant, rate)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn verify_token(&self, service: &NodeService, token: Option<&str>) -> Result<Principal> {
+        let operator = Principal { role: Role::Admin, tenant: None, token_id: None };
+        let Some(token) = token else {
+            return match self.file_tokens.is_empty() {
+                true => Ok(operator),
+                false => Err(create_denial("the call has no token; set TIERMEM_TOKEN")),
+            };
+        };
+        let parts = TokenParts::parse(token).ok_or_else(|| {
+            create_denial("the token is not of the form tiermem.TENANT.ID.SECRET")
+        })?;
+        if parts.id != 0 {
+            return verify_stored_token(&get_map(service)?.access, parts);
+        }
+        match parts.tenant.is_none() && self.file_tokens.contains(&parts.secret_hash) {
+            true => Ok(operator),
+            false => Err(create_denial("the token is not the admin.token of this node")),
+        }
+    }
+}
+
+/// The token of a gRPC call. Browsers mark their requests with `Origin`, and have no use for gRPC.
+pub(super) fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
+    if headers.contains_key(ORIGIN) {
+        return Err(create_denial("the gRPC API accepts no request with an Origin header"));
+    }
+    let Some(value) = headers.get(AUTHORIZATION) else { return Ok(None) };
+    let token = value.to_str().ok().and_then(|value| value.strip_prefix("Bearer "));
+    token.map(Some).ok_or_else(|| create_denial("the authorization entry is not `Bearer TOKEN`"))
+}
+
+fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Principal> {
+    let TokenParts { tenant, id, secret_hash } = parts;
+    if id > table.last_token_id {
+        return Err(Error::unavailable(format!(
+            "token {id} is newer than the cluster map of this node, or belongs to another cluster"
+        )));
+    }
+    let record = (table.tokens.get(&id))
+        .filter(|record| record.secret_hash == secret_hash && record.tenant.as_deref() == tenant)
+        .ok_or_else(|| create_token_denial(id))?;
+    let role = if tenant.is_some() { Role::Tenant } else { Role::Admin };
+    Ok(Principal { role, tenant: record.tenant.clone(), token_id: Some(id) })
+}

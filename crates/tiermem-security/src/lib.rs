@@ -1,0 +1,18 @@
+//! Credentials, tokens, TLS and browser checks, for every listener and client of tiermem.
+//!
+//! - A listener has [`Credentials`], or it is on loopback; [`check_listen_address`] enforces that.
+//! - A secret is only held in a type whose `Debug` output omits it, and no error quotes one.
+
+mod browser;
+mod client;
+mod credentials;
+mod error;
+mod tls;
+mod token;
+
+pub use browser::{check_browser_request, is_loopback_host};
+pub use client::{ClientCredentials, ENVIRONMENT_VARIABLES};
+pub use credentials::{Credentials, check_listen_address};
+pub use error::SecurityError;
+pub use tls::{Acceptor, Connector, Identity, SERVER_NAME, Stream};
+pub use token::{Secret, SecretHash, Token, TokenParts};
