@@ -1,208 +1,235 @@
-//! Measures the CPU time of the common commit, and the index size of an entry.
+//! Measures the CPU time of the commit and the recall of a turn, on the LSM index of one node.
 //!
-//! `cargo run --release -p tiermem-shard --example measure_apply`
+//! `cargo run --release -p tiermem-shard --example measure_apply [COMMITS_PER_BATCH] [TURN_COUNT]`
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use lsm_tree::config::CompressionPolicy;
-use lsm_tree::{AbstractTree, CompressionType, Config, SequenceNumberCounter};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand_distr::Zipf;
 use rustix::time::{ClockId, clock_gettime};
 use tiermem_proto::{
     AgingTime, BootId, FileId, GroupKey, KeyRange, Location, Member, Membership, NodeId, PayloadId,
-    SegmentId,
+    SegmentId, api, codec,
 };
 use tiermem_shard::{
     Command, Commit, NewPayload, ObjectKind, Operation, Outcome, RequestKey, WriteOutcome, apply,
-    initialize,
+    initialize, query,
 };
 use tiermem_storage::Tasks;
-use tiermem_storage::index::{Direction, Index, IndexRead, LsmIndex, Rows, Transaction};
+use tiermem_storage::index::{Index, Keyspace, LsmIndex, Transaction};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const GROUP_COUNT: usize = 20_000;
-const COMMIT_COUNT: usize = 100_000;
-const PAYLOAD_BYTES: u32 = 2000;
+const SHARD_COUNT: u32 = 10;
+/// The node leads these shards, so it resolves their recalls.
+const LED_SHARD_COUNT: usize = 2;
+/// The cluster time between turns, at 20,000 turns a second.
+const TURN_INTERVAL_US: u64 = 50;
+/// A node flushes its index every 5 s.
+const TURNS_PER_FLUSH: u64 = 100_000;
+/// Shorter than the default, so that a short run includes the removal of request results.
+const DEDUPLICATION_WINDOW_US: u64 = 10_000_000;
 
+fn read_clock(clock: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(clock)).expect("a CPU time is not negative")
+}
+
+/// The CPU time of the calling thread in one kind of operation.
 #[derive(Default)]
-struct ReadMeter {
-    count: AtomicU64,
-    elapsed_ns: AtomicU64,
-}
+struct Meter(Duration);
 
-/// Measures the point reads that reach the index. The common commit makes no scan.
-struct MeteredIndex<'a>(&'a dyn IndexRead, &'a ReadMeter);
-
-impl IndexRead for MeteredIndex<'_> {
-    fn get(&self, key: &[u8]) -> tiermem_storage::Result<Option<Bytes>> {
-        let start = Instant::now();
-        let value = self.0.get(key);
-        self.1.count.fetch_add(1, Ordering::Relaxed);
-        self.1.elapsed_ns.fetch_add(start.elapsed().as_nanos() as u64, Ordering::Relaxed);
-        value
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
-        self.0.scan(start, end, direction)
+impl Meter {
+    fn measure<T>(&mut self, operation: impl FnOnce() -> T) -> T {
+        let start = read_clock(ClockId::ThreadCPUTime);
+        let result = operation();
+        self.0 += read_clock(ClockId::ThreadCPUTime) - start;
+        result
     }
 }
 
-struct Shard {
-    index: LsmIndex,
-    membership: Membership,
+struct Generator {
     boots: [BootId; 5],
-    random: StdRng,
+    random: SmallRng,
     payload_count: u64,
-    _directory: tempfile::TempDir,
+    /// The bytes written to the segments of short-lived and of long-lived payloads.
+    stream_bytes: [u64; 2],
+    time_us: u64,
 }
 
-impl Shard {
-    fn create() -> Result<Self> {
-        let directory = tempfile::tempdir()?;
-        let index = LsmIndex::open(directory.path(), &Tasks::default())?;
-        let snapshot = index.snapshot();
-        let mut transaction = Transaction::new(&*snapshot);
-        initialize(&mut transaction, KeyRange::default());
-        index.write(transaction.into_batch());
-        let mut random = StdRng::seed_from_u64(1);
-        let boots: [BootId; 5] = std::array::from_fn(|_| BootId(random.random()));
-        let members =
-            (1..).map(NodeId).zip(boots.map(|boot| Member { boot: Some(boot), index: 1 }));
-        let membership = Membership { members: members.collect(), ..Membership::default() };
-        Ok(Self { index, membership, boots, random, payload_count: 0, _directory: directory })
-    }
-
-    fn create_payload(&mut self) -> NewPayload {
+impl Generator {
+    fn create_payload(&mut self, stream: usize, size: u32) -> Vec<NewPayload> {
         self.payload_count += 1;
-        let position = self.payload_count * u64::from(PAYLOAD_BYTES);
+        self.stream_bytes[stream] += u64::from(size);
+        let position = self.stream_bytes[stream];
+        let sequence = (position >> 26) * 2 + stream as u64;
         let locations = (1..=3).map(NodeId).zip(self.boots).map(|(node, boot)| Location {
-            file: FileId::Segment(SegmentId { node, boot, sequence: position >> 26 }),
+            file: FileId::Segment(SegmentId { node, boot, sequence }),
             offset: (position + u64::from(node.0) * 1_234_567) % (1 << 26),
         });
-        NewPayload {
-            id: PayloadId { boot: self.boots[0], sequence: self.payload_count },
-            size: PAYLOAD_BYTES,
-            checksum: self.random.random(),
-            locations: locations.collect(),
-        }
+        let id = PayloadId { boot: self.boots[0], sequence: self.payload_count };
+        let checksum = self.random.random();
+        vec![NewPayload { id, size, checksum, locations: locations.collect() }]
     }
 
-    /// Puts the objects `names`, and appends `record_count` records in one payload.
-    fn create_commit(&mut self, group_index: usize, names: &[&str], record_count: u32) -> Command {
-        let mut operations = Vec::new();
-        for name in names {
-            operations.push(Operation::Put {
-                name: (*name).to_owned(),
-                kind: ObjectKind::State,
-                metadata: Default::default(),
-                if_absent: false,
-                payloads: vec![self.create_payload()],
-            });
-        }
-        if let Some(record_size) = PAYLOAD_BYTES.checked_div(record_count) {
-            operations.push(Operation::Append {
-                name: "tool-calls".to_owned(),
-                record_sizes: vec![record_size; record_count as usize],
-                payloads: vec![self.create_payload()],
-            });
-        }
-        let time_us = 1_800_000_000_000_000 + self.payload_count * 1013;
-        let (namespace, group) =
-            (format!("user-{}", group_index / 4), format!("chat-{group_index}"));
-        Command::Commit(Commit {
-            request: RequestKey { issue_time_us: time_us, nonce: self.random.random() },
-            group: GroupKey::new("default", &namespace, &group),
+    fn encode_commit(&mut self, group: &GroupKey, record_count: u32) -> Vec<u8> {
+        let values = [("state", ObjectKind::State, 8192), ("vector", ObjectKind::Vector, 4096)];
+        let mut operations = Vec::from(values.map(|(name, kind, size)| Operation::Put {
+            name: name.to_owned(),
+            kind,
+            metadata: Default::default(),
+            if_absent: false,
+            payloads: self.create_payload(0, size),
+        }));
+        operations.push(Operation::Append {
+            name: "trace".to_owned(),
+            record_sizes: vec![1024; record_count as usize],
+            payloads: self.create_payload(1, 1024 * record_count),
+        });
+        self.time_us += TURN_INTERVAL_US;
+        codec::encode(&Command::Commit(Commit {
+            request: RequestKey { issue_time_us: self.time_us, nonce: self.random.random() },
+            group: group.clone(),
             conditions: Vec::new(),
             operations,
-            time: AgingTime(time_us),
-            due_time: AgingTime(time_us) + Duration::from_secs(900),
-        })
+            time: AgingTime(self.time_us),
+            due_time: AgingTime(self.time_us) + Duration::from_secs(900),
+        }))
+    }
+}
+
+struct Node {
+    index: LsmIndex,
+    membership: Membership,
+}
+
+impl Node {
+    fn open_shard(&self, shard: usize) -> Keyspace {
+        Keyspace::new(self.index.snapshot(), Bytes::from(vec![1, 0, 0, 0, shard as u8]))
     }
 
-    /// Applies `commands` in transactions of `batch_size`, and describes the mean cost of one.
-    fn measure_commands(&self, commands: Vec<Command>, batch_size: usize) -> Result<String> {
-        let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-        let (count, reads) = (commands.len() as f64, ReadMeter::default());
-        let (mut write_count, mut write_time) = (0, Duration::ZERO);
-        let mut commands = commands.into_iter();
-        let start = read_clock()?;
-        while commands.len() > 0 {
-            let snapshot = self.index.snapshot();
-            let metered_index = MeteredIndex(&*snapshot, &reads);
-            let mut transaction = Transaction::new(&metered_index);
-            for command in commands.by_ref().take(batch_size) {
-                let outcome = apply(&mut transaction, &self.membership, command)?;
+    fn update_shard(
+        &self,
+        shard: usize,
+        update: impl FnOnce(&mut Transaction<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let rows = self.open_shard(shard);
+        let mut transaction = Transaction::new(&rows);
+        update(&mut transaction)?;
+        let batch = transaction.into_batch().into_iter();
+        self.index.write(batch.map(|(key, value)| (rows.qualify(&key).into(), value)).collect());
+        Ok(())
+    }
+
+    fn apply_commands(&self, shard: usize, commands: &[Vec<u8>]) -> Result<()> {
+        self.update_shard(shard, |transaction| {
+            for command in commands {
+                let outcome = apply(transaction, &self.membership, codec::decode(command)?)?;
                 let is_applied =
                     matches!(outcome, Outcome::Done | Outcome::Write(WriteOutcome::Applied { .. }));
                 ensure!(is_applied, "a command yielded {outcome:?}");
             }
-            let batch = transaction.into_batch();
-            write_count += batch.len();
-            let write_start = Instant::now();
-            self.index.write(batch);
-            write_time += write_start.elapsed();
+            Ok(())
+        })
+    }
+
+    fn collect_garbage(&self, shard: usize, request_floor_us: u64) -> Result<()> {
+        while query::has_garbage(&self.open_shard(shard), request_floor_us)? {
+            let command = codec::encode(&Command::CollectGarbage { request_floor_us });
+            self.apply_commands(shard, &[command])?;
         }
-        Ok(format!(
-            "{:.1} us of CPU; {:.1} point reads in {:.1} us; {:.1} writes in {:.1} us",
-            (read_clock()? - start).as_secs_f64() * 1e6 / count,
-            reads.count.into_inner() as f64 / count,
-            reads.elapsed_ns.into_inner() as f64 / 1e3 / count,
-            write_count as f64 / count,
-            write_time.as_secs_f64() * 1e6 / count,
-        ))
+        Ok(())
+    }
+
+    fn resolve_recall(&self, shard: usize, group: &GroupKey, read: &api::ReadRequest) -> Result<()> {
+        let plan = query::plan_read(&self.open_shard(shard), group, read)??;
+        let bytes: usize = plan.slices.iter().map(|slice| slice.range.len()).sum();
+        ensure!(bytes == 22 << 10, "a recall selected {bytes} bytes");
+        Ok(())
+    }
+}
+
+fn create_recall() -> api::ReadRequest {
+    let read_object = |name: &str| api::ObjectRead { name: name.to_owned(), ..Default::default() };
+    let start = Some(api::trace_read::Start::Last(10));
+    api::ReadRequest {
+        objects: vec![read_object("state"), read_object("vector")],
+        traces: vec![api::TraceRead { name: "trace".to_owned(), start, limit: None }],
+        ..Default::default()
     }
 }
 
 fn main() -> Result<()> {
-    for (group_count, batch_size) in [(100, 1), (100, 16), (GROUP_COUNT, 1), (GROUP_COUNT, 16)] {
-        let mut shard = Shard::create()?;
-        let mut create_commits = |group_indexes: Vec<usize>| -> Vec<_> {
-            let group_indexes = group_indexes.into_iter();
-            group_indexes
-                .map(|index| shard.create_commit(index, &["state", "summary"], 2))
-                .collect()
-        };
-        let first_commits = create_commits((0..group_count).collect());
-        let commits = create_commits((0..COMMIT_COUNT).map(|n| n * 7919 % group_count).collect());
-        shard.measure_commands(first_commits, batch_size)?;
-        let cost = shard.measure_commands(commits, batch_size)?;
-        println!("commit, {group_count} groups, {batch_size} in a transaction: {cost}");
-    }
-
-    // Each object has its own commit, so it shares neither version nor time with its neighbors.
-    let mut shard = Shard::create()?;
-    let entry_count = GROUP_COUNT * 10;
-    let commits = (0..entry_count).map(|index| {
-        shard.create_commit(index * 7919 % GROUP_COUNT, &[&format!("memory-{index}")], 0)
-    });
-    let commits = commits.collect();
-    shard.measure_commands(commits, entry_count)?;
-    let collect = Command::CollectGarbage { request_floor_us: u64::MAX };
-    let cost = shard.measure_commands(vec![collect; entry_count / 4096 + 1], 1)?;
-    println!("CollectGarbage of 4096 request results: {cost}");
-
-    // One compressed table of the live rows has the size that compaction converges to.
-    let snapshot = shard.index.snapshot();
-    let rows = snapshot.scan(&[0], &[0xFF], Direction::Forward).collect::<Result<Vec<_>, _>>()?;
-    let row_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+    let get_argument = |position, default| {
+        std::env::args().nth(position).map_or(Ok(default), |text| text.parse::<u64>())
+    };
+    let (batch_length, turn_count) = (get_argument(1, 8)?, get_argument(2, 1_000_000)?);
     let directory = tempfile::tempdir()?;
-    let tree =
-        Config::new(&directory, SequenceNumberCounter::default(), SequenceNumberCounter::default())
-            .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
-            .open()?;
-    for (key, value) in rows {
-        tree.insert(key, value, 0);
+    let mut random = SmallRng::seed_from_u64(1);
+    let boots: [BootId; 5] = std::array::from_fn(|_| BootId(random.random()));
+    let members = (1..).map(NodeId).zip(boots.map(|boot| Member { boot: Some(boot), index: 1 }));
+    let node = Node {
+        index: LsmIndex::open(directory.path(), &Tasks::default())?,
+        membership: Membership { members: members.collect(), ..Membership::default() },
+    };
+    let time_us = 1_800_000_000_000_000;
+    let mut generator =
+        Generator { boots, random, payload_count: 0, stream_bytes: [0; 2], time_us };
+
+    let ranges = KeyRange::split_evenly(SHARD_COUNT);
+    for (shard, range) in ranges.iter().enumerate() {
+        node.update_shard(shard, |transaction| {
+            initialize(transaction, range.clone());
+            Ok(())
+        })?;
     }
-    tree.flush_active_memtable(0)?;
+    let mut groups = Vec::new();
+    for index in 0..GROUP_COUNT {
+        let group =
+            GroupKey::new("default", &format!("user-{}", index / 4), &format!("chat-{index}"));
+        let shard = ranges.iter().take_while(|range| !range.contains(group.as_bytes())).count();
+        node.apply_commands(shard, &[generator.encode_commit(&group, 10)])?;
+        groups.push((shard, group));
+    }
+
+    let (popularity, recall) = (Zipf::new(GROUP_COUNT as f64, 0.9)?, create_recall());
+    let read_background_time =
+        || read_clock(ClockId::ProcessCPUTime).saturating_sub(read_clock(ClockId::ThreadCPUTime));
+    let background_start = read_background_time();
+    let (mut commits, mut recalls, mut recall_count) = (Meter::default(), Meter::default(), 0);
+    let mut queues = vec![(Vec::new(), Vec::new()); ranges.len()];
+    for turn in 1..=turn_count {
+        let (shard, group) = &groups[generator.random.sample(popularity) as usize - 1];
+        let (commands, recalled_groups) = &mut queues[*shard];
+        commands.push(generator.encode_commit(group, 2));
+        recalled_groups.extend((*shard < LED_SHARD_COUNT).then_some(group));
+        if commands.len() as u64 == batch_length {
+            if !recalled_groups.is_empty() {
+                recall_count += recalled_groups.len() as u64;
+                let resolve = |group| node.resolve_recall(*shard, group, &recall);
+                recalls.measure(|| recalled_groups.drain(..).try_for_each(resolve))?;
+            }
+            commits.measure(|| node.apply_commands(*shard, &std::mem::take(commands)))?;
+        }
+        if turn % TURNS_PER_FLUSH == 0 {
+            let floor_us = generator.time_us - DEDUPLICATION_WINDOW_US;
+            let collect = |shard| node.collect_garbage(shard, floor_us);
+            commits.measure(|| (0..ranges.len()).try_for_each(collect))?;
+            futures::executor::block_on(node.index.flush())?;
+        }
+    }
+    node.index.close();
+    let divide = |time: Duration, count: u64| time.as_secs_f64() * 1e6 / count as f64;
     println!(
-        "object with three local copies: {} bytes of rows, {} bytes of disk",
-        row_bytes / entry_count,
-        tree.disk_space() / entry_count as u64
+        "batch {batch_length}: apply {:.1} us, flush and compaction {:.1} us, recall {:.1} us, \
+         {} B of index a turn",
+        divide(commits.0, turn_count),
+        divide(read_background_time() - background_start, turn_count),
+        divide(recalls.0, recall_count),
+        node.index.disk_bytes() / turn_count,
     );
     Ok(())
 }
