@@ -119,8 +119,9 @@ impl Node {
         let rows = self.open_shard(shard);
         let mut transaction = Transaction::new(&rows);
         update(&mut transaction)?;
-        let batch = transaction.into_batch().into_iter();
-        self.index.write(batch.map(|(key, value)| (rows.qualify(&key).into(), value)).collect());
+        let (prefix, changes) = (rows.qualify(&[]), transaction.into_changes());
+        drop(rows);
+        self.index.write_changes(&prefix, &changes, Vec::new());
         Ok(())
     }
 
@@ -144,7 +145,12 @@ impl Node {
         Ok(())
     }
 
-    fn resolve_recall(&self, shard: usize, group: &GroupKey, read: &api::ReadRequest) -> Result<()> {
+    fn resolve_recall(
+        &self,
+        shard: usize,
+        group: &GroupKey,
+        read: &api::ReadRequest,
+    ) -> Result<()> {
         let plan = query::plan_read(&self.open_shard(shard), group, read)??;
         let bytes: usize = plan.slices.iter().map(|slice| slice.range.len()).sum();
         ensure!(bytes == 22 << 10, "a recall selected {bytes} bytes");

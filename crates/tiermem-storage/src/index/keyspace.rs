@@ -28,7 +28,14 @@ impl Keyspace {
 
 impl IndexRead for Keyspace {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.snapshot.get(&self.qualify(key))
+        let mut buffer = [0; 128];
+        let Some(qualified) = buffer.get_mut(..self.prefix.len() + key.len()) else {
+            return self.snapshot.get(&self.qualify(key));
+        };
+        let (prefix, remainder) = qualified.split_at_mut(self.prefix.len());
+        prefix.copy_from_slice(&self.prefix);
+        remainder.copy_from_slice(key);
+        self.snapshot.get(qualified)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {

@@ -1,9 +1,9 @@
 //! The index on disk. Invariants:
 //! - All rows of a batch share one sequence number, which is published after the last row.
-//! - A memtable is sealed only between batches, and memtables are flushed in order, so the tables
+//! - A flush writes the changed rows of one snapshot, and flushes run in order, so the tables
 //!   always hold a prefix of the batches.
-//! - Each snapshot pins its own memtables and tables, so a flush or compaction keeps only the
-//!   newest version of each key.
+//! - Each snapshot pins its own tables, so a flush or compaction keeps only the newest version of
+//!   each key.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -14,32 +14,35 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use lsm_tree::compaction::Leveled;
-use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::{AbstractTree, SeqNo, Tree};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
+use super::changes::Change;
 use super::lsm_files::{ErrorReporter, delete_unreferenced_tables, open_tree};
-use super::view::{Snapshot, TableSet, View};
-use super::{Index, IndexRead, WriteBatch, lsm_purge, lsm_scrub};
+use super::view::{TableSet, View};
+use super::write_buffer::WriteBuffer;
+use super::{Changes, Index, IndexRead, WriteBatch, lsm_purge, lsm_scrub};
 use crate::failure::catch_panic;
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError, Tasks};
 
-/// The memtable size that starts a flush. Larger memtables write less, but insert more slowly.
-const MEMTABLE_BYTES: u64 = 16 << 20;
+/// The size of the changed rows that starts a flush. A row that changes again counts once.
+const FLUSH_THRESHOLD_BYTES: usize = 64 << 20;
 /// The period at which retired views are freed and a flush that found no space is retried.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// An [`Index`] on lsm-tree, with one flush thread and one compaction thread.
+/// An [`Index`] on lsm-tree, with one thread each for sorting, flushes and compactions.
 pub struct LsmIndex {
     shared: Arc<Shared>,
     flush_requests: mpsc::Sender<FlushRequest>,
+    /// `false` ends the thread.
+    sort_requests: mpsc::Sender<bool>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
 enum FlushRequest {
-    /// The active memtable has reached `MEMTABLE_BYTES`.
+    /// The changed rows have reached `FLUSH_THRESHOLD_BYTES`.
     Automatic,
     Explicit(oneshot::Sender<Result<()>>),
     Close,
@@ -48,16 +51,13 @@ enum FlushRequest {
 struct Shared {
     tree: Tree,
     errors: Arc<ErrorReporter>,
-    /// Held to write a batch or to replace the view; never across I/O.
-    writer: Mutex<()>,
-    latest: RwLock<Arc<Snapshot>>,
+    /// Held to write a batch, to take a snapshot or to replace the view; never across I/O.
+    buffer: Mutex<WriteBuffer>,
     /// Held from the registration of flushed tables, or the capture of compacted ones, until they
     /// are published, so that views are published in order.
     publication: Mutex<()>,
     /// Shared while table files are written; exclusive while unreferenced ones are deleted.
     table_files: RwLock<()>,
-    /// Replaced views. The flush thread frees them, so that no reader frees a memtable.
-    retired_views: Mutex<Vec<Arc<View>>>,
     /// Callers that wait for a rewrite of all tables, and receive the files that it has replaced.
     purge_requests: Mutex<Vec<oneshot::Sender<Result<BTreeSet<PathBuf>>>>>,
 }
@@ -68,26 +68,26 @@ impl LsmIndex {
         let directory = directory.as_ref();
         let tree = open_tree(directory)?;
         let errors = Arc::new(ErrorReporter { directory: directory.into(), tasks: tasks.clone() });
-        let view = Arc::new(View {
-            active: Arc::default(),
-            sealed: None,
-            tables: Arc::new(TableSet::capture(&tree)),
-            errors: errors.clone(),
-        });
         let sequence = tree.get_highest_persisted_seqno().unwrap_or(0) + 1;
+        let buffer = WriteBuffer::new(TableSet::capture(&tree), sequence, errors.clone());
         let shared = Arc::new(Shared {
             tree,
             errors,
-            writer: Mutex::default(),
-            latest: RwLock::new(Arc::new(Snapshot { view, sequence })),
+            buffer: Mutex::new(buffer),
             publication: Mutex::default(),
             table_files: RwLock::default(),
-            retired_views: Mutex::default(),
             purge_requests: Mutex::default(),
         });
         let (flush_requests, flush_receiver) = mpsc::channel();
         let (compaction_requests, compaction_receiver) = mpsc::sync_channel(1);
+        let (sort_requests, sort_receiver) = mpsc::channel();
         let threads = vec![
+            spawn_thread("index-sort", &shared, move |shared| {
+                while sort_receiver.recv() == Ok(true) {
+                    let keys = shared.get_view().active.clone();
+                    keys.merge_runs();
+                }
+            })?,
             spawn_thread("index-flush", &shared, move |shared| {
                 shared.run_flushes(&flush_receiver, &compaction_requests);
             })?,
@@ -95,20 +95,38 @@ impl LsmIndex {
                 shared.run_compactions(&compaction_receiver);
             })?,
         ];
-        Ok(Self { shared, flush_requests, threads: Mutex::new(threads) })
+        Ok(Self { shared, flush_requests, sort_requests, threads: Mutex::new(threads) })
     }
 
     /// Waits for the background threads, without a flush. Afterwards nothing changes the
     /// directory, even if snapshots remain, so it can be moved or opened again.
     pub fn close(&self) {
         let _ = self.flush_requests.send(FlushRequest::Close);
+        let _ = self.sort_requests.send(false);
         for thread in self.threads.lock().drain(..) {
             let _ = thread.join();
         }
         self.shared.free_retired_views();
         // Dropping an obsolete table unlinks its path, which a new index may have reused by then.
-        self.shared.retired_views.lock().drain(..).for_each(std::mem::forget);
+        self.shared.buffer.lock().leak_retired_views();
     }
+
+    fn write_batch<'a>(&self, batch: impl Iterator<Item = (&'a [u8], Change<'a>)>) {
+        let mut buffer = self.shared.buffer.lock();
+        let previous_bytes = buffer.get_dirty_bytes();
+        if buffer.write(batch) {
+            let _ = self.sort_requests.send(true);
+        }
+        if (previous_bytes + 1..=buffer.get_dirty_bytes()).contains(&FLUSH_THRESHOLD_BYTES) {
+            let _ = self.flush_requests.send(FlushRequest::Automatic);
+        }
+    }
+}
+
+/// Converts `batch` to changes without a key prefix.
+fn iterate_batch(batch: &WriteBatch) -> impl Iterator<Item = (&[u8], Change<'_>)> {
+    let rows = batch.iter();
+    rows.map(|(key, value)| (&[][..], Change { key, value: value.as_deref(), is_new: false }))
 }
 
 impl Drop for LsmIndex {
@@ -135,21 +153,15 @@ fn spawn_thread(
 #[async_trait]
 impl Index for LsmIndex {
     fn snapshot(&self) -> Arc<dyn IndexRead> {
-        self.shared.latest.read().clone()
+        self.shared.buffer.lock().take_snapshot()
     }
 
     fn write(&self, batch: WriteBatch) {
-        let _writer = self.shared.writer.lock();
-        let (view, sequence) = {
-            let latest = self.shared.latest.read();
-            (latest.view.clone(), latest.sequence)
-        };
-        let previous_bytes = view.active.memtable.size();
-        view.active.insert(batch, sequence);
-        if previous_bytes < MEMTABLE_BYTES && view.active.memtable.size() >= MEMTABLE_BYTES {
-            let _ = self.flush_requests.send(FlushRequest::Automatic);
-        }
-        *self.shared.latest.write() = Arc::new(Snapshot { view, sequence: sequence + 1 });
+        self.write_batch(iterate_batch(&batch));
+    }
+
+    fn write_changes(&self, prefix: &[u8], changes: &Changes, rows: WriteBatch) {
+        self.write_batch(changes.iter().map(|change| (prefix, change)).chain(iterate_batch(&rows)));
     }
 
     async fn flush(&self) -> Result<()> {
@@ -182,22 +194,21 @@ impl Index for LsmIndex {
 
 impl Shared {
     fn get_view(&self) -> Arc<View> {
-        self.latest.read().view.clone()
+        self.buffer.lock().get_view().clone()
     }
 
     fn replace_view(&self, change: impl FnOnce(&mut View)) {
-        let _writer = self.writer.lock();
-        let mut latest = self.latest.write();
-        let mut view = View::clone(&latest.view);
-        change(&mut view);
-        self.retired_views.lock().push(latest.view.clone());
-        *latest = Arc::new(Snapshot { view: Arc::new(view), sequence: latest.sequence });
+        self.buffer.lock().replace_view(change);
     }
 
     fn free_retired_views(&self) {
-        let is_unused = |view: &mut Arc<View>| Arc::strong_count(view) == 1;
-        let unused: Vec<_> = self.retired_views.lock().extract_if(.., is_unused).collect();
+        let unused = self.buffer.lock().take_unused_views();
         drop(unused);
+    }
+
+    fn evict_rows(&self) {
+        let view = self.get_view();
+        view.rows.evict_rows(|| self.buffer.lock().list_read_points());
     }
 
     fn run_flushes(
@@ -212,10 +223,11 @@ impl Shared {
                 Ok(FlushRequest::Automatic) | Err(RecvTimeoutError::Timeout) => None,
             };
             self.free_retired_views();
-            if reply.is_none() && self.get_view().active.memtable.size() < MEMTABLE_BYTES {
+            self.evict_rows();
+            if reply.is_none() && self.buffer.lock().get_dirty_bytes() < FLUSH_THRESHOLD_BYTES {
                 continue;
             }
-            let result = self.write_tables(|| self.flush_memtables());
+            let result = self.write_tables(|| self.flush_rows());
             let has_failed = !matches!(result, Ok(()) | Err(StorageError::Full(_)));
             if let Some(reply) = reply {
                 let _ = reply.send(result);
@@ -227,25 +239,24 @@ impl Shared {
         }
     }
 
-    fn flush_memtables(&self) -> lsm_tree::Result<()> {
-        // A flush that found no space has left its memtable sealed.
-        self.flush_sealed_memtable()?;
-        if !self.get_view().active.memtable.is_empty() {
-            self.replace_view(|view| {
-                view.sealed = Some(std::mem::take(&mut view.active));
-            });
-        }
-        self.flush_sealed_memtable()
+    fn flush_rows(&self) -> lsm_tree::Result<()> {
+        // A flush that found no space has left its rows sealed.
+        self.flush_sealed_rows()?;
+        self.buffer.lock().seal();
+        self.flush_sealed_rows()
     }
 
-    fn flush_sealed_memtable(&self) -> lsm_tree::Result<()> {
-        let Some(sealed) = self.get_view().sealed.clone() else { return Ok(()) };
-        let newest_versions = MvccStream::new(sealed.memtable.iter().map(Ok));
-        let (tables, _) = self.tree.flush_to_tables(newest_versions)?.unwrap_or_default();
+    fn flush_sealed_rows(&self) -> lsm_tree::Result<()> {
+        let Some(sealed) = self.buffer.lock().get_sealed_rows() else { return Ok(()) };
+        let keys = sealed.view.active.sort_all();
+        let rows = sealed.view.rows.export_rows(&keys, sealed.sequence);
+        let (tables, _) = self.tree.flush_to_tables(rows.map(Ok))?.unwrap_or_default();
         let _publication = self.publication.lock();
-        self.tree.register_tables(&tables, None, None, &[], SeqNo::MAX)?;
-        let tables = Arc::new(TableSet::capture(&self.tree));
-        self.replace_view(|view| (view.sealed, view.tables) = (None, tables));
+        if !tables.is_empty() {
+            self.tree.register_tables(&tables, None, None, &[], SeqNo::MAX)?;
+        }
+        let tables = TableSet::capture(&self.tree);
+        self.buffer.lock().finish_flush(tables);
         Ok(())
     }
 

@@ -1,11 +1,14 @@
 //! The ordered key-value index of a node. It has no journal: the Raft log is its journal.
 
+mod changes;
+mod dirty_keys;
 mod keyspace;
 mod lsm;
 mod lsm_files;
 mod lsm_purge;
 mod lsm_scrub;
 mod memory;
+mod row_table;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -17,10 +20,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use changes::Changes;
 pub use keyspace::Keyspace;
 pub use lsm::LsmIndex;
 pub use memory::MemoryIndex;
-pub use transaction::Transaction;
+pub use transaction::{Savepoint, Transaction};
 
 use crate::Result;
 use crate::scheduler::Scheduler;
@@ -58,6 +62,12 @@ pub trait Index: Send + Sync {
 
     /// Applies `batch` in memory. It does not wait for the disk.
     fn write(&self, batch: WriteBatch);
+
+    /// As [`Index::write`], for one batch of `changes`, with `prefix` before each key, and `rows`.
+    fn write_changes(&self, prefix: &[u8], changes: &Changes, mut rows: WriteBatch) {
+        rows.extend(changes.to_batch(prefix));
+        self.write(rows);
+    }
 
     /// Makes all written batches durable. After `Full`, a later call can succeed.
     async fn flush(&self) -> Result<()>;

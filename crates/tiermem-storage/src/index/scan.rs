@@ -1,13 +1,9 @@
 //! Range scans of the LSM index.
-//!
-//! The scan of lsm-tree steps through every version of a key in a memtable, so a busy key slows
-//! each scan that covers it. This one seeks past old versions.
 
 use std::cmp::Ordering;
 use std::iter::Peekable;
-use std::ops::Bound;
 
-use lsm_tree::{InternalValue, Memtable, SeqNo, Slice, Table, ValueType};
+use lsm_tree::{InternalValue, Slice, Table};
 
 use super::Direction;
 
@@ -26,61 +22,6 @@ pub(super) struct ScanRange {
 }
 
 impl ScanRange {
-    /// Reads the newest version below `sequence` of each key of `memtable`.
-    pub fn scan_memtable<'a>(&self, memtable: &'a Memtable, sequence: SeqNo) -> Source<'a> {
-        // The versions of a key are ordered from the newest to the oldest.
-        let make_position = |key: &Slice, sequence| {
-            InternalValue::from_components(
-                key.clone(),
-                Slice::default(),
-                sequence,
-                ValueType::Value,
-            )
-            .key
-        };
-        let (Self { start, end, direction }, items) = (self.clone(), &memtable.items);
-        let mut cursor = match direction {
-            Direction::Forward => {
-                items.lower_bound(Bound::Included(&make_position(&start, SeqNo::MAX)))
-            }
-            Direction::Reverse => {
-                items.upper_bound(Bound::Excluded(&make_position(&end, SeqNo::MAX)))
-            }
-        };
-        Box::new(std::iter::from_fn(move || {
-            loop {
-                let entry = cursor.take()?;
-                let key = &entry.key().user_key;
-                if *key < start || *key >= end {
-                    return None;
-                }
-                cursor = if direction == Direction::Forward { entry.next() } else { entry.prev() };
-                let has_more_versions =
-                    cursor.as_ref().is_some_and(|next| next.key().user_key == *key);
-                if has_more_versions {
-                    cursor = match direction {
-                        Direction::Forward => {
-                            items.lower_bound(Bound::Excluded(&make_position(key, 0)))
-                        }
-                        Direction::Reverse => {
-                            items.upper_bound(Bound::Excluded(&make_position(key, SeqNo::MAX)))
-                        }
-                    };
-                }
-                let is_newest = direction == Direction::Forward || !has_more_versions;
-                if is_newest && entry.key().seqno < sequence {
-                    return Some(Ok(InternalValue::new(
-                        entry.key().clone(),
-                        entry.value().clone(),
-                    )));
-                }
-                if has_more_versions && let Some(item) = memtable.get(key, sequence) {
-                    return Some(Ok(item));
-                }
-            }
-        }))
-    }
-
     /// Reads a run of disjoint tables. Flushes and compactions write one version of each key.
     pub fn scan_run<'a>(&self, run: &'a [Table]) -> Source<'a> {
         let first = run.partition_point(|table| *table.metadata.key_range.max() < self.start);

@@ -38,7 +38,7 @@ fn apply_to_model(model: &mut Model, batch: &WriteBatch) {
 }
 
 fn assert_matches_model(actual: &dyn IndexRead, model: &Model, random: &mut SmallRng) {
-    let mut ranges = vec![(Bytes::new(), Bytes::from(vec![0xFF; 8]))];
+    let mut ranges = vec![(Bytes::new(), Bytes::from(vec![0xFF; 9]))];
     for _ in 0..10 {
         let key = generate_key(random);
         assert_eq!(actual.get(&key).unwrap().as_ref(), model.get(&key), "key {key:?}");
@@ -98,6 +98,75 @@ async fn lsm_index_meets_contract() {
     .await;
 }
 
+/// Covers what the row table optimizes: rows that are created and deleted between flushes, eviction,
+/// cached absences, and snapshots of any age, also while a flush runs.
+#[tokio::test]
+async fn row_table_matches_model_for_all_live_snapshots() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
+    let random = &mut SmallRng::seed_from_u64(3);
+    let (mut model, mut snapshots) = (Model::new(), Vec::new());
+    for _ in 0..4000 {
+        let snapshot = index.snapshot();
+        let mut transaction = Transaction::new(&*snapshot);
+        for (key, value) in generate_batch(random).into_iter().chain(generate_batch(random)) {
+            let append_value = |buffer: &mut Vec<u8>| buffer.extend(value.iter().flatten());
+            match value {
+                None => transaction.delete(&key),
+                Some(_) if model.contains_key(&key) => transaction.put_with(&key, append_value),
+                Some(_) => transaction.create_with(&key, append_value),
+            }
+            apply_to_model(&mut model, &vec![(key, value)]);
+        }
+        let savepoint = transaction.create_savepoint();
+        generate_batch(random).into_iter().for_each(|(key, _)| transaction.put(key, "discarded"));
+        transaction.scan(&[0], &[0xFF], Direction::Forward).next();
+        transaction.roll_back(savepoint);
+        if random.random_bool(0.05) {
+            assert_matches_model(&transaction, &model, random);
+        }
+        let changes = transaction.into_changes();
+        drop(snapshot);
+        index.write_changes(&[], &changes, Vec::new());
+        match random.random_range(0..100) {
+            0..2 => index.flush().await.unwrap(),
+            2..5 => drop(futures::poll!(index.flush())),
+            5..10 => snapshots.push((index.snapshot(), model.clone())),
+            10..13 => snapshots.retain(|_| random.random_bool(0.3)),
+            13..25 => {
+                for (snapshot, model) in
+                    [(index.snapshot(), model.clone())].iter().chain(&snapshots)
+                {
+                    assert_matches_model(&**snapshot, model, random);
+                }
+            }
+            _ => {}
+        }
+    }
+    index.flush().await.unwrap();
+    drop(index);
+    let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
+    assert_matches_model(&*index.snapshot(), &model, random);
+}
+
+#[tokio::test]
+async fn scans_merge_many_runs_of_unflushed_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
+    let (random, mut model) = (&mut SmallRng::seed_from_u64(4), Model::new());
+    for step in 1..=40_000u32 {
+        let key = [&generate_key(random)[..], &step.to_be_bytes()].concat();
+        let batch = vec![(key.into(), Some(Bytes::from_static(b"value")))];
+        apply_to_model(&mut model, &batch);
+        index.write(batch);
+        if step % 9_999 == 0 {
+            assert_matches_model(&*index.snapshot(), &model, random);
+        }
+    }
+    index.flush().await.unwrap();
+    assert_matches_model(&*index.snapshot(), &model, random);
+}
+
 #[test]
 fn transaction_and_keyspace_match_model() {
     let random = &mut SmallRng::seed_from_u64(2);
@@ -140,7 +209,10 @@ fn batches_stay_atomic_across_automatic_flushes() {
     let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
     let write_batch = |number: u32| {
         let value = Bytes::from(number.to_be_bytes().repeat(1024));
-        index.write((0..50).map(|key| (Bytes::from(vec![key]), Some(value.clone()))).collect());
+        // Overwrites do not fill the write buffer, so each batch also adds a row.
+        let new_key = Bytes::from([&[50][..], &number.to_be_bytes()].concat());
+        let rows = (0..50).map(|key| (Bytes::from(vec![key]), Some(value.clone())));
+        index.write(rows.chain([(new_key, Some(vec![0; 64 << 10].into()))]).collect());
     };
     write_batch(0);
     let is_finished = AtomicBool::new(false);

@@ -1,8 +1,8 @@
-//! Lock-free reads of the LSM index.
+//! Reads of the LSM index.
 //!
 //! lsm-tree holds its version lock across the fsyncs of every flush and compaction, and its own
-//! read and write methods take that lock. A [`View`] instead pins one set of memtables and tables,
-//! so neither a read nor a write waits for those fsyncs, and no compaction changes a snapshot.
+//! read and write methods take that lock. A [`View`] instead pins one set of tables, so neither a
+//! read nor a write waits for those fsyncs, and no compaction changes a snapshot.
 
 use std::sync::Arc;
 
@@ -10,9 +10,10 @@ use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{AbstractTree, InternalValue, SeqNo, Table, Tree};
 
+use super::dirty_keys::{DirtyKeys, merge_keys};
 use super::lsm_files::ErrorReporter;
-use super::scan::{ScanRange, merge_sources};
-use super::write_buffer::WriteBuffer;
+use super::row_table::{ReadPoint, RowTable};
+use super::scan::{ScanRange, Source, merge_sources};
 use super::{Direction, IndexRead, Rows};
 use crate::Result;
 
@@ -53,10 +54,14 @@ impl TableSet {
 /// The components of the index, from the newest to the oldest.
 #[derive(Clone)]
 pub(super) struct View {
-    /// Receives the writes.
-    pub active: Arc<WriteBuffer>,
-    /// Is being flushed.
-    pub sealed: Option<Arc<WriteBuffer>>,
+    /// The unflushed rows and the cached ones. All views share it.
+    pub rows: Arc<RowTable>,
+    /// The keys written since the latest flush began.
+    pub active: Arc<DirtyKeys>,
+    /// The keys that are being flushed.
+    pub sealed: Option<Arc<DirtyKeys>>,
+    /// `tables` hold exactly the batches below this number.
+    pub flushed_sequence: SeqNo,
     /// The durable part.
     pub tables: Arc<TableSet>,
     /// Stops the node after a failed read.
@@ -71,16 +76,28 @@ pub(super) struct Snapshot {
     pub sequence: SeqNo,
 }
 
+impl Snapshot {
+    pub fn get_read_point(&self) -> ReadPoint {
+        ReadPoint { sequence: self.sequence, flushed_sequence: self.view.flushed_sequence }
+    }
+
+    /// Reads the rows of `range` that are newer than the tables, and possibly cached ones.
+    fn scan_unflushed(&self, range: &ScanRange) -> Source<'_> {
+        let View { rows, active, sealed, .. } = &*self.view;
+        let generations = std::iter::once(active).chain(sealed);
+        let cursors = generations.flat_map(|keys| keys.open_cursors(&range.start, &range.end));
+        let keys = merge_keys(cursors.collect(), range.direction);
+        Box::new(keys.filter_map(|key| rows.export_row(key, self.sequence)).map(Ok))
+    }
+}
+
 impl IndexRead for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let Self { view, sequence } = self;
-        let buffered =
-            view.active.get(key, *sequence).or_else(|| view.sealed.as_ref()?.get(key, *sequence));
-        if let Some(value) = buffered {
-            return Ok(value);
-        }
-        let item = view.tables.get(key, *sequence).map_err(|error| view.errors.report(error))?;
-        Ok(item.filter(|item| !item.is_tombstone()).map(|item| item.value.into()))
+        let View { rows, tables, errors, .. } = &*self.view;
+        rows.get_or_load(key, self.get_read_point(), || {
+            let item = tables.get(key, self.sequence).map_err(|error| errors.report(error))?;
+            Ok(item.filter(|item| !item.is_tombstone()).map(|item| item.value.into()))
+        })
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
@@ -90,10 +107,8 @@ impl IndexRead for Snapshot {
             return Box::new(std::iter::empty());
         }
         let range = ScanRange { start: start.into(), end: end.into(), direction };
-        let View { active, sealed, tables, errors } = &*self.view;
-        let memtables = std::iter::once(active).chain(sealed);
-        let sources: Vec<_> = memtables
-            .map(|buffer| range.scan_memtable(&buffer.memtable, self.sequence))
+        let View { tables, errors, .. } = &*self.view;
+        let sources: Vec<_> = std::iter::once(self.scan_unflushed(&range))
             .chain(tables.runs.iter().map(|run| range.scan_run(run)))
             .collect();
         Box::new(merge_sources(sources, direction).filter_map(|item| match item {
