@@ -2,7 +2,8 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors = protox::compile(["memory.proto", "admin.proto"], ["proto"])?;
+    let descriptors =
+        protox::compile(["memory.proto", "admin.proto", "pipeline.proto"], ["proto"])?;
     tonic_prost_build::configure().bytes(".").btree_map(".").compile_fds(descriptors)?;
     Ok(())
 }

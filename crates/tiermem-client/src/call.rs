@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tiermem_proto::DIRECT_METADATA_KEY;
 use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::memory_client::MemoryClient;
+use tiermem_proto::api::pipeline_client::PipelineClient;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::codegen::http::HeaderValue;
 use tonic::metadata::MetadataValue;
@@ -52,6 +53,11 @@ pub(crate) struct Attempt {
 impl Attempt {
     pub fn create_memory_stub(&self) -> MemoryClient<Channel> {
         MemoryClient::new(self.route.connection.channel.with_tenant(self.tenant.as_ref()))
+            .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
+    }
+
+    pub fn create_pipeline_stub(&self) -> PipelineClient<Channel> {
+        PipelineClient::new(self.route.connection.channel.clone())
             .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
     }
 

@@ -94,6 +94,15 @@ impl PartReader {
 }
 
 async fn read_whole(attempt: Attempt, request: &ReadRequest) -> Result<ReadResponse, Failure> {
+    if attempt.can_use_pipeline()
+        && let Some(response) = attempt.send_pipelined_read(request.clone()).await?
+    {
+        return Ok(response);
+    }
+    Box::pin(read_streamed(attempt, request)).await
+}
+
+async fn read_streamed(attempt: Attempt, request: &ReadRequest) -> Result<ReadResponse, Failure> {
     let (mut response, mut reader) = PartReader::open(attempt, request).await?;
     if std::mem::take(&mut response.streamed) {
         let mut buffer = Bytes::new();

@@ -27,6 +27,7 @@ mod download;
 mod group;
 mod listing;
 mod peer;
+mod pipeline;
 mod placement;
 mod read;
 mod request_id;

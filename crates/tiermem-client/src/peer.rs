@@ -14,6 +14,7 @@ use tonic::Status;
 use tonic::transport::Endpoint;
 
 use crate::channel::{Channel, ChannelFactory};
+use crate::pipeline::Pipeline;
 use crate::{Error, ErrorKind, Result, limits};
 
 /// A connection that delivers nothing for this long during a probe, plus four times the lowest
@@ -30,6 +31,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 #[derive(Clone)]
 pub(crate) struct Connection {
     pub channel: Channel,
+    pub pipeline: Arc<Pipeline>,
     pub peer: Arc<Peer>,
     generation: u64,
 }
@@ -44,6 +46,8 @@ impl Connection {
 #[derive(Default)]
 struct PeerState {
     channel: Option<Channel>,
+    /// Replaced together with `channel`.
+    pipeline: Arc<Pipeline>,
     generation: u64,
     /// Set from a failure, or from the first probe, until a probe is answered.
     unreachable_since: Option<Instant>,
@@ -87,7 +91,8 @@ impl Peer {
     pub fn get_connection(self: &Arc<Self>) -> Option<Connection> {
         let state = self.state.lock();
         let channel = state.channel.as_ref().filter(|_| state.unreachable_since.is_none())?.clone();
-        Some(Connection { channel, peer: self.clone(), generation: state.generation })
+        let pipeline = state.pipeline.clone();
+        Some(Connection { channel, pipeline, peer: self.clone(), generation: state.generation })
     }
 
     pub fn get_unreachable_duration(&self) -> Duration {
@@ -174,7 +179,7 @@ impl Probe {
                 let advice = peer.channels.get_handshake_advice();
                 state.last_error = Some(format!("{} ({advice})", describe_status(status)));
             }
-            state.channel = None;
+            (state.channel, state.pipeline) = (None, Arc::default());
             state.generation += 1;
             state.unreachable_since.get_or_insert(start);
             return None;

@@ -15,6 +15,8 @@ use crate::retry::Failure;
 use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Result, limits};
 
+/// A larger commit would delay the other calls of the pipeline.
+const MAX_PIPELINED_BYTES: usize = 256 << 10;
 /// Larger commits are streamed.
 const MAX_UNARY_BYTES: usize = 2 << 20;
 /// The size of a data part.
@@ -54,15 +56,20 @@ impl Client {
     /// Without `request_id` the client issues one. With one, the call is a retry: an error that is
     /// not the recorded result of the ID ends as `OutcomeUnknown`.
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
-        if request.encoded_len() > MAX_UNARY_BYTES {
+        let request_bytes = request.encoded_len();
+        if request_bytes > MAX_UNARY_BYTES {
             return self.commit_stream(request, stream::iter([Ok(Part::End(End {}))])).await;
         }
         limits::validate_commit(&request)?;
         let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, self.begin_write(request.request_id));
-        self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
+        self.call(Target::Key(key.as_bytes()), state, |attempt| async move {
             let request = CommitRequest { request_id: attempt.request_id, ..request.clone() };
-            attempt.create_memory_stub().commit(attempt.wrap_message(request)).await
+            if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
+                return attempt.send_pipelined_commit(request).await;
+            }
+            let response = attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
+            Ok(response.map_err(|status| attempt.classify_status(status))?.into_inner())
         })
         .await
     }

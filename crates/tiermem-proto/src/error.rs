@@ -4,6 +4,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status, metadata::MetadataValue};
 
+use crate::api::pipeline_response::Failure;
 use crate::api::{ErrorDetail, ErrorKind, RequestId};
 use crate::{NodeId, codec};
 
@@ -96,6 +97,18 @@ impl From<Error> for Status {
         let mut status = Status::new(code, error.message);
         status.metadata_mut().insert_bin(DETAIL_METADATA_KEY, detail);
         status
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(Error { message, detail }: Error) -> Self {
+        Self { message, detail: Some(detail) }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(Failure { message, detail }: Failure) -> Self {
+        Self { message, detail: detail.unwrap_or_default() }
     }
 }
 

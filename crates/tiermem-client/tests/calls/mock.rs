@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tiermem_client::api::memory_server::{Memory, MemoryServer};
+use tiermem_client::api::pipeline_server::{Pipeline, PipelineServer};
 use tiermem_client::api::*;
 use tiermem_client::{Bytes, Client, ClientOptions, Error};
 use tiermem_proto::{DIRECT_METADATA_KEY, NodeId};
@@ -71,9 +72,11 @@ impl MockCluster {
             cluster.private_endpoints.push(address.to_string());
         }
         for (node_id, listener) in (1..).zip(listeners) {
-            let service = MemoryServer::new(MockNode { node_id, cluster: cluster.clone() });
+            let node = MockNode { node_id, cluster: cluster.clone() };
+            let server = Server::builder().add_service(PipelineServer::new(node.clone()));
+            let server = server.add_service(MemoryServer::new(node));
             let listener = listener.with_nodelay(Some(true));
-            tokio::spawn(Server::builder().serve_with_incoming(service, listener));
+            tokio::spawn(server.serve_with_incoming(listener));
         }
         cluster
     }
@@ -93,6 +96,7 @@ impl MockCluster {
     }
 }
 
+#[derive(Clone)]
 struct MockNode {
     node_id: u32,
     cluster: MockCluster,
@@ -137,6 +141,37 @@ impl MockNode {
 async fn hang(cluster: &MockCluster, action: fn(&MockCluster)) {
     action(cluster);
     std::future::pending().await
+}
+
+#[tonic::async_trait]
+impl Pipeline for MockNode {
+    type RunStream = BoxStream<'static, Result<PipelineResponse, Status>>;
+
+    /// Every read is too large for the pipeline.
+    async fn run(&self, request: Request<Streaming<PipelineRequest>>) -> Reply<Self::RunStream> {
+        use pipeline_response::Result::{Commit, Failure, Read};
+        let node = self.clone();
+        let answer = move |PipelineRequest { call_id, call }| {
+            let node = node.clone();
+            async move {
+                let result = match call.unwrap() {
+                    pipeline_request::Call::Read(_) => {
+                        Read(ReadResponse { streamed: true, ..Default::default() })
+                    }
+                    pipeline_request::Call::Commit(commit) => {
+                        let mut request = Request::new(commit);
+                        request.metadata_mut().insert(DIRECT_METADATA_KEY, 1.into());
+                        match node.commit(request).await {
+                            Ok(response) => Commit(response.into_inner()),
+                            Err(status) => Failure(Error::from_status(&status).unwrap().into()),
+                        }
+                    }
+                };
+                Ok(PipelineResponse { call_id, result: Some(result) })
+            }
+        };
+        Ok(Response::new(request.into_inner().map_ok(answer).try_buffer_unordered(64).boxed()))
+    }
 }
 
 #[tonic::async_trait]

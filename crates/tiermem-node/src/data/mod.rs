@@ -17,7 +17,7 @@ pub(crate) use group::{
 pub(crate) use overrides::{get_overrides, set_overrides};
 pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;
-pub(crate) use read::{read_inline, read_stream};
+pub(crate) use read::{read_inline, read_small, read_stream};
 pub use upload::CommitUpload;
 
 use std::time::Duration;

@@ -19,6 +19,8 @@ use crate::raft_host::Shard;
 
 /// `ReadStream` puts up to this many bytes into its first message.
 const INLINE_BYTES: u64 = 4 << 20;
+/// The limit of a read on a stream that other calls share.
+const SMALL_READ_BYTES: u64 = 1 << 20;
 /// A streamed read fetches this many bytes at a time, so that a cold group takes few GETs.
 const WINDOW_BYTES: u64 = 16 << 20;
 const WINDOWS_IN_FLIGHT: usize = 3;
@@ -26,6 +28,14 @@ const MAX_RESTARTS: usize = 8;
 
 /// The data of a streamed read, in parts of at most 1 MiB.
 pub type DataStream = BoxStream<'static, Result<Bytes>>;
+
+/// How a read returns data that is too large for the first message of its call.
+#[derive(Clone, Copy, PartialEq)]
+enum LargeData {
+    Inline,
+    Streamed,
+    Omitted,
+}
 
 /// Fetches the slices of one version of a group.
 struct Reader {
@@ -44,7 +54,16 @@ pub(crate) async fn read_inline(
     tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<api::ReadResponse> {
-    Ok(read(node, tenant, request, false).await?.0)
+    Ok(read(node, tenant, request, LargeData::Inline).await?.0)
+}
+
+/// Returns a `streamed` response without data if the data is too large for a shared stream.
+pub(crate) async fn read_small(
+    node: &Arc<Node>,
+    tenant: &str,
+    request: &api::ReadRequest,
+) -> Result<api::ReadResponse> {
+    Ok(read(node, tenant, request, LargeData::Omitted).await?.0)
 }
 
 pub(crate) async fn read_stream(
@@ -52,14 +71,14 @@ pub(crate) async fn read_stream(
     tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
-    read(node, tenant, request, true).await
+    read(node, tenant, request, LargeData::Streamed).await
 }
 
 async fn read(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
-    may_stream: bool,
+    large_data: LargeData,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
     limits::validate_read(request)?;
     let start_time = Instant::now();
@@ -84,7 +103,10 @@ async fn read(
             }
         };
         let data_bytes = measure_slices(&slices);
-        if may_stream && data_bytes > INLINE_BYTES {
+        if large_data == LargeData::Omitted && data_bytes > SMALL_READ_BYTES {
+            return Ok((api::ReadResponse { streamed: true, ..Default::default() }, None));
+        }
+        if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             record_touch(&reader);
             response.streamed = true;
             return Ok((response, Some(reader.stream(slices))));

@@ -1,4 +1,4 @@
-//! The gRPC server, and what its two services share.
+//! The gRPC server, and what its services share.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use parking_lot::RwLock;
 use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_proto::api::admin_server::AdminServer;
 use tiermem_proto::api::memory_server::MemoryServer;
+use tiermem_proto::api::pipeline_server::PipelineServer;
 use tiermem_proto::limits::MAX_MESSAGE_BYTES;
 use tiermem_proto::{Error, ErrorKind, Result};
 use tiermem_security::Identity;
@@ -33,7 +34,7 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client cancels all its calls to a node at once when that node stops leading.
 const MAX_PENDING_RESET_STREAMS: usize = 16_384;
 
-/// Implements both services on the current boot.
+/// Implements the services on the current boot.
 pub(super) struct Gateway {
     service: RwLock<Arc<NodeService>>,
     /// Has the admin role, so it must only be used through [`Gateway::get_forwarder`].
@@ -123,7 +124,7 @@ fn create_stop_error(service: &NodeService, effect: Effect) -> Error {
     }
 }
 
-/// Serves both services on `listener` until `stop` is cancelled and the open calls have ended.
+/// Serves the services on `listener` until `stop` is cancelled and the open calls have ended.
 pub(super) async fn serve(
     gateway: Arc<Gateway>,
     listener: TcpListener,
@@ -132,6 +133,8 @@ pub(super) async fn serve(
 ) -> Result<(), tonic::transport::Error> {
     let memory =
         MemoryServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let pipeline =
+        PipelineServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
     let mut server = Server::builder();
     if let Some(Identity { certificate, key, .. }) = identity {
@@ -147,6 +150,7 @@ pub(super) async fn serve(
         .http2_max_pending_accept_reset_streams(Some(MAX_PENDING_RESET_STREAMS))
         .layer(MapResponseLayer::new(add_error_detail))
         .add_service(memory)
+        .add_service(pipeline)
         .add_service(AdminServer::from_arc(gateway))
         .serve_with_incoming_shutdown(incoming, stop.cancelled_owned())
         .await

@@ -13,6 +13,7 @@ mod grpc;
 mod memory_service;
 mod network;
 mod options;
+mod pipeline_service;
 mod rate_limit;
 mod security;
 mod status;

@@ -1,0 +1,139 @@
+//! Small commits and reads share one stream for each connection.
+//!
+//! Invariant: only a response, or the refusal of the whole stream, rejects a call. Any other end
+//! of the stream leaves the outcome of its unanswered calls unknown.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Status, Streaming};
+
+use crate::Error;
+use crate::api::pipeline_request::Call;
+use crate::api::pipeline_response::Result as CallResult;
+use crate::api::{CommitRequest, CommitResponse, PipelineRequest, PipelineResponse};
+use crate::api::{ReadRequest, ReadResponse};
+use crate::call::Attempt;
+use crate::peer::describe_status;
+use crate::retry::Failure;
+
+type Reply = oneshot::Sender<Result<CallResult, Status>>;
+/// The calls that have been sent, by ID.
+type PendingCalls = Arc<Mutex<HashMap<u64, Reply>>>;
+
+/// The stream of one connection. It opens with the first call, and again after a failure.
+#[derive(Default)]
+pub(crate) struct Pipeline {
+    stream: Mutex<Option<OpenStream>>,
+}
+
+struct OpenStream {
+    calls: mpsc::UnboundedSender<(Call, Reply)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Attempt {
+    /// The pipeline neither forwards nor selects a tenant.
+    pub fn can_use_pipeline(&self) -> bool {
+        self.route.leader_id.is_some() && self.tenant.is_none()
+    }
+
+    pub async fn send_pipelined_commit(
+        &self,
+        request: CommitRequest,
+    ) -> Result<CommitResponse, Failure> {
+        match self.send_pipelined(Call::Commit(request)).await? {
+            CallResult::Commit(response) => Ok(response),
+            _ => Err(Failure::Rejected(Error::internal("a commit had the response of a read"))),
+        }
+    }
+
+    /// Returns `None` if the data is too large for the pipeline.
+    pub async fn send_pipelined_read(
+        &self,
+        request: ReadRequest,
+    ) -> Result<Option<ReadResponse>, Failure> {
+        match self.send_pipelined(Call::Read(request)).await? {
+            CallResult::Read(response) => Ok(Some(response).filter(|response| !response.streamed)),
+            _ => Err(Failure::Rejected(Error::internal("a read had the response of a commit"))),
+        }
+    }
+
+    async fn send_pipelined(&self, call: Call) -> Result<CallResult, Failure> {
+        let (reply, response) = oneshot::channel();
+        {
+            let mut slot = self.route.connection.pipeline.stream.lock();
+            slot.take_if(|stream| stream.calls.is_closed());
+            let _ = slot.get_or_insert_with(|| self.open_stream()).calls.send((call, reply));
+        }
+        match response.await {
+            Ok(Ok(CallResult::Failure(failure))) => Err(Failure::Rejected(failure.into())),
+            Ok(Ok(result)) => Ok(result),
+            Ok(Err(status)) => Err(self.classify_status(status)),
+            Err(_) => Err(Failure::NoReply("the stream was closed".into())),
+        }
+    }
+
+    fn open_stream(&self) -> OpenStream {
+        let (calls, receiver) = mpsc::unbounded_channel();
+        let (pending, queue) = (PendingCalls::default(), Arc::new(Mutex::new(receiver)));
+        let request = produce_requests(queue.clone(), pending.clone());
+        let mut stub = self.create_pipeline_stub();
+        let task = tokio::spawn(async move {
+            let status = match stub.run(request).await {
+                Ok(responses) => deliver_responses(responses.into_inner(), &pending).await,
+                Err(status) => status,
+            };
+            // With the queue locked, no call can become pending after the others have failed.
+            let mut queue = queue.lock();
+            queue.close();
+            let unsent = std::iter::from_fn(|| queue.try_recv().ok()).map(|(_, reply)| reply);
+            for reply in pending.lock().drain().map(|(_, reply)| reply).chain(unsent) {
+                let _ = reply.send(Err(status.clone()));
+            }
+        });
+        OpenStream { calls, _task: AbortOnDropHandle::new(task) }
+    }
+}
+
+/// Numbers the queued calls. A call that its caller has abandoned is not sent.
+fn produce_requests(
+    queue: Arc<Mutex<mpsc::UnboundedReceiver<(Call, Reply)>>>,
+    pending: PendingCalls,
+) -> impl Stream<Item = PipelineRequest> {
+    let mut call_id = 0;
+    stream::poll_fn(move |context| {
+        let mut queue = queue.lock();
+        while let Some((call, reply)) = std::task::ready!(queue.poll_recv(context)) {
+            if !reply.is_closed() {
+                call_id += 1;
+                pending.lock().insert(call_id, reply);
+                return Some(PipelineRequest { call_id, call: Some(call) }).into();
+            }
+        }
+        None.into()
+    })
+}
+
+/// Runs until the stream ends. The returned status has no detail, so it rejects no call.
+async fn deliver_responses(
+    mut responses: Streaming<PipelineResponse>,
+    pending: &PendingCalls,
+) -> Status {
+    loop {
+        match responses.message().await {
+            Ok(Some(PipelineResponse { call_id, result: Some(result) })) => {
+                if let Some(reply) = pending.lock().remove(&call_id) {
+                    let _ = reply.send(Ok(result));
+                }
+            }
+            Ok(Some(_)) => return Status::unavailable("a response of the stream has no result"),
+            Ok(None) => return Status::unavailable("the node ended the stream"),
+            Err(status) => return Status::unavailable(describe_status(&status)),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The `Pipeline` service. One task decodes, runs and encodes all calls of a stream, so that calls
+//! that arrive together also reach the log, the peers and the socket together.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use tiermem_proto::api::pipeline_request::Call;
+use tiermem_proto::api::pipeline_response::Result as CallResult;
+use tiermem_proto::api::pipeline_server::Pipeline;
+use tiermem_proto::api::{PipelineRequest, PipelineResponse};
+use tiermem_proto::{Error, Result};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::access::{AccessControl, Metering, Principal};
+use super::grpc::Gateway;
+use crate::{NodeService, data};
+
+/// A stream with this many unanswered calls is not read further.
+const MAX_CONCURRENT_CALLS: usize = 1024;
+
+#[tonic::async_trait]
+impl Pipeline for Gateway {
+    type RunStream = BoxStream<'static, Result<PipelineResponse, Status>>;
+
+    async fn run(
+        &self,
+        request: Request<Streaming<PipelineRequest>>,
+    ) -> Result<Response<Self::RunStream>, Status> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let tasks = service.environment.tasks.clone();
+        let caller = Arc::new(Caller { service, principal, access: self.access.clone() });
+        let responses = (request.into_inner())
+            .map_ok(move |request| caller.clone().answer_request(request))
+            .try_buffer_unordered(MAX_CONCURRENT_CALLS);
+        let stop = async move { tasks.wait_until_stopped().await };
+        Ok(Response::new(responses.take_until(stop).boxed()))
+    }
+}
+
+/// What the calls of one stream share.
+struct Caller {
+    service: Arc<NodeService>,
+    principal: Principal,
+    access: Arc<AccessControl>,
+}
+
+impl Caller {
+    async fn answer_request(
+        self: Arc<Self>,
+        request: PipelineRequest,
+    ) -> Result<PipelineResponse, Status> {
+        let result = self.run_call(request.call).await;
+        let result = result.unwrap_or_else(|error| CallResult::Failure(error.into()));
+        Ok(PipelineResponse { call_id: request.call_id, result: Some(result) })
+    }
+
+    /// The calls are boxed, because the queue of the stream would move their large states.
+    async fn run_call(&self, call: Option<Call>) -> Result<CallResult> {
+        let Self { service, principal, access } = self;
+        let tenant = principal.get_tenant();
+        match call.ok_or_else(|| Error::invalid_argument("the request has no call"))? {
+            Call::Commit(request) => {
+                access.admit(service, principal, Metering::for_commit(&request))?;
+                Box::pin(service.commit(tenant, &request)).await.map(CallResult::Commit)
+            }
+            Call::Read(request) => {
+                access.admit(service, principal, Metering::Counted)?;
+                let read = data::read_small(service.get_node()?, tenant, &request);
+                Box::pin(read).await.map(CallResult::Read)
+            }
+        }
+    }
+}
