@@ -185,6 +185,13 @@ pub struct ClusterConfig {
     /// A follower that lags further receives a snapshot.
     #[serde(serialize_with = "file::serialize_size")]
     pub log_retention: ByteSize,
+    /// Replica moves in which the balancer involves one node at a time; 0 stops them. More balances
+    /// the cluster sooner and takes more bandwidth. Repairs and drains do not wait for this limit.
+    pub max_moves_per_node: usize,
+    /// Time after a change of a shard in which measured bytes and load cause no further one.
+    /// Shorter follows the load more closely and moves more data.
+    #[serde(with = "humantime_serde")]
+    pub balance_interval: Duration,
 }
 
 impl Default for ClusterConfig {
@@ -193,6 +200,8 @@ impl Default for ClusterConfig {
             failure_timeout: MINUTE,
             deduplication_window: 15 * MINUTE,
             log_retention: ByteSize::mib(8),
+            max_moves_per_node: 4,
+            balance_interval: 10 * MINUTE,
         }
     }
 }

@@ -101,6 +101,7 @@ impl Config {
         check_number("prices.archive_put", prices.archive_put)?;
         check_duration("cluster.failure_timeout", cluster.failure_timeout, second)?;
         check_duration("cluster.deduplication_window", cluster.deduplication_window, second)?;
+        check_duration("cluster.balance_interval", cluster.balance_interval, second)?;
         check_size("cluster.log_retention", cluster.log_retention, ByteSize(0))
     }
 }

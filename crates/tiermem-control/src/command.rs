@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::{Error, NodeId, ShardId};
 
 use crate::map::REPLICA_COUNT;
-use crate::{ClusterMap, NodeInfo, NodeRecord, NodeState, plan_assignments};
+use crate::{ClusterMap, NodeInfo, NodeRecord, NodeState, ShardChange};
 
 /// A change of the cluster map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,13 @@ pub enum Command {
     MarkDown(NodeId),
     /// Moves everything off a node.
     Drain(NodeId),
+    /// Performs a plan of the balancer, except for the shards that have changed since.
+    ChangeShards {
+        /// The version of the map on which the plan is based.
+        map_version: u64,
+        /// At most one for each shard.
+        changes: Vec<(ShardId, ShardChange)>,
+    },
     /// Records an operator's declaration.
     DeclareLost {
         /// The node.
@@ -62,6 +69,13 @@ impl ClusterMap {
                 std::sync::Arc::make_mut(&mut self.access).apply(command)?;
             }
             Command::Drain(node) => self.drain(node)?,
+            Command::ChangeShards { map_version, changes } => {
+                for (shard, change) in changes {
+                    if self.get_shard_version(shard) <= map_version {
+                        self.change_shard(shard, change);
+                    }
+                }
+            }
             Command::DeclareLost { node, accept_data_loss } => {
                 self.set_state(node, NodeState::Lost { accept_data_loss });
             }
@@ -78,8 +92,8 @@ impl ClusterMap {
                 }
             }
         }
-        plan_assignments(self);
-        self.version += u64::from(*self != previous);
+        self.replace_unavailable_replicas();
+        self.record_changes(&previous);
         Ok(())
     }
 

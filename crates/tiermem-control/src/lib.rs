@@ -4,13 +4,19 @@
 //! path keeps working while the control group is down.
 
 mod access;
+mod assignment;
 mod balancer;
 mod command;
+mod delta;
 mod map;
 mod splits;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
-pub use balancer::plan_assignments;
+pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
+pub use balancer::{Balancer, BalancerOptions, ShardReport};
 pub use command::Command;
-pub use map::{ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, ShardAssignment};
+pub use delta::{EntryVersions, MapDelta};
+pub use map::{
+    ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
+};
 pub use splits::SplitRequest;

@@ -11,6 +11,9 @@ use crate::SplitRequest;
 pub(crate) const REPLICA_COUNT: usize = 5;
 pub(crate) const MAX_SHARD_COUNT: u32 = 4096;
 
+/// The default ratio of shards to nodes, which growth splits keep.
+pub const SHARDS_PER_NODE: u32 = 2;
+
 /// What a node states about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
@@ -56,6 +59,8 @@ pub struct ShardAssignment {
     pub range: KeyRange,
     /// Five nodes; the first is the preferred leader.
     pub replicas: Vec<NodeId>,
+    /// The replacements of replicas that have not finished.
+    pub moves: Vec<crate::ReplicaMove>,
 }
 
 /// A running node without a cluster, as `init` found it.
@@ -88,6 +93,8 @@ pub struct ClusterMap {
     pub configured_time_scale: f64,
     /// The tenants and tokens. Every node needs them, also while the control group is down.
     pub access: std::sync::Arc<crate::AccessTable>,
+    /// When each node and shard last changed.
+    pub entry_versions: crate::EntryVersions,
 }
 
 impl ClusterMap {
@@ -107,7 +114,8 @@ impl ClusterMap {
                 founders.len()
             )));
         }
-        let shard_count = if shard_count == 0 { 2 * founders.len() as u32 } else { shard_count };
+        let shard_count =
+            if shard_count == 0 { SHARDS_PER_NODE * founders.len() as u32 } else { shard_count };
         tiermem_proto::limits::check_limit(
             "shard_count",
             shard_count.into(),
@@ -127,11 +135,11 @@ impl ClusterMap {
             let replicas = ring.iter().cycle().skip(index % ring.len()).take(REPLICA_COUNT);
             (
                 ShardId(index as u32),
-                ShardAssignment { range, replicas: replicas.copied().collect() },
+                ShardAssignment { range, replicas: replicas.copied().collect(), moves: Vec::new() },
             )
         });
         let origin = AgingTime(wall_time_us);
-        Ok(Self {
+        let mut map = Self {
             cluster_id,
             version: 1,
             shards: shards.collect(),
@@ -141,7 +149,10 @@ impl ClusterMap {
             clock: AgingClock { wall_origin_us: wall_time_us, origin, scale: time_scale },
             configured_time_scale: time_scale,
             access: Default::default(),
-        })
+            entry_versions: Default::default(),
+        };
+        map.record_first_version();
+        Ok(map)
     }
 
     /// The data shards, in the order of their IDs. After a split, that is not the key order.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -55,6 +55,8 @@ pub(crate) struct Node {
     pub migration_memory: migration::MemoryBudget,
     pub failure_detector: FailureDetector,
     pub snapshot_sessions: SnapshotSessions,
+    /// The process is about to exit, so its replicas give up their leaderships.
+    pub is_stopping: AtomicBool,
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
@@ -98,6 +100,7 @@ impl Node {
             migration_memory: migration::MemoryBudget::default(),
             failure_detector: FailureDetector::default(),
             snapshot_sessions: SnapshotSessions::default(),
+            is_stopping: AtomicBool::new(false),
             inbox,
             shards: RwLock::default(),
             served_shards: Mutex::default(),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::{AppliedState, Envelope, quorum::LostNodes};
-use tiermem_control::{ClusterMap, Founder, NodeInfo};
+use tiermem_control::{ClusterMap, Founder, MapDelta, NodeInfo, ShardReport};
 use tiermem_proto::{BootId, Error, FileId, GroupKey, Location, NodeId, SegmentId, ShardId};
 use tiermem_shard::{Command, Outcome, PayloadRecord};
 use tiermem_storage::scheduler::Priority;
@@ -59,7 +59,7 @@ pub(crate) enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MemberRequest {
     /// Yields `Heartbeat`.
-    Heartbeat { from: NodeId, info: NodeInfo, map_version: u64 },
+    Heartbeat { from: NodeId, info: NodeInfo, map_version: u64, reports: Vec<ShardReport> },
     /// For the control leader. Yields `Map`.
     Control(tiermem_control::Command),
     /// Yields `Done`.
@@ -114,8 +114,8 @@ pub(crate) struct Description {
 pub(crate) struct HeartbeatReply {
     pub control_leader: Option<NodeId>,
     pub lost: LostNodes,
-    /// Present if it is newer than the map of the caller.
-    pub map: Option<ClusterMap>,
+    /// Present if the map of the caller is older.
+    pub delta: Option<MapDelta>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

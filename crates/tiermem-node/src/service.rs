@@ -252,7 +252,8 @@ impl Node {
     ) -> BoxFuture<'_, Result<Response>> {
         Box::pin(async move {
             Ok(match request {
-                MemberRequest::Heartbeat { from, info, map_version } => {
+                MemberRequest::Heartbeat { from, info, map_version, reports } => {
+                    self.failure_detector.record_reports(reports);
                     Response::Heartbeat(cluster::answer_heartbeat(self, from, info, map_version))
                 }
                 MemberRequest::Control(command) => {

@@ -4,7 +4,7 @@
 //! Invariant: [`plan_removals`] looks only at the copies that exist, and leaves three local copies
 //! or an intact archive copy. It is therefore safe whichever additions have failed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId, PayloadId};
 use tiermem_shard::{DurableTier, LOCAL_COPY_COUNT, PayloadRecord};
@@ -19,6 +19,9 @@ pub struct Topology {
     pub retained: BTreeSet<NodeId>,
     /// Nodes whose copies are readable and must move. Copies on all other nodes are lost.
     pub draining: BTreeSet<NodeId>,
+    /// The node that replaces each node that has left the shard. It takes over its copies, or else
+    /// the other members would get two thirds of them.
+    pub successors: BTreeMap<NodeId, NodeId>,
     /// Nodes that are short of space, and get a copy only if no other node can.
     pub full: BTreeSet<NodeId>,
     /// Files that are missing or corrupt.
@@ -147,9 +150,11 @@ pub fn plan_additions(
     // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
     holders.sort_by_key(|node| {
         let is_compacted = get_condition(*node) == Some(Condition::Leaving);
+        let is_successor = copies.iter().any(|copy| topology.successors.get(&copy.1) == Some(node));
         (
             !is_compacted,
             topology.full.contains(node),
+            !is_successor,
             rank_holder(group, payload.id, payload.size, *node),
         )
     });

@@ -12,6 +12,7 @@ pub use output::{CommittedCommand, LogUpdate, Output};
 use protobuf::Message as _;
 use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot};
 use raft::{RawNode, StateRole};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, NodeId, codec};
@@ -200,6 +201,31 @@ impl Replica {
         })
     }
 
+    /// Whether another member is active, responsive and caught up.
+    fn is_peer_ready(&self, node: NodeId) -> bool {
+        self.is_peer_active(node)
+            && self.raw.raft.prs().get(node.0.into()).is_some_and(|progress| {
+                progress.matched > 0 && progress.matched + MAX_READY_LAG >= self.applied.index
+            })
+    }
+
+    /// Transfers the leadership to a ready voter, if this replica leads and no transfer is running.
+    /// The driver calls it before each tick once its process is about to exit.
+    pub fn resign(&mut self, desired_voters: &[NodeId]) {
+        if !self.is_leader() || self.raw.raft.lead_transferee.is_some() {
+            return;
+        }
+        let voters = &self.applied.membership.voters;
+        let mut ready: Vec<NodeId> =
+            voters.iter().copied().filter(|node| self.is_peer_ready(*node)).collect();
+        // A random choice spreads the shards of the node, and gets past a voter that is stopping.
+        ready.shuffle(&mut self.random);
+        if let Some(node) = ready.iter().min_by_key(|node| !desired_voters.contains(node)) {
+            self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
+            self.raw.transfer_leader(node.0.into());
+        }
+    }
+
     /// Replaces the nodes that an operator declared lost.
     pub fn set_lost_nodes(&mut self, lost: Arc<LostNodes>) {
         self.lost = lost;
@@ -359,13 +385,7 @@ impl Replica {
     fn reconfigure(&mut self, desired_voters: &[NodeId]) {
         let raft = &self.raw.raft;
         let can_change = !raft.has_pending_conf() && self.applied.term == raft.term;
-        let is_ready = |node: NodeId| {
-            let progress = raft.prs().get(node.0.into());
-            self.is_peer_active(node)
-                && progress.is_some_and(|progress| {
-                    progress.matched > 0 && progress.matched + MAX_READY_LAG >= self.applied.index
-                })
-        };
+        let is_ready = |node: NodeId| self.is_peer_ready(node);
         let membership = &self.applied.membership;
         let oldest_update = self.pending_updates.front();
         let step =

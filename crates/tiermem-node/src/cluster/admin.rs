@@ -42,7 +42,7 @@ pub(crate) async fn declare_lost(
 ) -> Result<()> {
     let map = node.get_map();
     let ids = names.iter().map(|name| map.resolve_node(name)).collect::<Result<Vec<_>>>()?;
-    let replies = join_all(ids.iter().map(|id| send_heartbeat(node, *id))).await;
+    let replies = join_all(ids.iter().map(|id| send_heartbeat(node, *id, Vec::new()))).await;
     if let Some((name, _)) = names.iter().zip(replies).find(|(_, reply)| reply.is_ok()) {
         return Err(Error::invalid_argument(format!("node {name:?} is running; stop it first")));
     }

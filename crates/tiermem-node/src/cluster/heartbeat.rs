@@ -1,33 +1,45 @@
-//! Heartbeats to the control leader, and the failure detection that it bases on them.
+//! The heartbeats of a node. They carry reports to the control leader, and bring back map changes.
+//!
+//! Invariant: the number of nodes to which a node sends heartbeats does not depend on the size of
+//! the cluster, except while it searches for the control leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use tiermem_consensus::VOTER_COUNT;
 use tiermem_consensus::quorum::LostNodes;
-use tiermem_control::{ClusterMap, Command, NodeInfo, NodeState};
+use tiermem_control::{ClusterMap, NodeInfo, NodeState, ShardReport};
+use tiermem_placement::space::count_local_bytes;
 use tiermem_proto::{NodeId, Result, ShardId};
+use tiermem_shard::query;
 use tiermem_storage::StorageError;
+use tokio::time::Instant;
 
+use super::control_leader;
 use crate::node::Node;
 use crate::peer::{HeartbeatReply, MemberRequest};
+use crate::raft_host::Shard;
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// Limits the heartbeats that the control leader receives to 200 a second.
+const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Counts the intervals without a heartbeat. It counts its own rounds instead of reading a clock,
-/// so a control leader that was paused does not blame the other nodes.
-#[derive(Default)]
-pub(crate) struct FailureDetector {
-    received: Mutex<BTreeMap<NodeId, NodeInfo>>,
-}
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(run_heartbeats(node.clone()));
     node.tasks.spawn(run_rotating_heartbeats(node.clone()));
-    node.tasks.spawn(run_control_leader(node.clone()));
+    node.tasks.spawn(control_leader::run(node.clone()));
+}
+
+pub(super) fn compute_heartbeat_interval(node: &Node) -> Duration {
+    let interval = HEARTBEAT_INTERVAL_PER_NODE * node.get_map().nodes.len() as u32;
+    let limit = MAX_HEARTBEAT_INTERVAL.min(node.config.cluster.failure_timeout / 8);
+    interval.min(limit).max(MIN_HEARTBEAT_INTERVAL)
 }
 
 pub(crate) fn answer_heartbeat(
@@ -36,21 +48,24 @@ pub(crate) fn answer_heartbeat(
     info: NodeInfo,
     map_version: u64,
 ) -> HeartbeatReply {
-    node.failure_detector.received.lock().insert(from, info);
-    let map = node.get_map();
+    node.failure_detector.record_heartbeat(from, info);
     HeartbeatReply {
         control_leader: node.get_shard(ShardId::CONTROL).and_then(|shard| shard.get_leader()),
         lost: LostNodes::clone(&node.cluster.get_lost_nodes()),
-        map: (map.version > map_version).then(|| ClusterMap::clone(&map)),
+        delta: node.get_map().extract_delta(map_version),
     }
 }
 
 /// Sends one heartbeat, adopts what the answer tells, and returns the control leader.
-pub(super) async fn send_heartbeat(node: &Arc<Node>, to: NodeId) -> Result<Option<NodeId>> {
+pub(super) async fn send_heartbeat(
+    node: &Arc<Node>,
+    to: NodeId,
+    reports: Vec<ShardReport>,
+) -> Result<Option<NodeId>> {
     let (info, map_version) = (node.info.clone(), node.get_map().version);
-    let request = MemberRequest::Heartbeat { from: node.id, info, map_version };
+    let request = MemberRequest::Heartbeat { from: node.id, info, map_version, reports };
     let reply: HeartbeatReply = node.call(to, request, HEARTBEAT_TIMEOUT).await?;
-    if let Some(map) = reply.map {
+    if let Some(map) = reply.delta.and_then(|delta| node.get_map().apply_delta(delta)) {
         node.cluster.adopt_map(map);
     }
     let known = node.cluster.get_lost_nodes();
@@ -60,87 +75,113 @@ pub(super) async fn send_heartbeat(node: &Arc<Node>, to: NodeId) -> Result<Optio
     Ok(reply.control_leader)
 }
 
-async fn run_heartbeats(node: Arc<Node>) {
-    let mut hint = None;
-    for round in 0.. {
-        // Any node names the control leader and has a map, which may be needed to reach it.
-        let map = node.get_map();
-        let fallback = map.nodes.keys().nth(round % map.nodes.len()).copied();
-        if let Some(target) = hint.or(fallback) {
-            hint = send_heartbeat(&node, target).await.ok().flatten();
+/// Measures the shards that this node leads.
+struct Reporter {
+    time: Instant,
+    request_counts: BTreeMap<ShardId, u64>,
+}
+
+impl Reporter {
+    /// Returns nothing until `REPORT_INTERVAL` has passed.
+    fn collect_reports(&mut self, node: &Node) -> Vec<ShardReport> {
+        let elapsed = self.time.elapsed();
+        if elapsed < REPORT_INTERVAL {
+            return Vec::new();
         }
+        self.time = Instant::now();
+        let (map, mut reports) = (node.get_map(), Vec::new());
+        for shard in node.list_shards() {
+            let count = shard.request_count.load(Ordering::Relaxed);
+            let previous_count = self.request_counts.insert(shard.id, count).unwrap_or(0);
+            let rate = count.saturating_sub(previous_count) as f32 / elapsed.as_secs_f32();
+            reports.extend(describe_led_shard(node, &map, &shard, rate));
+        }
+        reports
+    }
+}
+
+fn describe_led_shard(
+    node: &Node,
+    map: &ClusterMap,
+    shard: &Shard,
+    requests_per_second: f32,
+) -> Option<ShardReport> {
+    let view = Some(shard.get_view()).filter(|view| view.leader == Some(node.id))?;
+    let (members, replicas) =
+        (&view.applied.membership.members, &map.shards.get(&shard.id)?.replicas);
+    let mut is_converged = view.active_voter_count == VOTER_COUNT
+        && members.keys().all(|member| replicas.contains(member));
+    let mut local_bytes = 0;
+    if shard.id != ShardId::CONTROL {
+        let record = node.check_index(query::get_shard(&shard.take_snapshot().rows)).ok()?;
+        local_bytes = count_local_bytes(record.usage);
+        is_converged = is_converged && shard.get_leadership().ok()?.count_pending_repairs() == 0;
+    }
+    let map_version = map.version;
+    Some(ShardReport {
+        shard: shard.id,
+        map_version,
+        is_converged,
+        local_bytes,
+        requests_per_second,
+    })
+}
+
+async fn run_heartbeats(node: Arc<Node>) {
+    let mut reporter = Reporter { time: Instant::now(), request_counts: BTreeMap::new() };
+    let mut hint = None;
+    for round in node.id.0 as usize.. {
+        // The control replicas know their leader. If all of them have been replaced, any other
+        // node has a map that names the new ones.
+        let map = node.get_map();
+        let control_replicas = &map.shards[&ShardId::CONTROL].replicas;
+        let fallback = match round % 2 {
+            0 => control_replicas.get(round / 2 % control_replicas.len()),
+            _ => map.nodes.keys().nth(round / 2 % map.nodes.len()),
+        };
+        if let Some(target) = hint.or(fallback.copied()) {
+            let reports = hint.map(|_| reporter.collect_reports(&node)).unwrap_or_default();
+            hint = send_heartbeat(&node, target, reports).await.ok().flatten();
+        }
+        drop(map);
         if node.cluster.get_lost_nodes().contains_key(&node.id) {
             return node.tasks.fail(StorageError::Fatal(format!(
                 "node {:?} was declared lost; join with an empty directory and a new name",
                 node.info.name
             )));
         }
-        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        tokio::time::sleep(compute_heartbeat_interval(&node)).await;
     }
 }
 
-/// Sends a heartbeat to each node in turn, so that one with an empty directory learns of a member.
-/// The nodes start at different indexes, so each receives about one in each interval.
+/// The nodes after `id` in the registry, through the second one that is up. Every node thus hears
+/// from others, and a declaration reaches all nodes while the control group is down.
+fn list_next_nodes(map: &ClusterMap, id: NodeId) -> BTreeSet<NodeId> {
+    let others = map.nodes.range(id..).skip(1).chain(map.nodes.range(..id));
+    let (mut nodes, mut up_count) = (BTreeSet::new(), 0);
+    for (other, record) in others.filter(|(_, r)| !matches!(r.state, NodeState::Lost { .. })) {
+        nodes.insert(*other);
+        up_count += usize::from(record.state == NodeState::Up);
+        if up_count == 2 {
+            break;
+        }
+    }
+    nodes
+}
+
+/// Sends a heartbeat to each of the next nodes in turn, and to each member of a led shard that is
+/// silent, so that a node with an empty directory learns of a member.
 async fn run_rotating_heartbeats(node: Arc<Node>) {
-    for round in node.id.0 as usize.. {
+    for round in 0.. {
         tokio::time::sleep(ROTATION_INTERVAL).await;
-        let map = node.get_map();
-        let target = map.nodes.keys().nth(round % map.nodes.len()).copied();
-        if let Some(target) = target.filter(|target| *target != node.id) {
-            let _ = send_heartbeat(&node, target).await;
+        let mut targets = list_next_nodes(&node.get_map(), node.id);
+        for shard in node.list_shards().iter().filter(|s| s.get_leader() == Some(node.id)) {
+            let membership = shard.get_membership();
+            let members = membership.members.keys();
+            targets.extend(members.filter(|member| !node.get_peer_health(**member).is_responsive));
+        }
+        if let Some(target) = targets.iter().nth(round % targets.len().max(1)) {
+            let _ = send_heartbeat(&node, *target, Vec::new()).await;
         }
     }
-}
-
-async fn run_control_leader(node: Arc<Node>) {
-    let mut silences = BTreeMap::new();
-    loop {
-        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-        let received = std::mem::take(&mut *node.failure_detector.received.lock());
-        let Ok(control) = node.get_led_shard(ShardId::CONTROL) else {
-            silences.clear();
-            continue;
-        };
-        for command in plan_commands(&node, received, &mut silences) {
-            tracing::info!(?command, "changing the cluster map");
-            if let Err(error) = control.propose_control(&command).await {
-                tracing::debug!(%error, "cannot change the cluster map");
-                break;
-            }
-        }
-    }
-}
-
-/// Compares the map with the heartbeats of one interval, the declarations and the configuration.
-fn plan_commands(
-    node: &Node,
-    mut received: BTreeMap<NodeId, NodeInfo>,
-    silences: &mut BTreeMap<NodeId, Duration>,
-) -> Vec<Command> {
-    let (map, lost) = (node.get_map(), node.cluster.get_lost_nodes());
-    let mut commands = Vec::new();
-    for (&id, record) in &map.nodes {
-        let silence = silences.entry(id).or_default();
-        if let Some(&accept_data_loss) = lost.get(&id) {
-            if record.state != (NodeState::Lost { accept_data_loss }) {
-                commands.push(Command::DeclareLost { node: id, accept_data_loss });
-            }
-        } else if let Some(info) = received.remove(&id) {
-            *silence = Duration::ZERO;
-            if record.state == NodeState::Down || info != record.info {
-                commands.push(Command::Register(info));
-            }
-        } else {
-            *silence += HEARTBEAT_INTERVAL;
-            if record.state == NodeState::Up && *silence > node.config.cluster.failure_timeout {
-                commands.push(Command::MarkDown(id));
-            }
-        }
-    }
-    let scale = node.config.policy.time_scale;
-    if scale != map.configured_time_scale {
-        let wall_time_us = node.get_unix_time_us();
-        commands.push(Command::SetTimeScale { wall_time_us, scale, is_configured: true });
-    }
-    commands
 }

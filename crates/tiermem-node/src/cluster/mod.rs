@@ -2,9 +2,12 @@
 
 mod admin;
 mod admission;
+mod control_leader;
 mod heartbeat;
+mod shutdown;
 mod view;
 
 pub(crate) use admin::{declare_lost, drain, set_time_scale, submit};
-pub(crate) use heartbeat::{FailureDetector, answer_heartbeat, start};
+pub(crate) use control_leader::FailureDetector;
+pub(crate) use heartbeat::{answer_heartbeat, start};
 pub(crate) use view::{ClusterRecord, ClusterView};

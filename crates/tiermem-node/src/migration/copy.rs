@@ -224,6 +224,10 @@ impl<'a> Copier<'a> {
                 let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
                 node.migration_counters.record_flow(get_source_tier(payload), target, payload.size);
             }
+            if self.purpose == Purpose::Repair {
+                let bytes = added.len() as u64 * u64::from(payload.size);
+                node.migration_counters.record_relocation(bytes);
+            }
             if self.purpose == Purpose::Promotion && !is_cacheable(payload.kind, payload.size) {
                 self.transient_copies.lock().push((group.clone(), payload.id));
             }

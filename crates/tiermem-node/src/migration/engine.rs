@@ -10,7 +10,7 @@ use tiermem_control::NodeState;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
 use tiermem_placement::{Context, Policy, Purpose};
-use tiermem_proto::{AgingTime, FileId, GroupKey, NodeId, Result};
+use tiermem_proto::{AgingTime, FileId, GroupKey, Result};
 use tiermem_shard::{FileRecord, GroupRecord, ShardRecord, query};
 use tiermem_storage::index::Keyspace;
 use tokio::time::Instant;
@@ -159,14 +159,7 @@ impl Engine {
                 }
             }
         }
-        // A node that has left the shard serves its copies until it is down or lost.
-        let is_reachable = |id: &NodeId, state| {
-            matches!(state, NodeState::Up | NodeState::Draining) && !lost_nodes.contains_key(id)
-        };
-        let others = map.nodes.iter().filter(|(id, _)| !members.contains_key(id));
-        topology
-            .draining
-            .extend(others.filter(|(id, n)| is_reachable(id, n.state)).map(|(id, _)| *id));
+        self.add_departures(&mut topology, &map, &snapshot);
         Ok(View {
             rows: snapshot.rows,
             policy: self.policy.lock().clone(),

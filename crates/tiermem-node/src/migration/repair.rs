@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tiermem_control::{ClusterMap, NodeState, ReplicaMove};
+use tiermem_placement::planner::Topology;
 use tiermem_placement::space::{Pressure, count_local_bytes, plan_relief};
 use tiermem_placement::{Job, PACK_BYTES, Purpose, Scope};
 use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
@@ -14,6 +16,7 @@ use tokio::time::Instant;
 use super::attempt::Remainder;
 use super::engine::{Engine, STEP_GROUP_COUNT, TICK, View};
 use crate::holder::list_data_shards;
+use crate::raft_host::ShardSnapshot;
 
 const CONCURRENCY: usize = 3;
 /// A repair pass runs the jobs that it has collected when they reach one of these limits.
@@ -34,6 +37,35 @@ pub(super) fn get_last_segment(node: NodeId) -> FileId {
 }
 
 impl Engine {
+    /// Completes `topology` with the nodes that have left the shard or are about to.
+    pub(super) fn add_departures(
+        &self,
+        topology: &mut Topology,
+        map: &ClusterMap,
+        snapshot: &ShardSnapshot,
+    ) {
+        let (members, lost_nodes) =
+            (&snapshot.applied.membership.members, self.node.cluster.get_lost_nodes());
+        // A node that has left the shard serves its copies until it is down or lost.
+        let others = map.nodes.iter().filter(|(id, record)| {
+            matches!(record.state, NodeState::Up | NodeState::Draining)
+                && !members.contains_key(id)
+                && !lost_nodes.contains_key(id)
+        });
+        topology.draining.extend(others.map(|(id, _)| *id));
+        let moves = map.shards.get(&self.shard.id).into_iter().flat_map(|shard| &shard.moves);
+        for &ReplicaMove { source, target } in moves {
+            topology.successors.insert(source, target);
+            // The copies of a draining member are safe, so they can wait for its successor.
+            let is_waiting = members.contains_key(&source)
+                && map.is_up(target)
+                && !topology.eligible.contains(&target);
+            if is_waiting && topology.draining.remove(&source) {
+                topology.retained.insert(source);
+            }
+        }
+    }
+
     /// Lists the files whose copies must be replaced. It reads one row for each sound node.
     fn list_unsound_files(&self, view: &View) -> Result<BTreeMap<FileId, FileRecord>> {
         let (mut files, mut after) = (BTreeMap::new(), None);

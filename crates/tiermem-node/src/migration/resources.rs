@@ -12,6 +12,7 @@ use crate::node::Node;
 struct Totals {
     completed_count: u64,
     abandoned_count: u64,
+    relocated_bytes: u64,
     flow_bytes: BTreeMap<(Tier, Tier), u64>,
 }
 
@@ -34,6 +35,7 @@ impl Counters {
             completed: totals.completed_count,
             abandoned: totals.abandoned_count,
             flows: flows.collect(),
+            relocated_bytes: totals.relocated_bytes,
         }
     }
 
@@ -41,6 +43,10 @@ impl Counters {
         let mut totals = self.0.lock();
         totals.completed_count += completed_count as u64;
         totals.abandoned_count += abandoned_count as u64;
+    }
+
+    pub(super) fn record_relocation(&self, bytes: u64) {
+        self.0.lock().relocated_bytes += bytes;
     }
 
     pub(super) fn record_flow(&self, source: Tier, target: Tier, bytes: u32) {

@@ -1,6 +1,7 @@
 //! One replica within the event loop: its state machine and the callers that wait for it.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -61,6 +62,7 @@ impl HostedReplica {
         let shard = Arc::new(Shard {
             id,
             range: range.unwrap_or_default(),
+            request_count: Default::default(),
             inbox: node.inbox.clone(),
             index: node.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, None)),
@@ -86,7 +88,11 @@ impl HostedReplica {
     pub fn tick(&mut self, node: &Node, map: &ClusterMap) {
         self.tick_count += 1;
         self.replica.set_lost_nodes(node.cluster.get_lost_nodes());
-        self.replica.tick(map.shards.get(&self.shard.id).map_or(&[], |shard| &shard.replicas));
+        let desired_voters = map.shards.get(&self.shard.id).map_or(&[][..], |s| &s.replicas);
+        if node.is_stopping.load(Ordering::Relaxed) {
+            self.replica.resign(desired_voters);
+        }
+        self.replica.tick(desired_voters);
         let oldest_tick = self.tick_count.saturating_sub(MAX_WAIT_TICKS);
         while self.proposals.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
         while self.reads.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}

@@ -1,5 +1,6 @@
 //! The handle through which other tasks use a replica.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
@@ -41,6 +42,8 @@ pub(crate) struct ShardView {
 pub(crate) struct Shard {
     pub id: ShardId,
     pub range: KeyRange,
+    /// The linearizable reads and the proposals since this replica was opened.
+    pub request_count: AtomicU64,
     pub(super) inbox: Inbox,
     pub(super) index: Arc<dyn Index>,
     pub(super) view: RwLock<ShardView>,
@@ -85,6 +88,7 @@ impl Shard {
         if is_planted(Bug::UnconfirmedRead) {
             return Ok(self.take_snapshot());
         }
+        self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
         let _ = self.inbox.send(Input::Read(self.id, reply));
         receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))
@@ -104,6 +108,7 @@ impl Shard {
     }
 
     async fn propose_encoded(&self, data: Vec<u8>) -> Result<Outcome> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
         let _ = self.inbox.send(Input::Propose(self.id, data.into(), reply));
         receiver.await.unwrap_or_else(|_| {

@@ -88,7 +88,10 @@ impl NodeServer {
         let result = loop {
             let failure = tokio::select! {
                 failure = boot.tasks.wait_until_stopped() => failure,
-                () = &mut shutdown => None,
+                () = &mut shutdown => {
+                    boot.service.transfer_leaderships().await;
+                    None
+                }
                 result = &mut grpc => {
                     boot.close().await;
                     let result = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));

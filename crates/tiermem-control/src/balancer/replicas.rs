@@ -1,0 +1,146 @@
+//! Plans the moves of replicas: first for the zones, then for the balance.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiermem_proto::{NodeId, ShardId};
+
+use super::weight::{Distribution, Weight};
+use super::{Mobility, Round};
+use crate::assignment::MAX_ZONE_REPLICAS;
+use crate::map::REPLICA_COUNT;
+use crate::{ReplicaMove, ShardChange};
+
+/// Bounds the time of a round: it tries this many of the lightest nodes of each zone.
+const MAX_TARGETS_PER_ZONE: usize = 16;
+/// No move for the zones takes a node above this multiple of the mean size. The first node of a
+/// new zone would otherwise get a replica of every shard.
+const MAX_ZONE_OVERLOAD: f64 = 1.5;
+/// Moving a leader also empties its DRAM and moves more payloads, so it needs a higher gain.
+const LEADER_GAIN_FACTOR: f64 = 0.5;
+
+/// Shards that move together.
+struct Unit {
+    shards: Vec<ShardId>,
+    weight: Weight,
+    mobility: Mobility,
+    /// The replicas that would be in another zone if the zones were kept apart.
+    zone_excess: usize,
+    replicas: Vec<NodeId>,
+}
+
+struct Planner<'a> {
+    round: &'a Round<'a>,
+    distribution: Distribution,
+    /// The unfinished moves from or to each node.
+    move_counts: BTreeMap<NodeId, usize>,
+}
+
+pub(super) fn plan_moves(round: &Round<'_>) -> Vec<(ShardId, ShardChange)> {
+    let distribution = round.weigh_replicas();
+    let zones = round.map.list_up_nodes().map(|node| &round.map.nodes[&node].info.zone);
+    let zone_capacity = zones.collect::<BTreeSet<_>>().len() * MAX_ZONE_REPLICAS;
+    let unavoidable_excess = REPLICA_COUNT.saturating_sub(zone_capacity);
+    let (mut units, mut move_counts) = (Vec::new(), BTreeMap::new());
+    for shards in round.map.list_move_units() {
+        for ReplicaMove { source, target } in &round.map.shards[&shards[0]].moves {
+            [source, target].iter().for_each(|node| *move_counts.entry(**node).or_default() += 1);
+        }
+        let weight = shards.iter().filter_map(|id| distribution.shards.get(id).copied()).sum();
+        let mobility = shards.iter().map(|id| round.get_mobility(*id)).min();
+        if let Some(mobility) = mobility.filter(|mobility| *mobility > Mobility::Fixed) {
+            let replicas = round.map.shards[&shards[0]].replicas.clone();
+            let zone_excess = round.map.count_zone_excess(replicas.iter().copied());
+            let zone_excess = zone_excess.saturating_sub(unavoidable_excess);
+            units.push(Unit { shards, weight, mobility, zone_excess, replicas });
+        }
+    }
+    let mut planner = Planner { round, distribution, move_counts };
+    let mut changes = Vec::new();
+    for target in planner.list_targets() {
+        units.retain(|unit| unit.replicas.iter().any(|node| planner.can_leave(unit, *node)));
+        while let Some((index, source)) = planner.select_move(&units, target) {
+            let unit = units.swap_remove(index);
+            planner.distribution.move_weight(unit.weight, source, target);
+            for node in [source, target] {
+                *planner.move_counts.entry(node).or_default() += 1;
+            }
+            let change = ShardChange::StartMove(ReplicaMove { source, target });
+            changes.extend(unit.shards.iter().map(|id| (*id, change)));
+        }
+    }
+    changes
+}
+
+impl Planner<'_> {
+    fn can_start_move(&self, node: NodeId) -> bool {
+        self.round.is_available(node)
+            && self.move_counts.get(&node).copied().unwrap_or(0) < self.round.max_moves_per_node
+    }
+
+    /// Moving only from above the mean to below it takes each replica to its final node at once.
+    fn can_leave(&self, unit: &Unit, source: NodeId) -> bool {
+        let Distribution { nodes, mean, .. } = &self.distribution;
+        (unit.zone_excess > 0 || unit.weight.dot(nodes[&source] - *mean) > 0.0)
+            && self.can_start_move(source)
+    }
+
+    /// The lightest nodes first.
+    fn list_targets(&self) -> Vec<NodeId> {
+        let weights = &self.distribution.nodes;
+        let mut targets: Vec<NodeId> =
+            weights.keys().copied().filter(|node| self.can_start_move(*node)).collect();
+        targets.sort_by(|a, b| weights[a].get_total().total_cmp(&weights[b].get_total()));
+        let mut zone_counts = BTreeMap::<&str, usize>::new();
+        targets.retain(|node| {
+            let count = zone_counts.entry(&self.round.map.nodes[node].info.zone).or_default();
+            *count += 1;
+            *count <= MAX_TARGETS_PER_ZONE
+        });
+        targets
+    }
+
+    /// Returns the index of the best unit to move to `target`, and the node that it leaves.
+    fn select_move(&self, units: &[Unit], target: NodeId) -> Option<(usize, NodeId)> {
+        if !self.can_start_move(target) {
+            return None;
+        }
+        let mut best = None;
+        for (index, unit) in units.iter().enumerate() {
+            if unit.replicas.contains(&target) {
+                continue;
+            }
+            for &source in unit.replicas.iter().filter(|node| self.can_leave(unit, **node)) {
+                let rating = self.rate_move(unit, ReplicaMove { source, target });
+                if rating > best.map(|(rating, _)| rating) {
+                    best = rating.map(|rating| (rating, (index, source)));
+                }
+            }
+        }
+        best.map(|(_, selection)| selection)
+    }
+
+    /// Returns whether the move separates zones and its gain, or `None` if it must not happen.
+    fn rate_move(&self, unit: &Unit, change: ReplicaMove) -> Option<(bool, f64)> {
+        let (map, weight, excess) = (self.round.map, unit.weight, unit.zone_excess);
+        let Distribution { nodes, mean, .. } = &self.distribution;
+        let (source, target) = (nodes[&change.source], nodes[&change.target]);
+        let crosses_mean = weight.dot(source - *mean) > 0.0 && weight.dot(*mean - target) > 0.0;
+        let gain = unit.mobility.compute_gain(weight, source, target).filter(|_| crosses_mean);
+        let get_zone = |node: NodeId| &map.nodes[&node].info.zone;
+        if get_zone(change.source) != get_zone(change.target) && (gain.is_some() || excess > 0) {
+            let others = unit.replicas.iter().copied();
+            let replicas = others.filter(|node| *node != change.source).chain([change.target]);
+            let old_excess = map.count_zone_excess(unit.replicas.iter().copied());
+            match map.count_zone_excess(replicas).cmp(&old_excess) {
+                Ordering::Greater => return None,
+                Ordering::Less if (target + weight).0[0] <= MAX_ZONE_OVERLOAD => {
+                    return Some((true, source.get_total()));
+                }
+                _ => {}
+            }
+        }
+        let is_leader = unit.shards.iter().any(|id| map.shards[id].replicas[0] == change.source);
+        Some((false, gain? * if is_leader { LEADER_GAIN_FACTOR } else { 1.0 }))
+    }
+}

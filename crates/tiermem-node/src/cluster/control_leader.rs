@@ -1,0 +1,134 @@
+//! The loop of the control leader: failure detection, growth splits and balancing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_control::{
+    Balancer, BalancerOptions, Command, NodeInfo, NodeState, SHARDS_PER_NODE, ShardReport,
+};
+use tiermem_proto::{NodeId, ShardId};
+
+use super::heartbeat::compute_heartbeat_interval;
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A node that has missed more heartbeats takes no part in balancing.
+const MAX_MISSED_HEARTBEATS: u32 = 3;
+
+/// What the heartbeats have brought since the last round.
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    senders: Mutex<BTreeMap<NodeId, NodeInfo>>,
+    reports: Mutex<BTreeMap<ShardId, ShardReport>>,
+}
+
+impl FailureDetector {
+    pub(super) fn record_heartbeat(&self, from: NodeId, info: NodeInfo) {
+        self.senders.lock().insert(from, info);
+    }
+
+    pub fn record_reports(&self, reports: Vec<ShardReport>) {
+        self.reports.lock().extend(reports.into_iter().map(|report| (report.shard, report)));
+    }
+}
+
+/// The state of one period of leadership. It counts its own rounds instead of reading a clock, so a
+/// leader that was paused does not blame the other nodes.
+struct ControlLeader {
+    node: Arc<Node>,
+    balancer: Balancer,
+    now: Duration,
+    /// For each node, the time of its latest heartbeat, or of the first round that knew it.
+    contact_times: BTreeMap<NodeId, Duration>,
+}
+
+pub(super) async fn run(node: Arc<Node>) {
+    let mut state = None;
+    loop {
+        tokio::time::sleep(ROUND_INTERVAL).await;
+        let senders = std::mem::take(&mut *node.failure_detector.senders.lock());
+        let reports = std::mem::take(&mut *node.failure_detector.reports.lock());
+        let Ok(control) = node.get_led_shard(ShardId::CONTROL) else {
+            state = None;
+            continue;
+        };
+        let leader = state.get_or_insert_with(|| ControlLeader::new(node.clone()));
+        leader.now += ROUND_INTERVAL;
+        reports.into_values().for_each(|report| leader.balancer.record_report(report, leader.now));
+        if let Err(error) = leader.run_round(&control, senders).await {
+            tracing::debug!(%error, "cannot change the cluster map");
+        }
+    }
+}
+
+async fn propose_commands(
+    control: &Shard,
+    commands: impl IntoIterator<Item = Command>,
+) -> tiermem_proto::Result<()> {
+    for command in commands {
+        tracing::info!(?command, "changing the cluster map");
+        control.propose_control(&command).await?;
+    }
+    Ok(())
+}
+
+impl ControlLeader {
+    fn new(node: Arc<Node>) -> Self {
+        let config = &node.config.cluster;
+        let balancer = Balancer::new(BalancerOptions {
+            max_moves_per_node: config.max_moves_per_node,
+            balance_interval: config.balance_interval,
+        });
+        Self { node, balancer, now: Duration::ZERO, contact_times: BTreeMap::new() }
+    }
+
+    /// Each step plans on the map that the previous one has left.
+    async fn run_round(
+        &mut self,
+        control: &Shard,
+        senders: BTreeMap<NodeId, NodeInfo>,
+    ) -> tiermem_proto::Result<()> {
+        propose_commands(control, self.plan_registry_changes(senders)).await?;
+        propose_commands(control, self.node.get_map().plan_growth_splits(SHARDS_PER_NODE.into()))
+            .await?;
+        let max_silence = MAX_MISSED_HEARTBEATS * compute_heartbeat_interval(&self.node);
+        let contacts =
+            self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_silence);
+        let responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
+        let command = self.balancer.plan_command(&self.node.get_map(), &responsive_nodes, self.now);
+        propose_commands(control, command).await
+    }
+
+    /// Compares the map with the heartbeats of one round, the declarations and the configuration.
+    fn plan_registry_changes(&mut self, mut senders: BTreeMap<NodeId, NodeInfo>) -> Vec<Command> {
+        let node = &self.node;
+        let (map, lost) = (node.get_map(), node.cluster.get_lost_nodes());
+        let mut commands = Vec::new();
+        for (&id, record) in &map.nodes {
+            let contact_time = self.contact_times.entry(id).or_insert(self.now);
+            if let Some(&accept_data_loss) = lost.get(&id) {
+                if record.state != (NodeState::Lost { accept_data_loss }) {
+                    commands.push(Command::DeclareLost { node: id, accept_data_loss });
+                }
+            } else if let Some(info) = senders.remove(&id) {
+                *contact_time = self.now;
+                if record.state == NodeState::Down || info != record.info {
+                    commands.push(Command::Register(info));
+                }
+            } else if record.state == NodeState::Up
+                && self.now - *contact_time > node.config.cluster.failure_timeout
+            {
+                commands.push(Command::MarkDown(id));
+            }
+        }
+        let scale = node.config.policy.time_scale;
+        if scale != map.configured_time_scale {
+            let wall_time_us = node.get_unix_time_us();
+            commands.push(Command::SetTimeScale { wall_time_us, scale, is_configured: true });
+        }
+        commands
+    }
+}
