@@ -10,6 +10,7 @@ use tiermem_proto::{FileId, GroupKey, Location, NodeId, PackId, SegmentId, codec
 use tiermem_shard::{Command, PayloadRecord};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{Extent, Result, StorageError};
+use tokio::time::Instant;
 
 use super::{compute_hedge_delay, compute_transfer_timeout};
 use crate::node::Node;
@@ -17,6 +18,9 @@ use crate::peer::{MemberRequest, Response};
 
 const FOREGROUND_HEDGE_DELAY: Duration = Duration::from_millis(40);
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// A responsive holder almost always answers before the archive would, so a read from it is hedged
+/// to the archive only after this time; see `journal/recall.md`.
+const ARCHIVE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// Where one request goes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +35,8 @@ type Reads = BTreeMap<FileId, (Vec<usize>, Vec<Extent>)>;
 struct Progress {
     /// The copies that have not been tried, the best one last.
     untried: Vec<Location>,
+    /// The holder of the latest request.
+    holder: Option<NodeId>,
     result: Result<Bytes>,
 }
 
@@ -46,7 +52,11 @@ impl Node {
             .map(|(_, payload)| {
                 let mut untried = payload.locations.clone();
                 untried.sort_by_key(|location| std::cmp::Reverse(self.rank_location(location)));
-                Progress { untried, result: Err(StorageError::NotFound(String::new())) }
+                Progress {
+                    untried,
+                    holder: None,
+                    result: Err(StorageError::NotFound(String::new())),
+                }
             })
             .collect();
         let total_bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
@@ -54,14 +64,19 @@ impl Node {
             Priority::Foreground => compute_hedge_delay(FOREGROUND_HEDGE_DELAY, total_bytes),
             _ => compute_hedge_delay(BACKGROUND_HEDGE_DELAY, total_bytes),
         };
+        let archive_hedge_time =
+            Instant::now() + compute_hedge_delay(ARCHIVE_HEDGE_DELAY, total_bytes);
         let mut requests = FuturesUnordered::new();
         let mut to_request: Vec<usize> = (0..payloads.len()).collect();
         let mut missing_count = payloads.len();
         while missing_count > 0 {
             let mut sources: BTreeMap<Source, Reads> = BTreeMap::new();
             for index in to_request.drain(..) {
-                let Progress { untried, result: Err(_) } = &mut progress[index] else { continue };
-                let Some(Location { file, offset }) = untried.pop() else { continue };
+                let Progress { untried, holder, result: Err(_) } = &mut progress[index] else {
+                    continue;
+                };
+                let Some(location @ Location { file, offset }) = untried.pop() else { continue };
+                *holder = location.holder();
                 let source = match file {
                     FileId::Segment(segment) => Source::Holder(segment.node),
                     FileId::Pack(pack) => Source::Pack(pack),
@@ -79,8 +94,13 @@ impl Node {
                 Ok(Some(results)) => results,
                 Ok(None) => break,
                 Err(_) => {
-                    hedge_delay *= 2;
-                    to_request.extend(0..payloads.len());
+                    let is_stalled = Instant::now() >= archive_hedge_time;
+                    let is_hedged =
+                        |index: &usize| is_stalled || !self.prefers_holder(&progress[*index]);
+                    to_request.extend((0..payloads.len()).filter(is_hedged));
+                    if to_request.iter().any(|index| progress[*index].result.is_err()) {
+                        hedge_delay *= 2;
+                    }
                     continue;
                 }
             };
@@ -107,6 +127,12 @@ impl Node {
             }
         }
         progress.into_iter().map(|progress| progress.result).collect()
+    }
+
+    /// Whether the next copy is in the archive, and the holder that has the request is responsive.
+    fn prefers_holder(&self, progress: &Progress) -> bool {
+        progress.untried.last().is_some_and(|location| location.pack().is_some())
+            && progress.holder.is_some_and(|holder| self.get_peer_health(holder).is_responsive)
     }
 
     /// Lower is faster.
