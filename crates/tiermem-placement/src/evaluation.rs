@@ -262,6 +262,7 @@ pub(crate) fn build_schedule(
         observed_version: record.version,
         observed_access_time: access_time,
         observed_requirement: record.placement.requirement,
+        observed_move_count: record.placement.move_count,
         due_time,
         due_time_if_changed: due_time.min(recheck_time),
         history: history.encode(),

@@ -33,6 +33,20 @@ pub enum Command {
     Touch(Vec<Touch>),
     /// Stores decisions of the placement loop that move nothing.
     Schedule(Vec<Schedule>),
+    /// Charges the DRAM move budget of each group, before the leader promotes it.
+    RecordDramEntries {
+        /// The groups.
+        groups: Vec<GroupKey>,
+        /// The time of the promotion.
+        time: AgingTime,
+    },
+    /// Sets `Placement::has_dram_hold`.
+    SetDramHold {
+        /// The group.
+        group: GroupKey,
+        /// The new value.
+        is_held: bool,
+    },
     /// Opens an attempt with a new epoch, and fences earlier attempts on these groups. Absent
     /// groups are skipped. Yields [`Outcome::Began`].
     BeginMigration(Vec<GroupKey>),
@@ -211,6 +225,9 @@ pub struct Schedule {
     pub observed_access_time: AgingTime,
     /// The requirement on which the decision is based. If it has changed, the group stays due.
     pub observed_requirement: Requirement,
+    /// The `move_count` on which the decision is based. [`Command::Schedule`] has no effect if it
+    /// differs, because `history` would replace that of a later cutover.
+    pub observed_move_count: u32,
     /// The new due time if both observations still hold.
     pub due_time: AgingTime,
     /// The new due time otherwise, so that a concurrent commit or touch is never overlooked.

@@ -17,6 +17,7 @@
 mod command;
 mod commit;
 mod copies;
+mod dram_entries;
 mod expiry;
 mod files;
 mod garbage;
@@ -34,6 +35,7 @@ mod writer;
 
 pub use command::*;
 pub use copies::LOCAL_COPY_COUNT;
+pub use dram_entries::DramEntries;
 pub use files::is_pack_released;
 pub use record::*;
 pub use requirement::*;
@@ -89,9 +91,21 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         }
         Command::Schedule(schedules) => {
             for schedule in schedules {
-                writer.update_group(&schedule.group, |record| record.schedule(&schedule))?;
+                writer.update_group(&schedule.group, |record| {
+                    if schedule.observed_move_count == record.placement.move_count {
+                        record.schedule(&schedule);
+                    }
+                })?;
             }
             writer.advance_due_cursor()?;
+        }
+        Command::RecordDramEntries { groups, time } => {
+            for group in groups {
+                writer.update_group(&group, |r| r.placement.dram_entries.record_entry(time))?;
+            }
+        }
+        Command::SetDramHold { group, is_held } => {
+            writer.update_group(&group, |record| record.placement.has_dram_hold = is_held)?;
         }
         Command::CloseAttempts(epochs) => {
             for epoch in epochs {

@@ -14,6 +14,16 @@ use crate::{
 };
 
 impl Placement {
+    /// Whether an explicit move holds the group in DRAM.
+    pub fn is_held_in_dram(&self) -> bool {
+        self.has_dram_hold && self.hold_time.is_some() && self.tier == DurableTier::Nvme
+    }
+
+    /// Whether a new leader loads the group into DRAM without a touch.
+    pub(crate) fn needs_dram(&self) -> bool {
+        self.requirement.needs_dram() || self.is_held_in_dram()
+    }
+
     /// Applies a touch at `time`. An old `time` only lowers the due time.
     pub(crate) fn touch(&mut self, time: AgingTime, due_time: AgingTime) {
         self.last_access_time = self.last_access_time.max(time);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingTime, BootId, Epoch, KeyRange, Kind, Location, NodeId, PayloadId};
 
-use crate::{GroupOverrides, KindTargets, Requirement};
+use crate::{DramEntries, GroupOverrides, KindTargets, Requirement};
 
 /// The position of a payload in the version log of its group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -108,6 +108,10 @@ pub struct Placement {
     pub last_access_time: AgingTime,
     /// The time of the explicit move that holds `tier`. A later touch clears it.
     pub hold_time: Option<AgingTime>,
+    /// The hold, if there is one, is that of a move to DRAM.
+    pub has_dram_hold: bool,
+    /// The spent part of the DRAM move budget.
+    pub dram_entries: DramEntries,
     /// When the placement loop evaluates the group next; its key in the due-time index.
     pub due_time: AgingTime,
     /// The number of cutovers that changed `tier`.

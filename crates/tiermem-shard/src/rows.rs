@@ -70,7 +70,7 @@ impl GroupRecord {
         IndexEntries {
             due_time: self.placement.due_time,
             expiry_time: self.get_expiry_time(),
-            needs_dram: self.placement.requirement.needs_dram(),
+            needs_dram: self.placement.needs_dram(),
         }
     }
 }

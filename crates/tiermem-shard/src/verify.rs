@@ -229,7 +229,7 @@ fn verify_group_indexes(
     check_equal("the due-time index", stored, list_times(|record| record.placement.due_time))?;
     let stored = query::list_expired_groups(index, AgingTime::NEVER, usize::MAX)?;
     check_equal("the expiry index", stored, list_times(GroupRecord::get_expiry_time))?;
-    let in_dram = groups.iter().filter(|(_, record)| record.placement.requirement.needs_dram());
+    let in_dram = groups.iter().filter(|(_, record)| record.placement.needs_dram());
     let stored = query::list_dram_groups(index, None, usize::MAX)?;
     check_equal("the DRAM index", stored, in_dram.map(|(group, _)| group.clone()).collect())
 }

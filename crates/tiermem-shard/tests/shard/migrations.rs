@@ -21,6 +21,7 @@ fn build_schedule(shard: &Shard, group: &GroupKey) -> Schedule {
         observed_version: record.version,
         observed_access_time: record.placement.last_access_time,
         observed_requirement: Default::default(),
+        observed_move_count: 0,
         due_time: AgingTime(900),
         due_time_if_changed: AgingTime(300),
         history: "history".into(),

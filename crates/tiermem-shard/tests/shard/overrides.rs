@@ -143,6 +143,7 @@ fn late_retry_and_stale_schedule_do_not_undo_change() {
         observed_version: version,
         observed_access_time: AgingTime(100),
         observed_requirement: get_requirement(&shard, &group),
+        observed_move_count: 0,
         due_time: AgingTime::NEVER,
         due_time_if_changed: AgingTime::NEVER,
         history: Default::default(),

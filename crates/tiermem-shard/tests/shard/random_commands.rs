@@ -134,6 +134,7 @@ impl Simulation {
             group,
             observed_access_time: AgingTime(100),
             observed_requirement: Default::default(),
+            observed_move_count: 0,
             due_time: AgingTime::NEVER,
             due_time_if_changed: due_time,
             history: Default::default(),

@@ -315,6 +315,7 @@ fn build_relocation(attempt: &Attempt, step: Step) -> Relocate {
             observed_version: copy.version,
             observed_access_time: AgingTime(0),
             observed_requirement: Default::default(),
+            observed_move_count: 0,
             due_time: AgingTime::NEVER,
             due_time_if_changed: AgingTime::NEVER,
             history: Bytes::new(),
