@@ -29,8 +29,13 @@ impl Default for LatencyHistogram {
 impl LatencyHistogram {
     /// Adds one measurement.
     pub fn record_latency(&mut self, latency: Duration) {
+        self.record_latencies(latency, 1);
+    }
+
+    /// Adds `count` equal measurements.
+    pub fn record_latencies(&mut self, latency: Duration, count: u64) {
         let latency_us = latency.as_micros() as u64;
-        self.histogram.record(latency_us).expect("the histogram resizes automatically");
+        self.histogram.record_n(latency_us, count).expect("the histogram resizes automatically");
         self.max_us = self.max_us.max(latency_us);
     }
 

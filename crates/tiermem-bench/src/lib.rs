@@ -13,6 +13,7 @@ mod oscillation;
 mod payload;
 mod recall;
 mod replay;
+mod scale;
 mod schedule;
 mod tasks;
 mod turn;
@@ -32,6 +33,10 @@ pub enum Command {
     Turn(turn::TurnArguments),
     /// Measure the latency of recalls during a demotion wave
     Wave(wave::WaveArguments),
+    /// Run one load generator of a test of a large cluster
+    Scale(scale::ScaleArguments),
+    /// Add up the results of the generators of one `scale` run
+    ScaleMerge(scale::MergeArguments),
     /// Measure first reads by tier and size, and the archive requests of cold groups
     Recall(recall::RecallArguments),
     /// Count the moves of groups whose access periods straddle the placement thresholds
@@ -47,6 +52,8 @@ impl Command {
         match self {
             Self::Turn(arguments) => turn::run_benchmark(&arguments, output),
             Self::Wave(arguments) => wave::run_benchmark(&arguments, output),
+            Self::Scale(arguments) => scale::run_benchmark(&arguments, output),
+            Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),

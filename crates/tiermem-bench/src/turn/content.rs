@@ -65,6 +65,21 @@ impl GroupContent {
         })
     }
 
+    /// Verifies consecutive records that start with a commit, and returns their commits.
+    pub fn decode_records(&self, records: &[Bytes]) -> Result<Vec<u32>, WrongAnswer> {
+        let mut commits = Vec::with_capacity(records.len() / COMMIT_RECORD_COUNT);
+        for (tail_index, record) in records.iter().enumerate() {
+            let write = identify_payload(&self.trace, "trace record", Some(record))?;
+            let index = (tail_index % COMMIT_RECORD_COUNT) as u64;
+            commits.extend((index == 0).then_some(write.commit as u32));
+            let commit = commits[tail_index / COMMIT_RECORD_COUNT].into();
+            if write != (WriteId { commit, index }) {
+                return Err(WrongAnswer::RecordOrder { tail_index, write });
+            }
+        }
+        Ok(commits)
+    }
+
     /// Verifies every byte of `recall` and that it is one snapshot. Returns the commits of the
     /// trace tail, oldest first.
     pub fn decode_recall(
@@ -75,18 +90,8 @@ impl GroupContent {
         if recall.records.len() != TAIL_RECORD_COUNT {
             return Err(WrongAnswer::TailLength { record_count: recall.records.len() });
         }
-        let mut tail = [0; TAIL_COMMIT_COUNT];
-        for (tail_index, record) in recall.records.iter().enumerate() {
-            let write = identify_payload(&self.trace, "trace record", Some(record))?;
-            let commit = &mut tail[tail_index / COMMIT_RECORD_COUNT];
-            let index = (tail_index % COMMIT_RECORD_COUNT) as u64;
-            if index == 0 {
-                *commit = write.commit as u32;
-            }
-            if write != (WriteId { commit: (*commit).into(), index }) {
-                return Err(WrongAnswer::RecordOrder { tail_index, write });
-            }
-        }
+        let tail: [u32; TAIL_COMMIT_COUNT] =
+            self.decode_records(&recall.records)?.try_into().expect("the record count is checked");
         let state = identify_payload(&self.state, "state", recall.state.as_ref())?.commit;
         let vector_page =
             identify_payload(&self.vector_page, "vector page", recall.vector_page.as_ref())?.commit;

@@ -27,7 +27,7 @@ use report::TurnReport;
 use store::Store;
 pub(crate) use tiermem_store::TiermemStore;
 use usage::Usage;
-pub(crate) use workload::Workload;
+pub(crate) use workload::{Turn, Workload, ZIPF_EXPONENT};
 
 /// The options of `turn`.
 #[derive(Debug, clap::Args)]

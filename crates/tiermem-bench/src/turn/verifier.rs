@@ -93,6 +93,24 @@ impl GroupVerifier {
         positions.zip(tail).try_for_each(|(position, commit)| self.bind_position(position, commit))
     }
 
+    /// Checks a read of the whole trace, which consists of `commits`.
+    pub fn check_trace(
+        &mut self,
+        floor: Floor,
+        trace_length: u64,
+        commits: &[u32],
+    ) -> Result<(), WrongAnswer> {
+        if self.check_trace_length(trace_length, floor.0)? != commits.len() {
+            return Err(WrongAnswer::Missing { object: "start of the trace" });
+        }
+        (0..).zip(commits).try_for_each(|(position, commit)| self.bind_position(position, *commit))
+    }
+
+    /// The number of acknowledged blobs. Each selector below it names another one.
+    pub fn count_blobs(&self) -> usize {
+        self.blob_numbers.len()
+    }
+
     /// Numbers a commit that is sent after this call.
     pub fn begin_commit(&mut self) -> PendingCommit {
         let commit = self.position_by_commit.len() as u32;
@@ -238,6 +256,18 @@ mod tests {
             let result = verifier.check_recall(verifier.get_floor(), trace_length, tail);
             assert_eq!(result, Err(expected), "case: {case_name}");
         }
+    }
+
+    #[test]
+    fn whole_trace_must_hold_every_acknowledged_commit() {
+        let mut verifier = GroupVerifier::new();
+        let pending = verifier.begin_commit();
+        verifier.acknowledge_commit(pending, 12, false).unwrap();
+        let floor = verifier.get_floor();
+        assert_eq!(verifier.check_trace(floor, 12, &[0, 1, 2, 3, 4, 5]), Ok(()));
+        assert!(verifier.check_trace(floor, 12, &[1, 2, 3, 4, 5]).is_err());
+        assert!(verifier.check_trace(floor, 12, &[1, 0, 2, 3, 4, 5]).is_err());
+        assert!(verifier.check_trace(floor, 10, &[0, 1, 2, 3, 4]).is_err());
     }
 
     #[test]

@@ -14,7 +14,8 @@ use super::verifier::{GroupVerifier, WrongAnswer};
 use crate::failures::FailureLog;
 use crate::tasks::run_concurrently;
 
-const ZIPF_EXPONENT: f64 = 0.9;
+/// The skew of the popularity of groups.
+pub const ZIPF_EXPONENT: f64 = 0.9;
 const BLOB_READ_PROBABILITY: f64 = 0.05;
 const BLOB_WRITE_PROBABILITY: f64 = 0.02;
 const UNTIMED_CONCURRENCY: usize = 64;
@@ -26,6 +27,17 @@ pub struct Turn {
     /// Selects the blob to recall.
     blob_selector: Option<u32>,
     adds_blob: bool,
+}
+
+impl Turn {
+    /// Draws a turn of the given group.
+    pub fn draw(group_index: usize, rng: &mut impl Rng) -> Self {
+        Self {
+            group_index,
+            blob_selector: rng.random_bool(BLOB_READ_PROBABILITY).then(|| rng.random()),
+            adds_blob: rng.random_bool(BLOB_WRITE_PROBABILITY),
+        }
+    }
 }
 
 /// The timestamps of a successful turn. They exclude payload generation and verification.
@@ -93,6 +105,30 @@ impl<S: Store> Workload<S> {
         .await
     }
 
+    /// Reads the whole trace and every blob of each group, which verifies all acknowledged commits.
+    pub async fn verify_histories(self: &Arc<Self>) -> Result<()> {
+        self.visit_groups(|workload, group_index| async move {
+            let result = workload.verify_history(group_index).await;
+            result.with_context(|| format!("the final read of group {group_index} failed"))
+        })
+        .await
+    }
+
+    async fn verify_history(&self, group_index: usize) -> Result<()> {
+        let Group { content, verifier } = &self.groups[group_index];
+        let floor = verifier.lock().get_floor();
+        let recall = self.store.recall(group_index, u32::MAX as usize, None).await?;
+        let verdict = content
+            .decode_records(&recall.records)
+            .and_then(|commits| verifier.lock().check_trace(floor, recall.trace_length, &commits));
+        self.record_verdict(group_index, verdict);
+        let blob_count = verifier.lock().count_blobs();
+        for selector in 0..blob_count as u32 {
+            self.execute_recall(group_index, Some(selector)).await?;
+        }
+        Ok(())
+    }
+
     /// Removes all groups from the store.
     pub async fn delete_groups(self: &Arc<Self>) -> Result<()> {
         self.visit_groups(|workload, index| async move { workload.store.delete_group(index).await })
@@ -114,11 +150,7 @@ impl<S: Store> Workload<S> {
 
     /// Draws the next turn.
     pub fn draw_turn(&self, rng: &mut impl Rng) -> Turn {
-        Turn {
-            group_index: rng.sample(self.group_ranks) as usize - 1,
-            blob_selector: rng.random_bool(BLOB_READ_PROBABILITY).then(|| rng.random()),
-            adds_blob: rng.random_bool(BLOB_WRITE_PROBABILITY),
-        }
+        Turn::draw(rng.sample(self.group_ranks) as usize - 1, rng)
     }
 
     /// Executes a recall and then a commit. Returns `None` after it has counted an error.

@@ -3,7 +3,7 @@
 //! The servers run the default policy on a stopped aging clock. One step of the clock takes the
 //! cohort past the upload delay, so that it is uploaded and loses two of its three local copies.
 
-mod dataset;
+pub(crate) mod dataset;
 mod monitor;
 mod plan;
 mod report;
