@@ -1,5 +1,6 @@
 """Fixtures that run a real cluster from the binary that `TIERMEM_BINARY` names."""
 
+import os
 import uuid
 from collections.abc import Iterator
 
@@ -7,6 +8,11 @@ import pytest
 from cluster import Cluster, run_cluster
 
 import tiermem
+
+# The frameworks send no traces, also from the processes that tests start.
+os.environ["OPENAI_AGENTS_DISABLE_TRACING"] = "true"
+for prefix in ("LANGSMITH", "LANGCHAIN"):
+    os.environ[f"{prefix}_TRACING"] = os.environ[f"{prefix}_TRACING_V2"] = "false"
 
 
 @pytest.fixture(scope="session")

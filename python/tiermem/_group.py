@@ -9,7 +9,7 @@ from . import _arguments as arguments
 from . import _native, _overrides
 from ._errors import NotFoundError
 from ._operation import (
-    FileCall,
+    MethodCall,
     Operation,
     make_async,
     make_blocking,
@@ -153,7 +153,7 @@ def _feed_uploads(uploads: list[tuple[_native.Upload, Readable]]) -> Operation[N
     """Copy the files into a running commit, until they or the commit end."""
     for upload, file in uploads:
         while True:
-            result = yield FileCall(file.read, _UPLOAD_CHUNK_BYTES)
+            result = yield MethodCall(file.read, _UPLOAD_CHUNK_BYTES)
             chunk = arguments.convert_bytes("the result of read() of a put", result)
             if not (yield from run_call(upload.send_chunk(chunk))):
                 return
@@ -238,7 +238,7 @@ def download(
         while chunk := (yield from chunks.read_chunk(-1)):
             # An unbuffered file may accept only a part of the chunk.
             while chunk:
-                written = yield FileCall(file.write, chunk)
+                written = yield MethodCall(file.write, chunk)
                 chunk = chunk[written:] if type(written) is int else b""
     finally:
         chunks.close()

@@ -1,7 +1,8 @@
 """Runs one definition of an operation either blocking or on an event loop.
 
-An operation is a generator. It yields native calls and file calls, is resumed with their results,
-and returns the result of the operation. If a step fails, the generator is closed.
+An operation is a generator. It yields native calls and method calls, is resumed with their results,
+and returns the result of the operation. The `ConflictError` of a native call is raised inside the
+generator, which may retry. If a step fails in any other way, the generator is closed.
 """
 
 from __future__ import annotations
@@ -11,23 +12,24 @@ import functools
 import inspect
 import itertools
 import weakref
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator, Sequence
 from typing import Any, NamedTuple, ParamSpec, TypeAlias, TypeVar
 
 from . import _native
+from ._errors import ConflictError
 
 _Result = TypeVar("_Result")
 _Parameters = ParamSpec("_Parameters")
 
 
-class FileCall(NamedTuple):
-    """A call of the `read` or `write` method of a file of the user."""
+class MethodCall(NamedTuple):
+    """A call of a method of the user, such as `read` of a file. It may block."""
 
     method: Callable[[Any], Any]
     argument: object
 
 
-Operation: TypeAlias = Generator["_native.Call[Any] | FileCall", Any, _Result]
+Operation: TypeAlias = Generator["_native.Call[Any] | MethodCall", Any, _Result]
 
 
 def run_call(call: _native.Call[_Result]) -> Operation[_Result]:
@@ -36,17 +38,43 @@ def run_call(call: _native.Call[_Result]) -> Operation[_Result]:
     return result
 
 
+def run_concurrently(operations: Sequence[Operation[_Result]]) -> Operation[list[_Result]]:
+    """Start the first call of each operation at once, then finish the operations in order.
+
+    Each operation must begin with a native call, and none may handle a `ConflictError`.
+    """
+    first_steps = [next(operation) for operation in operations]
+    for step in first_steps:
+        assert not isinstance(step, MethodCall), f"the first step is {step!r}, not a native call"
+        step.start()
+    results = []
+    for operation, step in zip(operations, first_steps, strict=True):
+        try:
+            while True:
+                step = operation.send((yield step))
+        except StopIteration as stop:
+            results.append(stop.value)
+    return results
+
+
+def _resume_operation(operation: Operation[Any], result: object) -> _native.Call[Any] | MethodCall:
+    return operation.throw(result) if isinstance(result, ConflictError) else operation.send(result)
+
+
 def run_blocking(operation: Operation[_Result]) -> _Result:
     result: Any = None
     try:
         while True:
             try:
-                step = operation.send(result)
+                step = _resume_operation(operation, result)
             except StopIteration as stop:
                 value: _Result = stop.value
                 return value
-            if not isinstance(step, FileCall):
-                result = step.wait()
+            if not isinstance(step, MethodCall):
+                try:
+                    result = step.wait()
+                except ConflictError as error:
+                    result = error
             elif inspect.iscoroutinefunction(step.method):
                 raise TypeError(f"{step.method!r} is a coroutine function; use AsyncClient")
             else:
@@ -60,12 +88,15 @@ async def run_async(operation: Operation[_Result]) -> _Result:
     try:
         while True:
             try:
-                step = operation.send(result)
+                step = _resume_operation(operation, result)
             except StopIteration as stop:
                 value: _Result = stop.value
                 return value
-            if not isinstance(step, FileCall):
-                result = await _await_call(step)
+            if not isinstance(step, MethodCall):
+                try:
+                    result = await _await_call(step)
+                except ConflictError as error:
+                    result = error
             elif inspect.iscoroutinefunction(step.method):
                 result = await step.method(step.argument)
             else:

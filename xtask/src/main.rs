@@ -6,7 +6,10 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
-/// Development tasks. They need Python 3.10 or newer, and install their Python tools in
+/// The extras of the Python package that the tests and the linters need.
+const DEVELOPMENT_EXTRAS: [&str; 3] = ["dev", "langgraph", "openai-agents"];
+
+/// Development tasks. They need Python 3.11 or newer, and install their Python tools in
 /// python/.venv.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -21,6 +24,12 @@ enum Task {
     },
     /// Run rustfmt, clippy, ruff and mypy without changing any source file.
     Lint,
+    /// Compare the LangGraph checkpointer with the PostgreSQL saver; see docs/frameworks.md.
+    BenchLanggraph {
+        /// Passed to python/benchmarks/langgraph_savers.py.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        script_arguments: Vec<String>,
+    },
 }
 
 fn main() -> Result<()> {
@@ -34,22 +43,39 @@ fn main() -> Result<()> {
             lint_rust()?;
             lint_python()
         }
+        Task::BenchLanggraph { script_arguments } => bench_langgraph(&script_arguments),
     }
 }
 
 fn test_python(pytest_arguments: &[String]) -> Result<()> {
-    create_virtual_environment()?;
     // The development profile shares its artifacts with the Rust tests.
-    run_command(
-        create_python_command("pip")
-            .args(["install", "--quiet", ".[dev]"])
-            .env("MATURIN_PEP517_ARGS", "--profile dev"),
-    )?;
+    install_package(&DEVELOPMENT_EXTRAS, "dev")?;
     // Unlike `python -m pytest`, the script imports the installed package and not its source.
     run_command(
         create_python_command("pytest")
             .args(pytest_arguments)
             .env("TIERMEM_BINARY", build_binary()?),
+    )
+}
+
+fn bench_langgraph(script_arguments: &[String]) -> Result<()> {
+    install_package(&["benchmark", "langgraph"], "release")?;
+    run_command(create_cargo_command().args(["build", "--release", "--bin", "tiermem"]))?;
+    run_command(
+        create_cargo_command()
+            .args(["run", "--release", "--bin", "tiermem-bench", "--", "exec", "--"])
+            .args(["python/.venv/bin/python", "python/benchmarks/langgraph_savers.py"])
+            .args(script_arguments),
+    )
+}
+
+/// Builds the Python package with the Cargo profile `profile`, and installs it with `extras`.
+fn install_package(extras: &[&str], profile: &str) -> Result<()> {
+    create_virtual_environment()?;
+    run_command(
+        create_python_command("pip")
+            .args(["install", "--quiet", &format!(".[{}]", extras.join(","))])
+            .env("MATURIN_PEP517_ARGS", format!("--profile {profile}")),
     )
 }
 
@@ -67,7 +93,7 @@ fn lint_python() -> Result<()> {
     let whole_repository = ["--config", "pyproject.toml", ".."];
     run_command(create_python_command("ruff").arg("check").args(whole_repository))?;
     run_command(create_python_command("ruff").args(["format", "--check"]).args(whole_repository))?;
-    run_command(create_python_command("mypy").arg("tiermem"))
+    run_command(create_python_command("mypy").args(["tiermem", "../examples"]))
 }
 
 /// Builds `tiermem` and returns the path that Cargo reports for it.
@@ -85,16 +111,20 @@ fn build_binary() -> Result<PathBuf> {
         .context("cargo build reported no executable")
 }
 
-/// Reads the `dev` extra of the Python package.
+/// Reads the requirements of [`DEVELOPMENT_EXTRAS`].
 fn read_development_requirements() -> Result<Vec<String>> {
     let path = get_python_directory().join("pyproject.toml");
     let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
     let manifest: toml::Value = toml::from_str(&text)?;
-    let requirements = ["project", "optional-dependencies", "dev"]
-        .into_iter()
-        .try_fold(&manifest, |table, key| table.get(key))
-        .with_context(|| format!("{path:?} has no project.optional-dependencies.dev"))?;
-    Ok(requirements.clone().try_into()?)
+    let mut requirements = Vec::new();
+    for extra in DEVELOPMENT_EXTRAS {
+        let list = ["project", "optional-dependencies", extra]
+            .into_iter()
+            .try_fold(&manifest, |table, key| table.get(key))
+            .with_context(|| format!("{path:?} has no project.optional-dependencies.{extra}"))?;
+        requirements.extend(list.clone().try_into::<Vec<String>>()?);
+    }
+    Ok(requirements)
 }
 
 fn create_virtual_environment() -> Result<()> {
@@ -103,7 +133,7 @@ fn create_virtual_environment() -> Result<()> {
         return Ok(());
     }
     run_command(Command::new("python3").args(["-m", "venv"]).arg(directory))
-        .context("Python 3.10 or newer is needed, with its venv module (Debian: python3-venv)")
+        .context("Python 3.11 or newer is needed, with its venv module (Debian: python3-venv)")
 }
 
 fn get_repository_root() -> &'static Path {

@@ -43,6 +43,8 @@ pub enum Command {
     Oscillation(oscillation::OscillationArguments),
     /// Replay and verify an operation trace
     Replay(replay::ReplayArguments),
+    /// Run a program beside a cluster and a PostgreSQL primary with two synchronous standbys
+    Exec(turn::ExecArguments),
 }
 
 impl Command {
@@ -56,6 +58,7 @@ impl Command {
             Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
+            Self::Exec(arguments) => turn::run_program(&arguments),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),
         }
     }

@@ -22,6 +22,7 @@ use anyhow::{Result, ensure};
 use crate::cluster::{self, ClusterArguments, run_until_signal};
 use crate::host::Hardware;
 pub(crate) use generator::{Load, generate_load};
+pub use peers::exec::{ExecArguments, run_program};
 use peers::{Comparison, PeerArguments};
 use report::TurnReport;
 use store::Store;

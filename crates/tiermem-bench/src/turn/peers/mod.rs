@@ -4,6 +4,7 @@
 //! - No process or data of a peer outlives its measurement.
 
 mod comparison;
+pub mod exec;
 mod installation;
 mod postgresql;
 mod processes;

@@ -15,7 +15,7 @@ use super::processes::{HOST, ServerSet, StopSignal, find_free_ports};
 use super::timeout_store::convert_commit_error;
 use crate::turn::store::{Commit, CommitError, Recall, Store};
 
-const USER: &str = "postgres";
+pub const USER: &str = "postgres";
 /// The default `max_connections`. A standby refuses a lower value than `initdb` recorded.
 const SPARE_CONNECTION_COUNT: usize = 100;
 
@@ -89,7 +89,7 @@ pub struct PostgresqlStore {
 }
 
 impl PostgresqlStore {
-    /// Starts the servers, waits until both standbys are synchronous, and creates the tables.
+    /// Starts the servers and creates the tables.
     pub async fn start(
         servers: &mut ServerSet,
         installation: &Installation,
@@ -97,14 +97,7 @@ impl PostgresqlStore {
     ) -> Result<Self> {
         let server_configs = start_servers(servers, installation, client_count.get()).await?;
         let primary = &server_configs[0];
-        let client = servers.wait_until_ready(async || {
-            let client = open_client(primary).await?;
-            let query = "SELECT FROM pg_stat_replication WHERE sync_state = 'sync'";
-            let standby_count = client.query(query, &[]).await?.len();
-            ensure!(standby_count == REPLICA_COUNT, "{standby_count} standbys are synchronous");
-            Ok(client)
-        });
-        client.await?.batch_execute(SCHEMA).await?;
+        open_client(primary).await?.batch_execute(SCHEMA).await?;
         let mut connections = Vec::new();
         for _ in 0..client_count.get() {
             let client = open_client(primary).await?;
@@ -150,8 +143,9 @@ impl PostgresqlStore {
     }
 }
 
-/// Returns the client configuration of each server, the primary first.
-async fn start_servers(
+/// Waits until both standbys are synchronous. Returns the client configuration of each server, the
+/// primary first.
+pub async fn start_servers(
     servers: &mut ServerSet,
     installation: &Installation,
     client_count: usize,
@@ -182,6 +176,14 @@ async fn start_servers(
         servers.wait_until_ready(async || open_client(&config).await).await?;
         server_configs.push(config);
     }
+    let readiness = servers.wait_until_ready(async || {
+        let client = open_client(&server_configs[0]).await?;
+        let query = "SELECT FROM pg_stat_replication WHERE sync_state = 'sync'";
+        let standby_count = client.query(query, &[]).await?.len();
+        ensure!(standby_count == REPLICA_COUNT, "{standby_count} standbys are synchronous");
+        Ok(())
+    });
+    readiness.await?;
     Ok(server_configs)
 }
 

@@ -1,0 +1,62 @@
+"""Remembers the last checkpoint that was read or written in each checkpoint namespace.
+
+An entry only saves work. Reads always fetch the record, logs are immutable, and a commit that
+relies on an entry is conditional on its version.
+"""
+
+from __future__ import annotations
+
+import threading
+from collections import OrderedDict
+from typing import NamedTuple
+
+from ._layout import Record
+from ._lists import Log
+
+_OVERHEAD_BYTES_PER_CHANNEL = 1024
+_OVERHEAD_BYTES_PER_ITEM = 300
+
+
+class Head(NamedTuple):
+    """A record and, by ID, the logs to which it refers."""
+
+    record: Record
+    logs: dict[str, Log]
+
+    def estimate_bytes(self) -> int:
+        # An item is held twice: serialized and as its fingerprint.
+        return (len(self.record.channels) + 1) * _OVERHEAD_BYTES_PER_CHANNEL + sum(
+            2 * log.byte_count + _OVERHEAD_BYTES_PER_ITEM * len(log.items)
+            for log in self.logs.values()
+        )
+
+
+class HeadCache:
+    """Evicts the least recently stored heads above `capacity_bytes`, but never the newest one."""
+
+    def __init__(self, capacity_bytes: int) -> None:
+        self._capacity_bytes = capacity_bytes
+        self._byte_count = 0
+        self._heads: OrderedDict[tuple[str, str], Head] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def get_head(self, thread_id: str, checkpoint_ns: str) -> Head | None:
+        return self._heads.get((thread_id, checkpoint_ns))
+
+    def set_head(self, thread_id: str, head: Head) -> None:
+        key = (thread_id, head.record.checkpoint_ns)
+        with self._lock:
+            self._remove_head(key)
+            self._heads[key] = head
+            self._byte_count += head.estimate_bytes()
+            while self._byte_count > self._capacity_bytes and len(self._heads) > 1:
+                self._remove_head(next(iter(self._heads)))
+
+    def remove_thread(self, thread_id: str) -> None:
+        with self._lock:
+            for key in [key for key in self._heads if key[0] == thread_id]:
+                self._remove_head(key)
+
+    def _remove_head(self, key: tuple[str, str]) -> None:
+        if head := self._heads.pop(key, None):
+            self._byte_count -= head.estimate_bytes()

@@ -1,0 +1,194 @@
+"""The objects of one thread, which is one group.
+
+    c/SCOPE/CHECKPOINT_ID               the record of a checkpoint
+    w/SCOPE/CHECKPOINT_ID NUL DIGEST    the pending writes of one call
+    v/SCOPE/CHANNEL/CHECKPOINT_ID/ID    a channel value that is too large for the record
+    l/LOG_ID/INDEX                      the list items from INDEX that one checkpoint added
+
+SCOPE and CHANNEL are digests of the checkpoint namespace and the channel name. Invariants:
+- Everything that a stored record refers to exists. A commit that is conditional on the version of
+  a record may therefore refer to the same objects.
+- A value or a chunk of a log never changes, and a log is only ever deleted as a whole.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import secrets
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple, TypeAlias
+
+import ormsgpack
+from langgraph.checkpoint.base import writes_sort_key
+
+from .._adapter import add_format_version, strip_format_version
+from .._errors import InvalidArgumentError
+from .._types import Object, Put
+
+RECORDS, WRITES, VALUES, LOGS = "c/", "w/", "v/", "l/"
+RUN_KEY = "run"
+"""The metadata key of a record that holds the digest of its run ID."""
+
+Serialized: TypeAlias = tuple[str, bytes]
+"""The result of `SerializerProtocol.dumps_typed`."""
+
+
+def encode_fields(fields: object) -> bytes:
+    return add_format_version(ormsgpack.packb(fields))
+
+
+def decode_fields(stored: Object) -> Any:
+    return ormsgpack.unpackb(strip_format_version(stored))
+
+
+def compute_digest(text: str) -> str:
+    return hashlib.blake2b(text.encode(), digest_size=12).hexdigest() if text else ""
+
+
+def create_random_id() -> str:
+    return secrets.token_urlsafe(12)
+
+
+def format_prefix(kind: str, checkpoint_ns: str) -> str:
+    return f"{kind}{compute_digest(checkpoint_ns)}/"
+
+
+def format_record_name(checkpoint_ns: str, checkpoint_id: str) -> str:
+    if "\0" in checkpoint_id:
+        raise InvalidArgumentError(f"checkpoint_id is {checkpoint_id!r}, which contains NUL")
+    return format_prefix(RECORDS, checkpoint_ns) + checkpoint_id
+
+
+def parse_checkpoint_id(record_name: str) -> str:
+    return record_name.split("/", 2)[2]
+
+
+def format_writes_prefix(record_name: str) -> str:
+    return f"{WRITES}{record_name.removeprefix(RECORDS)}\0"
+
+
+def parse_record_name(writes_name: str) -> str:
+    """Return the name of the record to which the object `writes_name` belongs."""
+    return RECORDS + writes_name.removeprefix(WRITES).partition("\0")[0]
+
+
+def format_values_prefix(checkpoint_ns: str, channel: str) -> str:
+    return f"{format_prefix(VALUES, checkpoint_ns)}{compute_digest(channel)}/"
+
+
+def format_log_prefix(log_id: str) -> str:
+    return f"{LOGS}{log_id}/"
+
+
+def format_chunk_name(log_id: str, first_index: int) -> str:
+    return f"{format_log_prefix(log_id)}{first_index:010}"
+
+
+def parse_log_id(chunk_name: str) -> str:
+    return chunk_name.split("/")[1]
+
+
+class Channel(NamedTuple):
+    """The version of a channel and at most one location of its value.
+
+    Attributes:
+        runs: The start and end indexes of the slices of the log `log_id` that form the list.
+    """
+
+    version: str | int | float
+    inline: Serialized | None = None
+    value_name: str | None = None
+    log_id: str | None = None
+    runs: Sequence[Sequence[int]] = ()
+
+    def has_value(self) -> bool:
+        return bool(self.inline or self.value_name or self.log_id)
+
+    def list_indexes(self) -> list[int]:
+        return [index for start, end in self.runs for index in range(start, end)]
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """A checkpoint without its large values.
+
+    Attributes:
+        body: The checkpoint without `id`, `channel_values` and `channel_versions`.
+        delta_steps: For each delta channel, the count of supersteps since its snapshot.
+        object_version: The version of the stored object; 0 before the commit.
+    """
+
+    name: str
+    checkpoint_ns: str
+    parent_id: str | None
+    body: Serialized
+    metadata: Serialized
+    delta_steps: dict[str, int]
+    channels: dict[str, Channel]
+    run_digest: str
+    object_version: int = 0
+
+    @classmethod
+    def decode(cls, stored: Object) -> Record:
+        checkpoint_ns, parent_id, body, metadata, delta_steps, channels = decode_fields(stored)
+        return cls(
+            stored.name,
+            checkpoint_ns,
+            parent_id,
+            tuple(body),
+            tuple(metadata),
+            delta_steps,
+            {name: Channel(*fields) for name, fields in channels.items()},
+            stored.metadata.get(RUN_KEY, ""),
+            stored.version,
+        )
+
+    def encode(self) -> Put:
+        channels = {name: list(channel) for name, channel in self.channels.items()}
+        fields = [self.checkpoint_ns, self.parent_id, self.body, self.metadata, self.delta_steps]
+        metadata = {RUN_KEY: self.run_digest} if self.run_digest else None
+        return Put(encode_fields([*fields, channels]), metadata=metadata)
+
+    def get_parent_name(self) -> str | None:
+        return format_record_name(self.checkpoint_ns, self.parent_id) if self.parent_id else None
+
+    def has_value(self, channel: str) -> bool:
+        return channel in self.channels and self.channels[channel].has_value()
+
+
+class Write(NamedTuple):
+    """A pending write. A negative `write_index` marks a special one, such as an interrupt."""
+
+    task_path: str
+    task_id: str
+    write_index: int
+    channel: str
+    value: Serialized
+
+
+def encode_writes(record_name: str, writes: Sequence[Write]) -> dict[str, Put]:
+    """Return one object for all regular writes, and an overwritable one for each special write."""
+    batches = [[write] for write in writes if write.write_index < 0]
+    batches.append([write for write in writes if write.write_index >= 0])
+    puts = {}
+    for batch in filter(None, batches):
+        digest = compute_digest(repr([(write.task_id, write.write_index) for write in batch]))
+        data = encode_fields([list(write) for write in batch])
+        name = format_writes_prefix(record_name) + digest
+        puts[name] = Put(data, if_absent=batch[0].write_index >= 0)
+    return puts
+
+
+def decode_writes(objects: Iterable[Object]) -> dict[str, list[Write]]:
+    """Return the writes by record name in replay order. The first write to an index wins."""
+    writes_by_record: dict[str, dict[tuple[str, int], Write]] = {}
+    for stored in sorted(objects, key=lambda stored: stored.version):
+        writes = writes_by_record.setdefault(parse_record_name(stored.name), {})
+        for task_path, task_id, index, channel, value in decode_fields(stored):
+            write = Write(task_path, task_id, index, channel, tuple(value))
+            writes.setdefault((task_id, index), write)
+    return {
+        name: sorted(writes.values(), key=lambda write: writes_sort_key(*write[:3]))
+        for name, writes in writes_by_record.items()
+    }

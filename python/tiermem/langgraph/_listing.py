@@ -1,0 +1,102 @@
+"""Lists checkpoints lazily: thread by thread, and newest first within a thread."""
+
+from __future__ import annotations
+
+from collections import deque
+from contextlib import suppress
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import CheckpointTuple, get_checkpoint_id
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .. import _group
+from .._adapter import Namespace, read_ranges, select_prefix
+from .._operation import Operation
+from .._types import RangeRead
+from . import _layout as layout
+from ._layout import Record
+from ._reads import Reader, RecordChangedError
+
+_PAGE_LENGTH = 100
+
+
+class Listing:
+    """The position of one call of `list` or `alist`."""
+
+    def __init__(
+        self,
+        namespace: Namespace,
+        serde: SerializerProtocol,
+        config: RunnableConfig | None,
+        metadata_filter: dict[str, Any] | None,
+        before: RunnableConfig | None,
+        limit: int | None,
+    ) -> None:
+        fields = (config or {}).get("configurable", {})
+        self._namespace, self._serde = namespace, serde
+        self._checkpoint_ns: str | None = fields.get("checkpoint_ns")
+        self._checkpoint_id: str | None = fields.get("checkpoint_id")
+        self._before_id = get_checkpoint_id(before) if before else None
+        self._filter = metadata_filter or {}
+        self._remaining_count = limit
+        self._thread_ids = deque([str(fields["thread_id"])]) if "thread_id" in fields else None
+        self._reader: Reader | None = None
+        self._cursor: str | None = None
+        self._records: deque[Record] = deque()
+
+    def read_next(self) -> Operation[CheckpointTuple | None]:
+        """Return the next checkpoint, or `None` at the end."""
+        if self._thread_ids is None:
+            self._thread_ids = deque((yield from self._namespace.list_groups()))
+        while self._remaining_count is None or self._remaining_count > 0:
+            if self._reader and self._records:
+                if checkpoint := (yield from self._load(self._reader, self._records.popleft())):
+                    if self._remaining_count is not None:
+                        self._remaining_count -= 1
+                    return checkpoint
+            elif self._reader and self._cursor:
+                yield from self._read_page(self._reader)
+            elif self._thread_ids:
+                group = self._namespace.get_group(self._thread_ids.popleft())
+                self._reader = Reader(group, self._serde)
+                yield from self._read_page(self._reader)
+            else:
+                break
+        return None
+
+    def _read_page(self, reader: Reader) -> Operation[None]:
+        if self._checkpoint_ns is None:
+            _, (objects,) = yield from read_ranges(reader.group, [select_prefix(layout.RECORDS)])
+            objects.sort(key=lambda stored: layout.parse_checkpoint_id(stored.name), reverse=True)
+        else:
+            prefix = layout.format_prefix(layout.RECORDS, self._checkpoint_ns)
+            start = prefix + (self._checkpoint_id or "")
+            end_id = f"{self._checkpoint_id}\0" if self._checkpoint_id else self._before_id
+            end = prefix + end_id if end_id else ""
+            selection = RangeRead(
+                prefix, start, end, reverse=True, limit=_PAGE_LENGTH, cursor=self._cursor
+            )
+            (page,) = (yield from _group.read(reader.group, ranges=[selection])).ranges
+            objects, self._cursor = page.objects, page.next_cursor
+        self._records.extend(filter(self._is_selected, map(Record.decode, objects)))
+
+    def _is_selected(self, record: Record) -> bool:
+        checkpoint_id = layout.parse_checkpoint_id(record.name)
+        if self._checkpoint_id and checkpoint_id != self._checkpoint_id:
+            return False
+        if self._before_id and checkpoint_id >= self._before_id:
+            return False
+        metadata = self._serde.loads_typed(record.metadata) if self._filter else {}
+        return all(metadata.get(key) == value for key, value in self._filter.items())
+
+    def _load(self, reader: Reader, record: Record) -> Operation[CheckpointTuple | None]:
+        # The reader keeps only what `record` shares with the previous checkpoint.
+        used = {c.log_id or c.value_name for c in record.channels.values()}
+        reader.logs = {log_id: log for log_id, log in reader.logs.items() if log_id in used}
+        reader.values = {name: value for name, value in reader.values.items() if name in used}
+        with suppress(RecordChangedError):
+            return (yield from reader.load_checkpoint(record, may_have_writes=True))
+        checkpoint_id = layout.parse_checkpoint_id(record.name)
+        result = yield from reader.read_checkpoint(record.checkpoint_ns, checkpoint_id)
+        return result[1] if result else None

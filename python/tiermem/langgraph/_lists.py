@@ -1,0 +1,140 @@
+"""Stores a list as slices of an append-only log, so that a checkpoint adds only its new items.
+
+Items are matched by content and never by identity, because a node may change one in place.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeAlias
+
+import ormsgpack
+from langchain_core.messages import AIMessage, HumanMessage, SystemMessage, ToolMessage
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .._types import Object
+from ._layout import Serialized, create_random_id, decode_fields
+
+_Fingerprint: TypeAlias = bytes | Serialized
+
+_MAX_RUN_COUNT = 64
+_MESSAGE_TYPES = frozenset([AIMessage, HumanMessage, SystemMessage, ToolMessage])
+# With these options `packb` fails for every value that it would not represent exactly.
+_EXACT_TYPES_ONLY = (
+    ormsgpack.OPT_PASSTHROUGH_DATACLASS
+    | ormsgpack.OPT_PASSTHROUGH_DATETIME
+    | ormsgpack.OPT_PASSTHROUGH_ENUM
+    | ormsgpack.OPT_PASSTHROUGH_SUBCLASS
+    | ormsgpack.OPT_PASSTHROUGH_TUPLE
+    | ormsgpack.OPT_PASSTHROUGH_UUID
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Log:
+    """A prefix of a stored log. Only `fingerprints` changes: it gains entries by item index."""
+
+    log_id: str
+    items: Sequence[Serialized] = ()
+    byte_count: int = 0
+    fingerprints: dict[int, _Fingerprint] = field(default_factory=dict)
+
+    def add_items(self, items: Sequence[Serialized]) -> Log:
+        byte_count = self.byte_count + count_bytes(items)
+        return Log(self.log_id, [*self.items, *items], byte_count, self.fingerprints.copy())
+
+    def add_chunks(self, chunks: Iterable[Object]) -> Log:
+        return self.add_items([tuple(item) for chunk in chunks for item in decode_fields(chunk)])
+
+
+class EncodedList(NamedTuple):
+    """A list as `runs` of `log`, whose last items, `new_items`, are not stored yet."""
+
+    log: Log
+    runs: list[list[int]]
+    new_items: list[Serialized]
+
+
+def count_bytes(items: Iterable[Serialized]) -> int:
+    return sum(len(data) for _, data in items)
+
+
+def is_item_list(value: object) -> bool:
+    """Exclude lists of numbers, such as embeddings, whose items are too small to track."""
+    return type(value) is list and bool(value) and not isinstance(value[0], (int, float))
+
+
+def merge_indexes(indexes: Iterable[int]) -> list[list[int]]:
+    """Return the start and end of each run of consecutive indexes."""
+    runs: list[list[int]] = []
+    for index in indexes:
+        if runs and runs[-1][1] == index:
+            runs[-1][1] += 1
+        else:
+            runs.append([index, index + 1])
+    return runs
+
+
+def _compute_fingerprint(serde: SerializerProtocol, item: Any) -> _Fingerprint:
+    """Return a value that is equal only for equal items, if possible without the slower `serde`."""
+    if type(item) in _MESSAGE_TYPES:
+        fields = [type(item).__name__, item.__dict__, item.__pydantic_extra__]
+    else:
+        fields = [item]
+    try:
+        return ormsgpack.packb(fields, option=_EXACT_TYPES_ONLY)
+    except ormsgpack.MsgpackEncodeError:
+        return serde.dumps_typed(item)
+
+
+def decode_list(serde: SerializerProtocol, log: Log, indexes: Sequence[int]) -> list[Any]:
+    return [serde.loads_typed(log.items[index]) for index in indexes]
+
+
+def add_fingerprints(
+    serde: SerializerProtocol, log: Log, indexes: Sequence[int], items: Sequence[Any]
+) -> None:
+    """Record the fingerprints of the result of `decode_list` before a node can change it."""
+    for index, item in zip(indexes, items, strict=True):
+        if index not in log.fingerprints:
+            log.fingerprints[index] = _compute_fingerprint(serde, item)
+
+
+def encode_list(
+    serde: SerializerProtocol, items: Sequence[Any], log: Log | None, old_indexes: Sequence[int]
+) -> EncodedList:
+    """Encode `items`, reusing those of the previous list, which are at `old_indexes` of `log`.
+
+    A new log starts when less than half of the old one is in use or the runs become too many, so
+    the cost of a read stays proportional to the list.
+    """
+    log = log or Log(create_random_id())
+    old_fingerprints = [log.fingerprints.get(index) for index in old_indexes]
+    old_positions: dict[_Fingerprint | None, int] | None = None
+    position = 0
+    indexes: list[int] = []
+    new_items: list[Serialized] = []
+    new_fingerprints: dict[int, _Fingerprint] = {}
+    for item in items:
+        fingerprint = _compute_fingerprint(serde, item)
+        if position < len(old_indexes) and old_fingerprints[position] != fingerprint:
+            if old_positions is None:
+                old_positions = {old: i for i, old in reversed(list(enumerate(old_fingerprints)))}
+            position = max(position, old_positions.get(fingerprint, 0))
+        if position < len(old_indexes) and old_fingerprints[position] == fingerprint:
+            indexes.append(old_indexes[position])
+            position += 1
+        else:
+            indexes.append(len(log.items) + len(new_items))
+            new_fingerprints[indexes[-1]] = fingerprint
+            new_items.append(serde.dumps_typed(item))
+    log = log.add_items(new_items)
+    log.fingerprints.update(new_fingerprints)
+    runs = merge_indexes(indexes)
+    used_items = [log.items[index] for index in indexes]
+    if len(runs) <= _MAX_RUN_COUNT and 2 * count_bytes(used_items) >= log.byte_count:
+        return EncodedList(log, runs, new_items)
+    new_log = Log(create_random_id()).add_items(used_items)
+    new_log.fingerprints.update(enumerate(log.fingerprints[index] for index in indexes))
+    return EncodedList(new_log, [[0, len(indexes)]], used_items)

@@ -1,0 +1,238 @@
+"""Reads checkpoints and delta-channel histories.
+
+A read that takes several calls checks in each that its record is unchanged, and otherwise restarts.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import Checkpoint, CheckpointTuple, DeltaChannelHistory, PendingWrite
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .. import _group
+from .._adapter import MAX_COUNT, select_prefix
+from .._errors import TiermemError
+from .._group import GroupBase
+from .._operation import Operation
+from .._types import Object, ObjectRead, RangePage, RangeRead, Snapshot
+from . import _layout as layout
+from ._layout import Channel, Record, Write
+from ._lists import Log, decode_list
+
+_DEFAULT_HISTORY_STEPS = 1000
+_WRITE_OBJECTS_PER_STEP = 4
+
+
+class RecordChangedError(Exception):
+    """The record was deleted or rewritten between two calls of one read."""
+
+
+def create_config(thread_id: str, checkpoint_ns: str, checkpoint_id: str) -> RunnableConfig:
+    fields = {"thread_id": thread_id, "checkpoint_ns": checkpoint_ns}
+    return {"configurable": {**fields, "checkpoint_id": checkpoint_id}}
+
+
+@dataclass
+class Reader:
+    """Reads from one thread, and keeps the immutable logs and values that it has fetched."""
+
+    group: GroupBase
+    serde: SerializerProtocol
+    logs: dict[str, Log] = field(default_factory=dict)
+    values: dict[str, Object] = field(default_factory=dict)
+
+    def read_checkpoint(
+        self, checkpoint_ns: str, checkpoint_id: str | None
+    ) -> Operation[tuple[Record, CheckpointTuple] | None]:
+        """Read one checkpoint, by default the latest. A second call fetches what it refers to."""
+        while True:
+            records, writes = _select_ancestors(checkpoint_ns, checkpoint_id, 1)
+            ranges = [records, replace(writes, limit=1, metadata_only=True)]
+            snapshot = yield from _group.read(self.group, ranges=ranges)
+            record = _decode_first_record(snapshot.ranges[0], checkpoint_id)
+            if record is None:
+                return None
+            writes_prefix = layout.format_writes_prefix(record.name)
+            may_have_writes = any(item.name > writes_prefix for item in snapshot.ranges[1].objects)
+            try:
+                return record, (yield from self.load_checkpoint(record, may_have_writes))
+            except RecordChangedError:
+                continue
+
+    def load_checkpoint(self, record: Record, may_have_writes: bool) -> Operation[CheckpointTuple]:
+        """Fetch the values and the pending writes of `record`. Raises `RecordChangedError`."""
+        ranges = [select_prefix(layout.format_writes_prefix(record.name))] * may_have_writes
+        pages = yield from self._fetch_values(record, record.channels.values(), ranges)
+        writes = layout.decode_writes(pages[0] if pages else []).get(record.name, [])
+        checkpoint: Checkpoint = self.serde.loads_typed(record.body)
+        checkpoint["id"] = layout.parse_checkpoint_id(record.name)
+        checkpoint["channel_versions"] = {n: c.version for n, c in record.channels.items()}
+        checkpoint["channel_values"] = {
+            name: self._decode_value(channel)
+            for name, channel in record.channels.items()
+            if channel.has_value()
+        }
+        address = self.group.name, record.checkpoint_ns
+        return CheckpointTuple(
+            create_config(*address, checkpoint["id"]),
+            checkpoint,
+            self.serde.loads_typed(record.metadata),
+            create_config(*address, record.parent_id) if record.parent_id else None,
+            [self._decode_write(write) for write in writes],
+        )
+
+    def read_history(
+        self,
+        checkpoint_ns: str,
+        checkpoint_id: str | None,
+        channels: Sequence[str],
+        expected_step_count: int | None,
+    ) -> Operation[Mapping[str, DeltaChannelHistory]]:
+        """Read the ancestors, their writes and the newest snapshot of each channel in one call.
+
+        More calls follow only if forks or parallel tasks make the history larger than expected.
+        """
+        step_count = _DEFAULT_HISTORY_STEPS if expected_step_count is None else expected_step_count
+        ranges = [*_select_ancestors(checkpoint_ns, checkpoint_id, step_count + 2)]
+        for channel in channels:
+            prefix = layout.format_values_prefix(checkpoint_ns, channel)
+            end = prefix + checkpoint_id if checkpoint_id else ""
+            ranges.append(RangeRead(prefix, end=end, reverse=True, limit=1))
+        while True:
+            snapshot = yield from _group.read(self.group, ranges=ranges)
+            target = _decode_first_record(snapshot.ranges[0], checkpoint_id)
+            if target is None:
+                return {channel: {"writes": []} for channel in channels}
+            self.values |= {
+                item.name: item for page in snapshot.ranges[2:] for item in page.objects
+            }
+            try:
+                return (yield from self._walk_ancestors(target, channels, snapshot))
+            except RecordChangedError:
+                continue
+
+    def _walk_ancestors(
+        self, target: Record, channels: Sequence[str], snapshot: Snapshot
+    ) -> Operation[Mapping[str, DeltaChannelHistory]]:
+        histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
+        unseeded = set(channels)
+        records, writes = _index_ancestors(snapshot)
+        record, visited = target, {target.name}
+        while unseeded and (name := record.get_parent_name()) and name not in visited:
+            visited.add(name)
+            if name not in records:
+                ranges = _select_ancestors(
+                    target.checkpoint_ns, record.parent_id, _DEFAULT_HISTORY_STEPS
+                )
+                records, writes = _index_ancestors((yield from self._read_with(target, [], ranges)))
+            if name not in records:
+                # Even one checkpoint has more writes than a page, or the parent is absent.
+                stored = (yield from self._read_with(target, [name], [])).objects.get(name)
+                if stored is None:
+                    break
+                selection = select_prefix(layout.format_writes_prefix(name))
+                (objects,) = yield from self._fetch_values(target, [], [selection])
+                records, writes = {name: stored}, layout.decode_writes(objects)
+            record = Record.decode(records[name])
+            for write in reversed(writes.get(name, [])):
+                if write.channel in unseeded:
+                    histories[write.channel]["writes"].append(self._decode_write(write))
+            for channel in [channel for channel in unseeded if record.has_value(channel)]:
+                yield from self._fetch_values(record, [record.channels[channel]], [])
+                histories[channel]["seed"] = self._decode_value(record.channels[channel])
+                unseeded.remove(channel)
+        for history in histories.values():
+            history["writes"].reverse()
+        return histories
+
+    def _fetch_values(
+        self, record: Record, channels: Iterable[Channel], ranges: Sequence[RangeRead]
+    ) -> Operation[list[list[Object]]]:
+        """Fetch what is missing of `channels`, and return all objects of each of `ranges`."""
+        names, logs = [], []
+        for channel in channels:
+            if channel.value_name and channel.value_name not in self.values:
+                names.append(channel.value_name)
+            elif channel.log_id:
+                log = self.logs.get(channel.log_id) or Log(channel.log_id)
+                if max(end for _, end in channel.runs) > len(log.items):
+                    logs.append(log)
+        tails = [
+            replace(
+                select_prefix(layout.format_log_prefix(log.log_id)),
+                start=layout.format_chunk_name(log.log_id, len(log.items)),
+            )
+            for log in logs
+        ]
+        selections = [*tails, *ranges]
+        if not names and not selections:
+            return []
+        snapshot = yield from self._read_with(record, names, selections)
+        for selection, page in zip(selections, snapshot.ranges, strict=True):
+            while page.next_cursor:
+                next_page = replace(selection, cursor=page.next_cursor)
+                (later,) = (yield from self._read_with(record, [], [next_page])).ranges
+                page.objects += later.objects
+                page.next_cursor = later.next_cursor
+        for name in names:
+            if name not in snapshot.objects:
+                raise TiermemError(f"{self.group!r} lacks {name!r}, a value of {record.name!r}")
+            self.values[name] = snapshot.objects[name]
+        for log, page in zip(logs, snapshot.ranges, strict=False):
+            self.logs[log.log_id] = log.add_chunks(page.objects)
+        return [page.objects for page in snapshot.ranges[len(logs) :]]
+
+    def _read_with(
+        self, record: Record, names: Sequence[str], ranges: Sequence[RangeRead]
+    ) -> Operation[Snapshot]:
+        """Read from a version of the group that has `record`. Raises `RecordChangedError`."""
+        objects = [ObjectRead(record.name, metadata_only=True), *map(ObjectRead, names)]
+        snapshot = yield from _group.read(self.group, objects, ranges=ranges)
+        stored = snapshot.objects.get(record.name)
+        if stored is None or stored.version != record.object_version:
+            raise RecordChangedError
+        return snapshot
+
+    def _decode_value(self, channel: Channel) -> Any:
+        if channel.log_id:
+            return decode_list(self.serde, self.logs[channel.log_id], channel.list_indexes())
+        type_name, data = channel.inline or layout.decode_fields(
+            self.values[channel.value_name or ""]
+        )
+        return self.serde.loads_typed((type_name, data))
+
+    def _decode_write(self, write: Write) -> PendingWrite:
+        return write.task_id, write.channel, self.serde.loads_typed(write.value)
+
+
+def _select_ancestors(
+    checkpoint_ns: str, checkpoint_id: str | None, record_count: int
+) -> tuple[RangeRead, RangeRead]:
+    """Select the records and the writes from `checkpoint_id`, or from the latest, backwards."""
+
+    def select_page(kind: str, limit: int) -> RangeRead:
+        prefix = layout.format_prefix(kind, checkpoint_ns)
+        end = f"{prefix}{checkpoint_id}\1" if checkpoint_id else ""
+        return RangeRead(prefix, end=end, reverse=True, limit=min(limit, MAX_COUNT))
+
+    write_count = record_count * _WRITE_OBJECTS_PER_STEP
+    return select_page(layout.RECORDS, record_count), select_page(layout.WRITES, write_count)
+
+
+def _decode_first_record(page: RangePage, checkpoint_id: str | None) -> Record | None:
+    for stored in page.objects[:1]:
+        if not checkpoint_id or layout.parse_checkpoint_id(stored.name) == checkpoint_id:
+            return Record.decode(stored)
+    return None
+
+
+def _index_ancestors(snapshot: Snapshot) -> tuple[dict[str, Object], dict[str, list[Write]]]:
+    """Index the pages of `_select_ancestors`, without records whose writes may be incomplete."""
+    records, writes = snapshot.ranges[:2]
+    bound = layout.parse_record_name(writes.objects[-1].name) if writes.next_cursor else ""
+    complete = {stored.name: stored for stored in records.objects if stored.name > bound}
+    return complete, layout.decode_writes(writes.objects)

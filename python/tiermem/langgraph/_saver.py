@@ -1,0 +1,261 @@
+"""The LangGraph checkpointer. Each operation is defined once, for both kinds of method."""
+
+from __future__ import annotations
+
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import (
+    WRITES_IDX_MAP,
+    BaseCheckpointSaver,
+    ChannelVersions,
+    Checkpoint,
+    CheckpointMetadata,
+    CheckpointTuple,
+    DeltaChannelHistory,
+    get_checkpoint_id,
+    get_checkpoint_metadata,
+)
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .. import _group
+from .._adapter import Namespace
+from .._arguments import check_integer, check_list
+from .._client import AsyncClient, Client
+from .._errors import ConflictError, InvalidArgumentError
+from .._group import GroupBase
+from .._operation import Operation, make_async, make_blocking, run_async, run_blocking
+from . import _layout as layout
+from . import _maintenance as maintenance
+from ._cache import Head, HeadCache
+from ._encoding import CheckpointEncoder
+from ._layout import Write
+from ._listing import Listing
+from ._lists import add_fingerprints
+from ._reads import Reader, create_config
+
+
+def _resolve_config(saver: _SaverOperations, config: RunnableConfig) -> tuple[GroupBase, str]:
+    """Return the group of the thread and the checkpoint namespace."""
+    fields = config["configurable"]
+    return _get_thread(saver, fields["thread_id"]), fields.get("checkpoint_ns") or ""
+
+
+def _get_thread(saver: _SaverOperations, thread_id: object) -> GroupBase:
+    return saver._namespace.get_group(str(thread_id))
+
+
+def _read_head(
+    saver: _SaverOperations, config: RunnableConfig, cached: Head | None
+) -> Operation[tuple[Head, CheckpointTuple] | None]:
+    group, checkpoint_ns = _resolve_config(saver, config)
+    reader = Reader(group, saver.serde, dict(cached.logs) if cached else {})
+    result = yield from reader.read_checkpoint(checkpoint_ns, get_checkpoint_id(config))
+    if result is None:
+        return None
+    record, checkpoint = result
+    head = Head(record, {})
+    for name, channel in record.channels.items():
+        if channel.log_id:
+            log = head.logs[channel.log_id] = reader.logs[channel.log_id]
+            items = checkpoint.checkpoint["channel_values"][name]
+            add_fingerprints(saver.serde, log, channel.list_indexes(), items)
+    saver._cache.set_head(group.name, head)
+    return head, checkpoint
+
+
+def get_tuple(self: _SaverOperations, config: RunnableConfig) -> Operation[CheckpointTuple | None]:
+    """Return the checkpoint that `config` names, by default the latest of its namespace."""
+    group, checkpoint_ns = _resolve_config(self, config)
+    result = yield from _read_head(self, config, self._cache.get_head(group.name, checkpoint_ns))
+    return result[1] if result else None
+
+
+def put(
+    self: _SaverOperations,
+    config: RunnableConfig,
+    checkpoint: Checkpoint,
+    metadata: CheckpointMetadata,
+    new_versions: ChannelVersions,
+) -> Operation[RunnableConfig]:
+    """Store a checkpoint in one commit. It shares unchanged values and items with its parent."""
+    group, checkpoint_ns = _resolve_config(self, config)
+    parent_id = get_checkpoint_id(config)
+    metadata = get_checkpoint_metadata(config, metadata)
+
+    def commit_checkpoint(parent: Head | None) -> Operation[RunnableConfig]:
+        encoder = CheckpointEncoder(self.serde, checkpoint_ns, checkpoint, parent)
+        record = encoder.encode_record(parent_id, metadata, new_versions)
+        result = yield from _group.commit(
+            group, encoder.puts, if_object_versions=encoder.conditions
+        )
+        head = Head(replace(record, object_version=result.version), encoder.logs)
+        self._cache.set_head(group.name, head)
+        return create_config(group.name, checkpoint_ns, checkpoint["id"])
+
+    if parent_id:
+        cached = self._cache.get_head(group.name, checkpoint_ns)
+        if cached and layout.parse_checkpoint_id(cached.record.name) == parent_id:
+            with suppress(ConflictError):
+                return (yield from commit_checkpoint(cached))
+        # The parent is not cached, a prune has rewritten it, or a fork has extended its logs.
+        while loaded := (yield from _read_head(self, config, None)):
+            with suppress(ConflictError):
+                return (yield from commit_checkpoint(loaded[0]))
+    return (yield from commit_checkpoint(None))
+
+
+def put_writes(
+    self: _SaverOperations,
+    config: RunnableConfig,
+    writes: Sequence[tuple[str, Any]],
+    task_id: str,
+    task_path: str = "",
+) -> Operation[None]:
+    """Store the writes of a task in one commit. Their checkpoint need not exist yet."""
+    group, checkpoint_ns = _resolve_config(self, config)
+    record_name = layout.format_record_name(checkpoint_ns, config["configurable"]["checkpoint_id"])
+    serialize = self.serde.dumps_typed
+    rows = [
+        Write(task_path, task_id, WRITES_IDX_MAP.get(channel, index), channel, serialize(value))
+        for index, (channel, value) in enumerate(writes)
+    ]
+    if rows:
+        yield from _group.commit(group, layout.encode_writes(record_name, rows))
+
+
+def get_delta_channel_history(
+    self: _SaverOperations, *, config: RunnableConfig, channels: Sequence[str]
+) -> Operation[Mapping[str, DeltaChannelHistory]]:
+    """Return the last snapshot of each channel and the writes since, normally from one read."""
+    if not channels:
+        return {}
+    group, checkpoint_ns = _resolve_config(self, config)
+    checkpoint_id = get_checkpoint_id(config)
+    step_count = None
+    cached = self._cache.get_head(group.name, checkpoint_ns)
+    if cached and checkpoint_id in (None, layout.parse_checkpoint_id(cached.record.name)):
+        step_count = max(cached.record.delta_steps.values(), default=None)
+    reader = Reader(group, self.serde)
+    return (yield from reader.read_history(checkpoint_ns, checkpoint_id, channels, step_count))
+
+
+def delete_thread(self: _SaverOperations, thread_id: str) -> Operation[None]:
+    """Delete the group of the thread."""
+    yield from _group.delete(_get_thread(self, thread_id))
+    self._cache.remove_thread(str(thread_id))
+
+
+def delete_for_runs(self: _SaverOperations, run_ids: Sequence[str]) -> Operation[None]:
+    """Delete the checkpoints of the runs, except ancestors that a delta channel still needs.
+
+    This scans the index of every thread of the namespace.
+    """
+    digests = {layout.compute_digest(str(run_id)) for run_id in check_list("run_ids", run_ids)}
+    if digests:
+        for thread_id in (yield from self._namespace.list_groups()):
+            yield from maintenance.delete_runs(_get_thread(self, thread_id), digests)
+
+
+def copy_thread(
+    self: _SaverOperations, source_thread_id: str, target_thread_id: str
+) -> Operation[None]:
+    """Add all checkpoints and writes of one thread to another."""
+    source, target = _get_thread(self, source_thread_id), _get_thread(self, target_thread_id)
+    if source.name != target.name:
+        yield from maintenance.copy_thread(source, target)
+
+
+def prune(
+    self: _SaverOperations, thread_ids: Sequence[str], *, strategy: str = "keep_latest"
+) -> Operation[None]:
+    """Delete the threads, or all but their latest checkpoints and what delta channels need."""
+    if strategy not in ("keep_latest", "delete"):
+        raise InvalidArgumentError(
+            f"strategy is {strategy!r}, but must be 'keep_latest' or 'delete'"
+        )
+    for thread_id in check_list("thread_ids", thread_ids):
+        if strategy == "delete":
+            yield from delete_thread(self, thread_id)
+        else:
+            group = _get_thread(self, thread_id)
+            yield from maintenance.retain_records(group, maintenance.select_latest)
+
+
+class _SaverOperations:
+    """The operations above as methods, and the state that they use."""
+
+    serde: SerializerProtocol
+    _namespace: Namespace
+    _cache: HeadCache
+
+    aget_tuple = make_async(get_tuple)
+    aput = make_async(put)
+    aput_writes = make_async(put_writes)
+    aget_delta_channel_history = make_async(get_delta_channel_history)
+    adelete_thread = make_async(delete_thread)
+    adelete_for_runs = make_async(delete_for_runs)
+    acopy_thread = make_async(copy_thread)
+    aprune = make_async(prune)
+
+    get_tuple = make_blocking(get_tuple)
+    put = make_blocking(put)
+    put_writes = make_blocking(put_writes)
+    get_delta_channel_history = make_blocking(get_delta_channel_history)
+    delete_thread = make_blocking(delete_thread)
+    delete_for_runs = make_blocking(delete_for_runs)
+    copy_thread = make_blocking(copy_thread)
+    prune = make_blocking(prune)
+
+
+class TiermemSaver(_SaverOperations, BaseCheckpointSaver[int]):
+    """Stores each thread as one group. Threads, tasks and processes can share a thread."""
+
+    def __init__(
+        self,
+        client: Client | AsyncClient,
+        *,
+        namespace: str = "langgraph",
+        serde: SerializerProtocol | None = None,
+        cache_bytes: int = 256 << 20,
+    ) -> None:
+        """Create a checkpointer. It needs no set-up.
+
+        Args:
+            client: Either kind serves both the blocking and the asynchronous methods.
+            namespace: The tiermem namespace. It must hold nothing but threads.
+            serde: The serializer of values and metadata.
+            cache_bytes: The memory for the lists of recent threads. A miss costs a read.
+        """
+        super().__init__(serde=serde)
+        self._namespace = Namespace(client, namespace)
+        self._cache = HeadCache(check_integer("cache_bytes", cache_bytes))
+
+    def list(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> Iterator[CheckpointTuple]:
+        """Iterate over the matching checkpoints, newest first within each thread."""
+        listing = Listing(self._namespace, self.serde, config, filter, before, limit)
+        while checkpoint := run_blocking(listing.read_next()):
+            yield checkpoint
+
+    async def alist(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> AsyncIterator[CheckpointTuple]:
+        """`list` for asyncio."""
+        listing = Listing(self._namespace, self.serde, config, filter, before, limit)
+        while checkpoint := await run_async(listing.read_next()):
+            yield checkpoint

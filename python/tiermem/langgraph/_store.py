@@ -1,0 +1,365 @@
+"""The LangGraph store. Each operation is defined once, for `batch` and `abatch`."""
+
+from __future__ import annotations
+
+import itertools
+import json
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from langgraph.store.base import (
+    BaseStore,
+    GetOp,
+    IndexConfig,
+    Item,
+    ListNamespacesOp,
+    Op,
+    PutOp,
+    Result,
+    SearchItem,
+    SearchOp,
+    TTLConfig,
+    validate_op_namespace,
+)
+from langgraph.store.base.embed import ensure_embeddings, get_text_at_path
+
+from .. import _group
+from .._adapter import MAX_COUNT, Namespace
+from .._arguments import check_integer, create_type_error
+from .._client import AsyncClient, Client
+from .._errors import ConflictError, InvalidArgumentError, TiermemError
+from .._group import GroupBase
+from .._operation import (
+    MethodCall,
+    Operation,
+    make_async,
+    make_blocking,
+    run_async,
+    run_blocking,
+    run_concurrently,
+)
+from .._types import Object, ObjectRead, RangeRead
+from . import _items as items
+from ._filters import compile_filter, matches_condition
+from ._items import StoredItem
+
+_CONCURRENT_GROUP_COUNT = 16
+_PAGE_LENGTH = 1000
+# An item takes one condition and one put or delete.
+_ITEMS_PER_COMMIT = MAX_COUNT // 2
+
+_logger = logging.getLogger("tiermem")
+
+
+class _Embedder(NamedTuple):
+    """The blocking or the asynchronous methods of an embedding model."""
+
+    embed_documents: Callable[[list[str]], Any]
+    embed_query: Callable[[str], Any]
+
+
+class _Put(NamedTuple):
+    """A `PutOp` that is ready to be committed. A `value_json` of `None` deletes."""
+
+    name: str
+    value_json: str | None
+    vectors: list[bytes]
+    ttl_minutes: float | None
+
+
+class TiermemStore(BaseStore):
+    """Long-term memory with filters, TTL and exact semantic search."""
+
+    supports_ttl = True
+
+    def __init__(
+        self,
+        client: Client | AsyncClient,
+        *,
+        namespace: str = "langgraph-store",
+        index: IndexConfig | None = None,
+        ttl: TTLConfig | None = None,
+    ) -> None:
+        """Create a store. It needs no set-up.
+
+        Args:
+            client: Either kind serves both the blocking and the asynchronous methods.
+            namespace: The tiermem namespace. It must hold nothing but this store.
+            index: The embedding model and the fields for semantic search.
+            ttl: The defaults for expiry. Reads always omit expired items.
+        """
+        self._namespace = Namespace(client, namespace)
+        self.index_config = index
+        self.embeddings = ensure_embeddings(index.get("embed")) if index else None
+        self.ttl_config = ttl
+        self._sweeper_stop: threading.Event | None = None
+
+    def batch(self, ops: Iterable[Op]) -> list[Result]:
+        """Run the reads of `ops`, and then their puts with one commit for each namespace."""
+        model = self.embeddings
+        embedder = _Embedder(model.embed_documents, model.embed_query) if model else None
+        return run_blocking(self._run_batch(list(ops), embedder))
+
+    async def abatch(self, ops: Iterable[Op]) -> list[Result]:
+        """`batch` for asyncio."""
+        model = self.embeddings
+        embedder = _Embedder(model.aembed_documents, model.aembed_query) if model else None
+        return await run_async(self._run_batch(list(ops), embedder))
+
+    def _sweep_ttl(self) -> Operation[int]:
+        """Delete expired items and empty groups, and return the count of the items."""
+        deleted_count = 0
+        for group_name in (yield from self._namespace.list_groups()):
+            group, now = self._namespace.get_group(group_name), time.time()
+            objects = yield from _describe_objects(group)
+            expired = [stored for stored in objects if not items.is_live(stored, now)]
+            for batch in _split_list(expired, _ITEMS_PER_COMMIT):
+                versions = {stored.name: stored.version for stored in batch}
+                # After a conflict, the next sweep deletes those that are still expired.
+                with suppress(ConflictError):
+                    yield from _group.commit(group, deletes=versions, if_object_versions=versions)
+                    deleted_count += len(batch)
+            if len(expired) == len(objects):
+                stat = yield from _group.stat(group)
+                if stat.version and not stat.object_count:
+                    with suppress(ConflictError):
+                        yield from _group.commit(group, delete_group=True, if_version=stat.version)
+        return deleted_count
+
+    sweep_ttl = make_blocking(_sweep_ttl)
+    asweep_ttl = make_async(_sweep_ttl)
+
+    def start_ttl_sweeper(self, sweep_interval_minutes: float | None = None) -> None:
+        """Run `sweep_ttl` on a daemon thread, by default at the interval of `ttl` or 5 minutes."""
+        configured = (self.ttl_config or {}).get("sweep_interval_minutes")
+        interval_seconds = 60 * (sweep_interval_minutes or configured or 5)
+        self.stop_ttl_sweeper()
+        stop = self._sweeper_stop = threading.Event()
+
+        def run_sweeps() -> None:
+            while not stop.wait(interval_seconds):
+                try:
+                    self.sweep_ttl()
+                except TiermemError:
+                    _logger.exception("the TTL sweep failed; the next is in %s s", interval_seconds)
+
+        threading.Thread(target=run_sweeps, name="tiermem-ttl-sweeper", daemon=True).start()
+
+    def stop_ttl_sweeper(self) -> None:
+        """Stop the thread of `start_ttl_sweeper` after its current sweep."""
+        if self._sweeper_stop:
+            self._sweeper_stop.set()
+
+    def _run_batch(self, ops: list[Op], embedder: _Embedder | None) -> Operation[list[Result]]:
+        for op in ops:
+            validate_op_namespace(op)
+        put_ops = {(op.namespace, op.key): op for op in ops if isinstance(op, PutOp)}
+        puts_by_group = yield from self._prepare_puts(list(put_ops.values()), embedder)
+        results: list[Result] = []
+        for op in ops:
+            if isinstance(op, GetOp):
+                results.append((yield from self._get_item(op)))
+            elif isinstance(op, SearchOp):
+                results.append((yield from self._search_items(op, embedder)))
+            elif isinstance(op, ListNamespacesOp):
+                results.append((yield from self._list_namespaces(op)))
+            elif isinstance(op, PutOp):
+                results.append(None)
+            else:
+                raise create_type_error("an item of ops", "a LangGraph store operation", op)
+        for group_name, puts in puts_by_group.items():
+            for batch in _split_list(puts, _ITEMS_PER_COMMIT):
+                yield from _commit_puts(self._namespace.get_group(group_name), batch)
+        return results
+
+    def _prepare_puts(
+        self, ops: list[PutOp], embedder: _Embedder | None
+    ) -> Operation[dict[str, list[_Put]]]:
+        """Serialize and embed the values, so that an invalid one fails before any commit."""
+        texts_by_op = [self._extract_texts(op) if embedder else [] for op in ops]
+        texts = list(dict.fromkeys(itertools.chain(*texts_by_op)))
+        vectors = (yield MethodCall(embedder.embed_documents, texts)) if embedder and texts else []
+        vectors_by_text = dict(zip(texts, map(self._encode_vector, vectors), strict=True))
+        puts_by_group: dict[str, list[_Put]] = {}
+        for op, op_texts in zip(ops, texts_by_op, strict=True):
+            if op.ttl is not None and not 0 < op.ttl < math.inf:
+                raise InvalidArgumentError(f"ttl is {op.ttl!r}, but must be positive and finite")
+            put = _Put(
+                items.format_item_name(op.key),
+                None if op.value is None else json.dumps(dict(op.value), separators=(",", ":")),
+                [vectors_by_text[text] for text in op_texts],
+                None if op.ttl is None else float(op.ttl),
+            )
+            puts_by_group.setdefault(items.format_group_name(op.namespace), []).append(put)
+        return puts_by_group
+
+    def _extract_texts(self, op: PutOp) -> list[str]:
+        if op.value is None or op.index is False:
+            return []
+        paths = ((self.index_config or {}).get("fields") or ["$"]) if op.index is None else op.index
+        return [text for path in paths for text in get_text_at_path(dict(op.value), path)]
+
+    def _encode_vector(self, vector: Sequence[float]) -> bytes:
+        dims = (self.index_config or {}).get("dims", len(vector))
+        if len(vector) != dims:
+            raise InvalidArgumentError(f"an embedding has {len(vector)} values, but dims is {dims}")
+        return items.encode_vector(vector)
+
+    def _get_item(self, op: GetOp) -> Operation[Item | None]:
+        if not op.namespace:
+            return None
+        group = self._namespace.get_group(items.format_group_name(op.namespace))
+        name = items.format_item_name(op.key)
+        stored = (yield from _group.read(group, [name])).objects.get(name)
+        if stored is None or not items.is_live(stored, time.time()):
+            return None
+        item = StoredItem.decode(group.name, stored)
+        if op.refresh_ttl:
+            yield from self._refresh_items([item])
+        return item.create_item()
+
+    def _search_items(
+        self, op: SearchOp, embedder: _Embedder | None
+    ) -> Operation[list[SearchItem]]:
+        """Return matches by falling score, or without a query in name order."""
+        end = check_integer("offset", op.offset) + check_integer("limit", op.limit)
+        matches_filter = compile_filter(op.filter or {})
+        query = None
+        if embedder and op.query:
+            query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
+        page_length = _PAGE_LENGTH if query or op.filter else max(1, min(end, _PAGE_LENGTH))
+        matches: list[StoredItem] = []
+        now = time.time()
+
+        def scan_matches(group_name: str) -> Operation[None]:
+            # `run_concurrently` finishes the scans in order, so `matches` is in name order.
+            def add_page(objects: list[Object]) -> bool:
+                live = [StoredItem.decode(group_name, s) for s in objects if items.is_live(s, now)]
+                for item in live:
+                    if matches_filter(item.value):
+                        item.score = item.compute_score(query) if query else None
+                        matches.append(item)
+                if query:
+                    matches.sort(key=lambda item: math.inf if item.score is None else -item.score)
+                del matches[end:]
+                return not query and len(matches) == end
+
+            group = self._namespace.get_group(group_name)
+            return _visit_pages(group, add_page, page_length, metadata_only=False)
+
+        prefix = items.format_group_name(op.namespace_prefix)
+        group_names = yield from self._namespace.list_groups(prefix)
+        for batch in _split_list(group_names, _CONCURRENT_GROUP_COUNT):
+            if query or len(matches) < end:
+                yield from run_concurrently(list(map(scan_matches, batch)))
+        if op.refresh_ttl:
+            yield from self._refresh_items(matches[op.offset :])
+        return [item.create_search_item() for item in matches[op.offset :]]
+
+    def _list_namespaces(self, op: ListNamespacesOp) -> Operation[list[tuple[str, ...]]]:
+        end = check_integer("offset", op.offset) + check_integer("limit", op.limit)
+        conditions = op.match_conditions or ()
+        path = next((c.path for c in conditions if c.match_type == "prefix"), ())
+        prefix = items.format_group_name(list(itertools.takewhile(lambda p: p != "*", path)))
+        candidates = sorted(
+            labels
+            for labels in map(items.parse_labels, (yield from self._namespace.list_groups(prefix)))
+            if all(matches_condition(labels, condition) for condition in conditions)
+        )
+        found: dict[tuple[str, ...], None] = {}
+        now = time.time()
+
+        def add_if_live(labels: tuple[str, ...]) -> Operation[None]:
+            def visit_page(objects: list[Object]) -> bool:
+                if any(items.is_live(stored, now) for stored in objects):
+                    found[labels[: op.max_depth]] = None
+                return labels[: op.max_depth] in found
+
+            group = self._namespace.get_group(items.format_group_name(labels))
+            return _visit_pages(group, visit_page, 1, metadata_only=True)
+
+        for batch in _split_list(candidates, _CONCURRENT_GROUP_COUNT):
+            if len(found) < end:
+                unknown = [labels for labels in batch if labels[: op.max_depth] not in found]
+                yield from run_concurrently(list(map(add_if_live, unknown)))
+        return list(found)[op.offset : end]
+
+    def _refresh_items(self, read_items: list[StoredItem]) -> Operation[None]:
+        """Restart the TTL of the items. One that has changed since got its expiry from that."""
+        objects_by_group: dict[str, list[Object]] = {}
+        for item in read_items:
+            if "ttl" in item.stored.metadata:
+                objects_by_group.setdefault(item.group_name, []).append(item.stored)
+        for group_name, objects in objects_by_group.items():
+            batches = _split_list(objects, _ITEMS_PER_COMMIT)
+            while batches:
+                batch, now = batches.pop(), time.time()
+                try:
+                    yield from _group.commit(
+                        self._namespace.get_group(group_name),
+                        {stored.name: items.extend_expiry(stored, now) for stored in batch},
+                        if_object_versions={stored.name: stored.version for stored in batch},
+                    )
+                except ConflictError:
+                    if len(batch) > 1:
+                        batches += _split_list(batch, (len(batch) + 1) // 2)
+
+
+def _split_list(values: list[Any], length: int) -> list[list[Any]]:
+    return [values[start : start + length] for start in range(0, len(values), length)]
+
+
+def _visit_pages(
+    group: GroupBase,
+    visit_page: Callable[[list[Object]], bool],
+    first_page_length: int,
+    *,
+    metadata_only: bool,
+) -> Operation[None]:
+    """Pass the pages of `group` to `visit_page` until it returns true. Only data reads touch."""
+    cursor, limit = None, first_page_length
+    while True:
+        selection = RangeRead(limit=limit, cursor=cursor, metadata_only=metadata_only)
+        (page,) = (
+            yield from _group.read(group, ranges=[selection], touch=not metadata_only)
+        ).ranges
+        if visit_page(page.objects) or not page.next_cursor:
+            return
+        cursor, limit = page.next_cursor, _PAGE_LENGTH
+
+
+def _describe_objects(group: GroupBase) -> Operation[list[Object]]:
+    objects: list[Object] = []
+
+    def add_page(page: list[Object]) -> bool:
+        objects.extend(page)
+        return False
+
+    yield from _visit_pages(group, add_page, _PAGE_LENGTH, metadata_only=True)
+    return objects
+
+
+def _commit_puts(group: GroupBase, puts: list[_Put]) -> Operation[None]:
+    """Commit `puts`, keeping the creation times of the items that they replace."""
+    selections = [ObjectRead(put.name, metadata_only=True) for put in puts]
+    while True:
+        old = (yield from _group.read(group, selections, touch=False)).objects
+        now = time.time()
+        values = {
+            name: items.encode_item(value_json, vectors, ttl_minutes, old.get(name), now)
+            for name, value_json, vectors, ttl_minutes in puts
+            if value_json is not None
+        }
+        deletes = [name for name in old if name not in values]
+        versions = {name: old[name].version if name in old else 0 for name in values}
+        with suppress(ConflictError):
+            if values or deletes:
+                yield from _group.commit(
+                    group, values, deletes=deletes, if_object_versions=versions
+                )
+            return
