@@ -22,6 +22,7 @@ START_TIMEOUT_SECONDS = 120
 class Cluster:
     endpoints: str
     node_pids: list[int]
+    node_commands: list[list[str]]
 
 
 def find_base_port() -> int:
@@ -54,7 +55,10 @@ def run_cluster(configuration: str = "") -> Iterator[Cluster]:
                 assert is_starting, f"the cluster did not start:\n{log_path.read_text()}"
                 time.sleep(0.05)
             manifest = json.loads(manifest_path.read_text())
-            yield Cluster(",".join(manifest["endpoints"]), [n["pid"] for n in manifest["nodes"]])
+            pids, commands = (
+                [node[key] for node in manifest["nodes"]] for key in ("pid", "command")
+            )
+            yield Cluster(",".join(manifest["endpoints"]), pids, commands)
         finally:
             process.send_signal(signal.SIGTERM)
             process.wait(timeout=60)

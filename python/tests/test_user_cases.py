@@ -1,11 +1,15 @@
 """Inputs that have broken other stores of agent memory."""
 
+import json
 import multiprocessing
 import os
 import random
 import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 from cluster import run_cluster
@@ -59,6 +63,31 @@ def test_appends_keep_their_order(group: Group) -> None:
     for record in records:
         group.commit(appends={"t": [record]})
     assert group.read(traces={"t": None}).traces["t"].records == records
+
+
+@pytest.mark.parametrize("step_seconds", [0, -60], ids=["frozen", "reversed"])
+def test_appends_keep_their_order_whatever_their_times(group: Group, step_seconds: int) -> None:
+    """An import is the only way in which the clock of a caller reaches the cluster."""
+    records, start = [str(index).encode() for index in range(1000)], time.time() - 60
+    for index in range(0, 1000, 10):
+        appends = {"t": records[index : index + 10]}
+        group.commit(appends=appends, last_access_time=start + index * step_seconds)
+    assert group.read(traces={"t": None}).traces["t"].records == records
+
+
+def test_ttl_counts_from_the_latest_commit_and_deletes_the_whole_group(group: Group) -> None:
+    ttl_seconds = 5
+    group.commit({"a": b"1"}, {"t": [b"1"]})
+    group.set_ttl(ttl_seconds)
+    time.sleep(1)
+    start = time.monotonic()
+    group.commit({"b": b"2"})
+    while (snapshot := group.read(["a", "b"], {"t": None})).version:
+        assert (sorted(snapshot.objects), list(snapshot.traces)) == (["a", "b"], ["t"])
+        assert time.monotonic() < start + 120, "the group did not expire"
+        time.sleep(0.05)
+    assert time.monotonic() - start > ttl_seconds - 0.5
+    assert (snapshot.objects, snapshot.traces) == ({}, {})
 
 
 def test_one_of_two_conditional_writers_wins(group: Group) -> None:
@@ -127,6 +156,38 @@ def test_appends_apply_once_while_each_node_is_paused_and_two_are_killed() -> No
             os.kill(pid, signal.SIGKILL)
             append_records()
         assert group.read(traces={"t": None}).traces["t"].records == records
+
+
+def wait_until_healthy(endpoints: str) -> None:
+    command = [os.environ["TIERMEM_BINARY"], "status", "--json", "--endpoints", endpoints]
+    deadline = time.monotonic() + 120
+    while not json.loads(subprocess.run(command, capture_output=True).stdout or "{}").get(
+        "healthy"
+    ):
+        assert time.monotonic() < deadline, "the cluster did not become healthy"
+        time.sleep(0.1)
+
+
+def test_retry_applies_once_and_idle_client_reconnects_after_each_node_is_killed() -> None:
+    """One of the nodes leads the group when it is killed, and every connection is cut."""
+    with run_cluster() as cluster, ExitStack() as restarted_nodes:
+        client = Client(cluster.endpoints, timeout=60)
+        group = client.group("namespace", "group")
+        idle_group = Client(cluster.endpoints, timeout=60).group("namespace", "group")
+        idle_group.commit(appends={"t": [b"equal"]})
+        for pid, command in zip(cluster.node_pids, cluster.node_commands, strict=True):
+            request_id = client.create_request_id()
+            lost_reply = group.commit(appends={"t": [b"equal"]}, request_id=request_id)
+            os.kill(pid, signal.SIGKILL)
+            assert group.commit(appends={"t": [b"equal"]}, request_id=request_id) == lost_reply
+            with suppress(FileNotFoundError):
+                while "(zombie)" not in Path(f"/proc/{pid}/status").read_text():
+                    time.sleep(0.01)
+            process = restarted_nodes.enter_context(subprocess.Popen(command))
+            restarted_nodes.callback(process.kill)
+            wait_until_healthy(cluster.endpoints)
+        idle_group.commit(appends={"t": [b"equal"]})
+        assert group.read(traces={"t": None}).traces["t"].records == [b"equal"] * 7
 
 
 def test_full_tier_refuses_commits_explicitly() -> None:

@@ -1,0 +1,22 @@
+"""Runs each program of `examples/` twice: the second process must remember the first."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from cluster import REPOSITORY, Cluster
+
+EXPECTED_OUTPUTS = {
+    "langgraph_agent.py": ["The thread has 4 messages.", "The thread has 8 messages."],
+    "langgraph_store.py": ["0 memories from earlier runs", "3 memories from earlier runs"],
+    "openai_agents_session.py": ["This is question 1.", "This is question 2."],
+}
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in REPOSITORY.glob("examples/*.py")))
+def test_example_resumes(cluster: Cluster, name: str) -> None:
+    command = [sys.executable, str(REPOSITORY / "examples" / name)]
+    environment = os.environ | {"TIERMEM_ENDPOINTS": cluster.endpoints}
+    for expected in EXPECTED_OUTPUTS[name]:
+        assert expected in subprocess.check_output(command, env=environment, text=True, timeout=300)

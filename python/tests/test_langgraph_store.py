@@ -1,0 +1,183 @@
+"""`TiermemStore` against `InMemoryStore`, and its TTL."""
+
+import asyncio
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+from langgraph.store.base import GetOp, PutOp
+from langgraph.store.memory import InMemoryStore
+
+import tiermem
+from tiermem import Client
+from tiermem.langgraph import TiermemStore, _store
+
+LABELS = ["a", "ab", "a/b", "%🧠 :"]
+KEYS = ["", "k", "../k", "\0", "🧠"]
+FILTERS: list[Any] = [
+    None,
+    {"rank": 2},
+    {"rank": {"$gt": 0, "$lte": 2}},
+    {"rank": {"$gte": 1, "$lt": 3}, "color": {"$ne": "red"}},
+    {"color": {"$eq": None}},
+    {"nested": {"tags": ["x", {"$lt": 2}]}},
+]
+
+
+def embed_texts(texts: Any) -> list[list[float]]:
+    return [[random.Random(f"{i}{text}").uniform(-1, 1) for i in range(8)] for text in texts]
+
+
+INDEX: Any = {"dims": 8, "embed": embed_texts, "fields": ["text", "notes[*]"]}
+
+
+@pytest.fixture
+def store(client: Client, namespace: str) -> TiermemStore:
+    return TiermemStore(client, namespace=namespace, index=INDEX)
+
+
+@pytest.fixture
+def clock(monkeypatch: pytest.MonkeyPatch) -> SimpleNamespace:
+    """The clock of the store, in minutes."""
+    clock = SimpleNamespace(minutes=0)
+    monkeypatch.setattr(_store, "time", SimpleNamespace(time=lambda: clock.minutes * 60.0))
+    return clock
+
+
+def summarize_items(items: list[Any]) -> list[Any]:
+    return [(item.namespace, item.key, item.value) for item in items if item]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_operations_match_the_in_memory_store(store: TiermemStore, seed: int) -> None:
+    generator = random.Random(seed)
+    puts: dict[Any, PutOp] = {}
+
+    def call_store(method: str, *args: Any, **kwargs: Any) -> Any:
+        if seed % 2:
+            return asyncio.run(getattr(store, f"a{method}")(*args, **kwargs))
+        return getattr(store, method)(*args, **kwargs)
+
+    for step in range(300):
+        # `InMemoryStore` keeps replaced vectors and lists empty namespaces, so it is rebuilt.
+        reference = InMemoryStore(index=INDEX)
+        labels = tuple(generator.choices(LABELS, k=generator.randint(1, 3)))
+        key, action = generator.choice(KEYS), generator.random()
+        if puts and generator.random() < 0.5:
+            labels, key = generator.choice(list(puts))
+        prefix = labels[: generator.randrange(3)]
+        if action >= 0.5:
+            reference.batch(list(puts.values()))
+        if action < 0.4:
+            rank = generator.randrange(4)
+            value = {"text": f"text {step}", "notes": [f"{step} a", f"{step} b"], "rank": rank}
+            value |= generator.choice([{"color": "red"}, {"nested": {"tags": ["x", rank]}}])
+            index: Any = generator.choice([None, None, False, ["notes[0]"]])
+            call_store("put", labels, key, value, index)
+            puts[labels, key] = PutOp(labels, key, value, index)
+        elif action < 0.5:
+            call_store("delete", labels, key)
+            puts.pop((labels, key), None)
+        elif action < 0.6:
+            actual, expected = call_store("get", labels, key), reference.get(labels, key)
+            assert summarize_items([actual]) == summarize_items([expected])
+        elif action < 0.7:
+            options: Any = {
+                "prefix": generator.choice([prefix, ("*", *labels[1:2])]),
+                "suffix": generator.choice([None, labels[-1:], (labels[0], "*")]),
+                "max_depth": generator.choice([None, 1, 2]),
+                "limit": generator.choice([2, 100]),
+                "offset": generator.randrange(2),
+            }
+            assert call_store("list_namespaces", **options) == reference.list_namespaces(**options)
+        else:
+            options = {"filter": generator.choice(FILTERS), "query": generator.choice([None, "q"])}
+            actual = call_store("search", prefix, limit=1000, **options)
+            expected = reference.search(prefix, limit=1000, **options)
+            assert [item.score for item in actual] == pytest.approx(
+                [item.score for item in expected], abs=1e-6
+            )
+            # The order of items without a score is not specified.
+            scored_count = sum(item.score is not None for item in expected)
+            assert summarize_items(actual[:scored_count]) == summarize_items(
+                expected[:scored_count]
+            )
+            assert sorted(summarize_items(actual)) == sorted(summarize_items(expected))
+            assert call_store("search", prefix, limit=3, offset=2, **options) == actual[2:5]
+
+
+def test_ttl_expires_refreshes_and_sweeps(
+    client: Client, namespace: str, clock: SimpleNamespace
+) -> None:
+    store = TiermemStore(client, namespace=namespace, ttl={"default_ttl": 10})
+    for name in ["got", "searched", "not refreshed", "overwritten"]:
+        store.put((name,), "key", {})
+    store.put(("endless",), "key", {}, ttl=None)
+    clock.minutes = 8
+    assert store.get(("got",), "key")
+    assert store.search(("searched",))
+    assert store.get(("not refreshed",), "key", refresh_ttl=False)
+    store.put(("overwritten",), "key", {"new": True})
+    clock.minutes = 12
+    assert store.list_namespaces() == [("endless",), ("got",), ("overwritten",), ("searched",)]
+    assert store.get(("not refreshed",), "key") is None
+    item = store.get(("overwritten",), "key", refresh_ttl=False)
+    assert item is not None
+    assert (item.created_at.timestamp(), item.updated_at.timestamp()) == (0, 8 * 60)
+    assert store.sweep_ttl() == 1
+    clock.minutes = 20
+    assert [item.namespace for item in store.search(())] == [("endless",)]
+    store.start_ttl_sweeper(0.001)
+    deadline = time.monotonic() + 60
+    while list(client.list_groups(namespace)) != ["endless."]:
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    store.stop_ttl_sweeper()
+
+
+def test_refresh_never_restores_an_overwritten_value(store: TiermemStore) -> None:
+    def write_values() -> None:
+        for count in range(30):
+            store.put(("a",), "key", {"count": count}, ttl=60)
+            assert store.search(("a",), refresh_ttl=False)[0].value == {"count": count}
+
+    store.put(("a",), "other", {}, ttl=60)
+    with ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(write_values)
+        while not writer.done():
+            store.search(("a",))
+        writer.result()
+
+
+def test_batch_larger_than_a_commit_or_a_page(store: TiermemStore) -> None:
+    store.batch([PutOp(("a",), f"{n:04}", {"n": n}, index=False) for n in range(5500)])
+    assert [item.key for item in store.search(("a",), filter={"n": {"$gt": 5498}})] == ["5499"]
+    results: Any = store.batch([PutOp(("a",), "0000", None), GetOp(("a",), "0000")])
+    assert results[1].value == {"n": 0}
+    assert store.search(("a",), limit=1)[0].key == "0001"
+
+
+def test_ordering_filter_skips_values_of_another_type(store: TiermemStore) -> None:
+    for key, value in [("absent", {}), ("date", {"x": "2024-05-01"}), ("number", {"x": 3})]:
+        store.put(("a",), key, value)
+    assert [item.key for item in store.search((), filter={"x": {"$gt": 1}})] == ["number"]
+    assert [item.key for item in store.search((), filter={"x": {"$gt": "2024-01-01"}})] == ["date"]
+
+
+def test_invalid_input_is_named_and_changes_nothing(
+    store: TiermemStore, client: Client, namespace: str
+) -> None:
+    with pytest.raises(tiermem.InvalidArgumentError, match=r"operator '\$in'"):
+        store.search((), filter={"a": {"$in": [1]}})
+    with pytest.raises(tiermem.InvalidArgumentError, match="ttl is -1"):
+        store.put(("a",), "key", {}, ttl=-1)
+    with pytest.raises(TypeError, match="not JSON serializable"):
+        store.batch([PutOp(("a",), "valid", {}), PutOp(("b",), "invalid", {"a": object()})])
+    with pytest.raises(tiermem.InvalidArgumentError, match="8 values, but dims is 4"):
+        TiermemStore(client, namespace=namespace, index=INDEX | {"dims": 4}).put(
+            ("a",), "key", {"text": "x"}
+        )
+    assert list(client.list_groups(namespace)) == []

@@ -1,0 +1,67 @@
+"""`TiermemSession` against `SQLiteSession`, and under concurrent writers."""
+
+import asyncio
+import random
+from typing import Any
+
+import pytest
+from agents import SessionSettings, SQLiteSession
+
+from tiermem import Client
+from tiermem.openai_agents import TiermemSession
+
+
+def create_item(content: str) -> Any:
+    return {"role": "user", "content": content}
+
+
+@pytest.mark.parametrize("default_limit", [None, 3])
+def test_random_operations_match_the_sqlite_session(
+    client: Client, namespace: str, default_limit: int | None
+) -> None:
+    generator, settings = random.Random(default_limit or 0), SessionSettings(limit=default_limit)
+    reference = SQLiteSession("reference", session_settings=settings)
+    session = TiermemSession("../🧠 %:\0", client, namespace=namespace, session_settings=settings)
+    contents = ["", "\0", "🧠", "\ud800", "".join(map(chr, range(256)))]
+
+    async def compare_sessions() -> None:
+        for _ in range(200):
+            items = list(map(create_item, generator.choices(contents, k=generator.randrange(5))))
+            limit = generator.choice([None, -1, 0, 1, 5, 20_000])
+            calls = [("add_items", items), ("get_items", limit), ("pop_item",), ("clear_session",)]
+            method, *arguments = generator.choices(calls, [8, 12, 6, 1])[0]
+            expected = await getattr(reference, method)(*arguments)
+            assert await getattr(session, method)(*arguments) == expected
+
+    asyncio.run(compare_sessions())
+    reference.close()
+
+
+def test_concurrent_sessions_neither_lose_nor_repeat_items(client: Client, namespace: str) -> None:
+    sessions = [TiermemSession("session", client, namespace=namespace) for _ in range(2)]
+
+    async def add_items(writer_index: int) -> None:
+        for index in range(50):
+            await sessions[writer_index].add_items([create_item(f"{writer_index} {index}")] * 2)
+
+    async def check_sessions() -> None:
+        await asyncio.gather(add_items(0), add_items(1))
+        items: Any = await sessions[0].get_items()
+        assert items[::2] == items[1::2]
+        for writer_index in "01":
+            contents = [i["content"] for i in items[::2] if i["content"][0] == writer_index]
+            assert contents == [f"{writer_index} {index}" for index in range(50)]
+        popped = await asyncio.gather(*(session.pop_item() for session in sessions * 3))
+        assert sorted(map(str, popped)) == sorted(map(str, items[-6:]))
+        assert await sessions[1].get_items() == items[:-6]
+
+    asyncio.run(check_sessions())
+
+
+def test_session_longer_than_a_page(client: Client, namespace: str) -> None:
+    session = TiermemSession("session", client, namespace=namespace)
+    items = [create_item(str(index)) for index in range(10_500)]
+    asyncio.run(session.add_items(items[:9000]))
+    asyncio.run(session.add_items(items[9000:]))
+    assert asyncio.run(session.get_items()) == items
+    assert asyncio.run(session.get_items(10_001)) == items[-10_001:]
