@@ -10,7 +10,14 @@ pub type DecodeError = postcard::Error;
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(128)).expect("encoding into a Vec cannot fail")
+    let mut buffer = Vec::with_capacity(128);
+    append_encoding(value, &mut buffer);
+    buffer
+}
+
+/// Appends the result of [`encode`] to `buffer`.
+pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("encoding into a Vec cannot fail");
 }
 
 /// Decodes the result of [`encode`].

@@ -14,8 +14,8 @@ use tiermem_proto::{
     SegmentId, api, codec,
 };
 use tiermem_shard::{
-    Command, Commit, NewPayload, ObjectKind, Operation, Outcome, RequestKey, WriteOutcome, apply,
-    initialize, query,
+    Command, Commit, NewPayload, ObjectKind, Operation, Outcome, RequestKey, WriteOutcome,
+    apply_batch, initialize, query,
 };
 use tiermem_storage::Tasks;
 use tiermem_storage::index::{Index, Keyspace, LsmIndex, Transaction};
@@ -127,8 +127,8 @@ impl Node {
 
     fn apply_commands(&self, shard: usize, commands: &[Vec<u8>]) -> Result<()> {
         self.update_shard(shard, |transaction| {
-            for command in commands {
-                let outcome = apply(transaction, &self.membership, codec::decode(command)?)?;
+            let decode = |command: &Vec<u8>| Ok((&self.membership, codec::decode(command)?));
+            for outcome in apply_batch(transaction, commands.iter().map(decode))? {
                 let is_applied =
                     matches!(outcome, Outcome::Done | Outcome::Write(WriteOutcome::Applied { .. }));
                 ensure!(is_applied, "a command yielded {outcome:?}");

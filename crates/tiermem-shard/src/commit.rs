@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, validate_bound};
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Location, SegmentId, codec};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Location, SegmentId};
 use tiermem_storage::Result;
 
 use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders};
 use crate::keys::{self, Key};
+use crate::range_deletion::INLINE_DELETION_BUDGET;
 use crate::request::Execution;
 use crate::rows::{
     self, ChunkRow, IndexEntries, ObjectRow, PayloadRun, TraceId, TraceRow, get_row,
@@ -70,12 +71,17 @@ impl Writer<'_> {
             time,
             next_ordinal: 0,
             put_count: 0,
+            deletion_budget: INLINE_DELETION_BUDGET,
             receipt: Receipt { version, ..Receipt::default() },
             stale_segments: BTreeSet::new(),
         };
         for operation in operations {
-            if let Err(error) = editor.apply_operation(operation)? {
-                return Ok(Execution::Refused(error));
+            match editor.apply_operation(operation)? {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::Unavailable => {
+                    return Ok(Execution::Malformed(error));
+                }
+                Err(error) => return Ok(Execution::Refused(error)),
             }
         }
         let GroupEditor { mut record, receipt, stale_segments, .. } = editor;
@@ -98,10 +104,8 @@ impl Writer<'_> {
         condition: &Condition,
     ) -> Result<Option<String>> {
         let get_object = |name: &str| match record {
-            Some(record) => {
-                get_row(&self.rows, &keys::encode_object(group, record.created_version, name))
-            }
-            None => Ok(None::<ObjectRow>),
+            Some(record) => rows::get_object(&self.rows, group, record, name),
+            None => Ok(None),
         };
         let (expected, actual) = match condition {
             Condition::GroupVersion(expected) => {
@@ -144,6 +148,7 @@ fn create_group(version: u64, inherited: Overrides) -> GroupRecord {
         placement: Placement { due_time: AgingTime::NEVER, ..Placement::default() },
         commit_time: AgingTime::default(),
         overrides: GroupOverrides { inherited, ..GroupOverrides::default() },
+        range_deletions: Vec::new(),
     }
 }
 
@@ -156,6 +161,7 @@ struct GroupEditor<'w, 'a> {
     time: AgingTime,
     next_ordinal: u32,
     put_count: u32,
+    deletion_budget: usize,
     receipt: Receipt,
     stale_segments: BTreeSet<SegmentId>,
 }
@@ -167,10 +173,13 @@ impl GroupEditor<'_, '_> {
             Operation::DeleteRange { prefix, start, end } => {
                 let bounds = [&*prefix, &start, &end];
                 let range = keys::select_objects(self.group, self.record.created_version, bounds);
-                for (key, value) in self.writer.read_rows(&range, usize::MAX)? {
-                    self.release_object(codec::decode(&value)?)?;
-                    self.writer.delete(&key);
+                // A queued deletion would not hide the earlier writes of this commit. The API puts
+                // ranges first.
+                if self.put_count > 0 || !self.receipt.first_offsets.is_empty() {
+                    self.deletion_budget = usize::MAX;
                 }
+                let Self { writer, group, record, deletion_budget, time, .. } = self;
+                return writer.delete_range(group, record, range, deletion_budget, *time);
             }
             Operation::Delete { name } => {
                 if let (key, Some(object)) = self.get_object(&name)? {
@@ -188,34 +197,19 @@ impl GroupEditor<'_, '_> {
         Ok(Ok(()))
     }
 
-    fn get_object(&self, name: &str) -> Result<(Key, Option<ObjectRow>)> {
+    /// Reads an object. One that a range deletion hides is collected now.
+    fn get_object(&mut self, name: &str) -> Result<(Key, Option<ObjectRow>)> {
         let key = keys::encode_object(self.group, self.record.created_version, name);
-        let object = get_row(&self.writer.rows, &key)?;
+        let mut object = get_row(&self.writer.rows, &key)?;
+        if let Some(hidden) = object.take_if(|object| self.record.is_object_hidden(&key, object)) {
+            self.release_object(hidden)?;
+            self.writer.delete(&key);
+        }
         Ok((key, object))
     }
 
-    /// Removes everything of `object` except its own row.
     fn release_object(&mut self, object: ObjectRow) -> Result<()> {
-        self.record.object_count -= 1;
-        self.record.overrides.remove_object(object.kind(), object.target());
-        self.record.logical_bytes -= object.size();
-        match object {
-            ObjectRow::Value { payloads, .. } => {
-                for (slot, _) in payloads.iter() {
-                    let payload =
-                        rows::get_referenced_payload(&self.writer.rows, self.group, slot)?;
-                    self.writer
-                        .remove_payload(&keys::encode_payload(self.group, slot), &payload)?;
-                    self.record.usage -= payload.usage();
-                }
-            }
-            ObjectRow::Trace(trace) => {
-                let created_version = self.record.created_version;
-                self.record.usage -=
-                    self.writer.discard_trace(self.group, created_version, trace.id)?;
-            }
-        }
-        Ok(())
+        self.writer.release_object(self.group, &mut self.record, object)
     }
 
     fn put_value(
@@ -277,6 +271,7 @@ impl GroupEditor<'_, '_> {
                     length: 0,
                     size: 0,
                     target: None,
+                    tail: ChunkRow::default(),
                 }
             }
         };
@@ -286,8 +281,11 @@ impl GroupEditor<'_, '_> {
             trace.version = version;
             trace.length += record_sizes.len() as u64;
             trace.size += payloads.size();
-            let chunk_key = keys::encode_trace(self.group, trace.id).with_integer(trace.length);
-            self.writer.put(&chunk_key, &ChunkRow { record_sizes, payloads });
+            trace.tail.record_sizes.extend(record_sizes);
+            trace.tail.payloads.extend(payloads.iter());
+            if trace.tail.is_full() {
+                self.writer.seal_tail(self.group, &mut trace);
+            }
         }
         self.writer.put(&key, &ObjectRow::Trace(trace));
         Ok(Ok(()))
@@ -312,7 +310,7 @@ impl GroupEditor<'_, '_> {
             self.record.logical_bytes += u64::from(size);
             self.record.usage += payload.usage();
             self.writer.shard.usage += payload.usage();
-            self.writer.put(&keys::encode_payload(self.group, slot), &payload);
+            self.writer.create(&keys::encode_payload(self.group, slot), &payload);
         }
         Ok(PayloadRun { first_slot, sizes })
     }

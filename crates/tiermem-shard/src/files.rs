@@ -3,13 +3,11 @@
 //! A fence is stored for each boot of each holder, and only grows. No order of delayed or
 //! duplicated commands and membership changes can therefore reopen a released segment.
 
-use std::collections::btree_map::Entry;
-
 use tiermem_proto::{BootId, FileId, Location, NodeId, PackId, SegmentId};
 use tiermem_storage::{Result, StorageError};
 
+use crate::file_cache::CachedFile;
 use crate::query::get_fence;
-use crate::rows::get_row;
 use crate::writer::Writer;
 use crate::{FileRecord, Outcome, PayloadRecord, SegmentFence, ShardRecord, Slot, keys};
 
@@ -38,23 +36,9 @@ impl SegmentFence {
     }
 }
 
-/// A file row that the current command has read.
-pub(crate) struct CachedFile {
-    stored: Option<FileRecord>,
-    current: Option<FileRecord>,
-    /// The result of [`Writer::can_reference_segment`].
-    accepts_references: Option<bool>,
-}
-
 impl Writer<'_> {
     fn load_file(&mut self, file: FileId) -> Result<&mut CachedFile> {
-        Ok(match self.files.entry(file) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let stored = get_row(&self.rows, &keys::encode_file(file))?;
-                entry.insert(CachedFile { stored, current: stored, accepts_references: None })
-            }
-        })
+        self.files.load(&self.rows, file)
     }
 
     pub fn get_file(&mut self, file: FileId) -> Result<Option<FileRecord>> {
@@ -63,32 +47,6 @@ impl Writer<'_> {
 
     pub fn is_damaged(&mut self, file: FileId) -> Result<bool> {
         Ok(self.get_file(file)?.is_some_and(|record| record.is_damaged))
-    }
-
-    /// Writes the changed file rows, and updates the counters that derive from them.
-    pub fn write_files(&mut self) {
-        let count_damaged = |record: Option<FileRecord>| {
-            u64::from(record.is_some_and(|record| record.is_damaged && record.live_bytes > 0))
-        };
-        let get_length = |record: Option<FileRecord>| record.map_or(0, |record| record.length);
-        for (file, CachedFile { stored, current, .. }) in std::mem::take(&mut self.files) {
-            let is_pack = matches!(file, FileId::Pack(_));
-            let current = current.filter(|record| is_pack || record.live_bytes > 0);
-            if current == stored {
-                continue;
-            }
-            self.shard.damaged_file_count += count_damaged(current);
-            self.shard.damaged_file_count -= count_damaged(stored);
-            if is_pack {
-                // A command may name any size. Wrapping keeps the sum exact once the row is gone.
-                let change = get_length(current).wrapping_sub(get_length(stored));
-                self.shard.pack_bytes = self.shard.pack_bytes.wrapping_add(change);
-            }
-            match current {
-                Some(record) => self.put(&keys::encode_file(file), &record),
-                None => self.delete(&keys::encode_file(file)),
-            }
-        }
     }
 
     /// Counts one copy, of `size` bytes, of the payload in `slot`.
@@ -126,16 +84,14 @@ impl Writer<'_> {
 
     /// Whether a new reference to `segment` is allowed.
     pub fn can_reference_segment(&mut self, segment: SegmentId) -> Result<bool> {
-        let file = FileId::Segment(segment);
-        if let Some(is_allowed) = self.load_file(file)?.accepts_references {
-            return Ok(is_allowed);
+        let file = self.files.load(&self.rows, FileId::Segment(segment))?;
+        if file.is_open.is_none() {
+            let is_open = self.membership.has_rejoined(segment.node, segment.boot)
+                && !self.shard.excluded_holders.contains(&segment.node)
+                && !get_fence(&self.rows, segment.node, segment.boot)?.covers(segment.sequence);
+            file.is_open = Some(is_open);
         }
-        let is_allowed = self.membership.has_rejoined(segment.node, segment.boot)
-            && !self.shard.excluded_holders.contains(&segment.node)
-            && !self.is_damaged(file)?
-            && !get_fence(&self.rows, segment.node, segment.boot)?.covers(segment.sequence);
-        self.load_file(file)?.accepts_references = Some(is_allowed);
-        Ok(is_allowed)
+        Ok(file.is_open == Some(true) && !file.current.is_some_and(|record| record.is_damaged))
     }
 
     /// Adds `fence` to the stored fence of its boot, and returns the result.

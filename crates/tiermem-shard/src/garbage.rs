@@ -11,7 +11,9 @@ use tiermem_storage::{Result, StorageError};
 
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::request::Execution;
-use crate::rows::{ChunkRow, Garbage, GarbageKind, IndexEntries, NamespaceRow, TraceId, get_row};
+use crate::rows::{
+    self, ChunkRow, Garbage, GarbageKind, IndexEntries, NamespaceRow, ObjectRow, TraceRow, get_row,
+};
 use crate::writer::Writer;
 use crate::{GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, Usage, WriteOutcome};
 
@@ -19,8 +21,8 @@ use crate::{GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, Usage, W
 pub(crate) const INLINE_ROW_BUDGET: usize = 128;
 /// The number of such rows that one `CollectGarbage` removes: a few milliseconds of apply time.
 const COLLECTION_ROW_BUDGET: usize = 1024;
-/// The number of request results that one `CollectGarbage` removes. They need no further reads.
-const COLLECTION_REQUEST_BUDGET: usize = 4096;
+/// The number of rows of request results, of up to 4 KiB, that one `CollectGarbage` removes.
+const COLLECTION_REQUEST_BUDGET: usize = 1024;
 
 impl Writer<'_> {
     /// Counts the new group with `created_version` in the shard and in its namespace, and returns
@@ -67,15 +69,42 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Removes the chunks of a trace, and returns the usage of the payloads removed at once.
-    pub fn discard_trace(
+    /// Removes everything of `object` except its own row, and subtracts it from `record`.
+    pub fn release_object(
         &mut self,
         group: &GroupKey,
-        created_version: u64,
-        trace: TraceId,
-    ) -> Result<Usage> {
-        let kind = GarbageKind::Trace { group: group.clone(), created_version };
-        self.discard(Garbage { kind, rows: keys::encode_trace(group, trace).into_prefix_range() })
+        record: &mut GroupRecord,
+        object: ObjectRow,
+    ) -> Result<()> {
+        record.object_count -= 1;
+        record.overrides.remove_object(object.kind(), object.target());
+        record.logical_bytes -= object.size();
+        match object {
+            ObjectRow::Value { payloads, .. } => {
+                for (slot, _) in payloads.iter() {
+                    let key = keys::encode_payload(group, slot);
+                    let payload = rows::get_referenced_payload(&self.rows, &key)?;
+                    self.remove_payload(&key, &payload)?;
+                    record.usage -= payload.usage();
+                }
+            }
+            ObjectRow::Trace(mut trace) => {
+                self.seal_tail(group, &mut trace);
+                let created_version = record.created_version;
+                let kind = GarbageKind::Trace { group: group.clone(), created_version };
+                let rows = keys::encode_trace(group, trace.id).into_prefix_range();
+                record.usage -= self.discard(Garbage { kind, rows })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the records in the tail of `trace`, if there are any, to a chunk row.
+    pub fn seal_tail(&mut self, group: &GroupKey, trace: &mut TraceRow) {
+        if !trace.tail.record_sizes.is_empty() {
+            let key = keys::encode_trace(group, trace.id).with_integer(trace.length);
+            self.create(&key, &std::mem::take(&mut trace.tail));
+        }
     }
 
     pub fn delete_namespace(
@@ -113,10 +142,14 @@ impl Writer<'_> {
     pub fn discard(&mut self, mut garbage: Garbage) -> Result<Usage> {
         let mut freed = Usage::default();
         if !self.collect_rows(&mut garbage, &mut freed)? {
-            self.put(&keys::encode_garbage(self.collector.queue_tail), &garbage);
-            self.collector.queue_tail += 1;
+            self.queue_garbage(&garbage);
         }
         Ok(freed)
+    }
+
+    pub fn queue_garbage(&mut self, garbage: &Garbage) {
+        self.put(&keys::encode_garbage(self.collector.queue_tail), garbage);
+        self.collector.queue_tail += 1;
     }
 
     /// Removes rows within the budget, and returns whether none is left. `freed` grows by the
@@ -124,6 +157,9 @@ impl Writer<'_> {
     fn collect_rows(&mut self, garbage: &mut Garbage, freed: &mut Usage) -> Result<bool> {
         if self.row_budget == 0 {
             return Ok(false);
+        }
+        if let GarbageKind::Objects { group, version, time } = &garbage.kind {
+            return self.collect_objects(group, *version, *time, &mut garbage.rows);
         }
         // With one row more than the budget, reaching the end of `rows` proves completion.
         let rows = self.read_rows(&garbage.rows, self.row_budget + 1)?;
@@ -134,6 +170,7 @@ impl Writer<'_> {
             }
             self.row_budget -= 1;
             match &garbage.kind {
+                GarbageKind::Objects { .. } => unreachable!("collect_objects has handled it"),
                 GarbageKind::GroupRows => self.delete(&key),
                 GarbageKind::GroupPayloads => self.remove_payload(&key, &codec::decode(&value)?)?,
                 GarbageKind::Trace { group, .. } => {
@@ -160,8 +197,8 @@ impl Writer<'_> {
 
     fn remove_chunk_payloads(&mut self, group: &GroupKey, chunk: &ChunkRow) -> Result<Usage> {
         let mut freed = Usage::default();
-        for (slot, _) in chunk.payloads.iter() {
-            let key = keys::encode_payload(group, slot);
+        for (slot, _) in &chunk.payloads {
+            let key = keys::encode_payload(group, *slot);
             // A later deletion of the whole group may have removed the payload already.
             if let Some(payload) = get_row::<PayloadRecord>(&self.rows, &key)? {
                 self.remove_payload(&key, &payload)?;

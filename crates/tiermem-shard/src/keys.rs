@@ -10,7 +10,8 @@
 //! | `DueTimes` | due time, group | `created_version` |
 //! | `Files` | file ID | `FileRecord` |
 //! | `Fences` | node, boot | `SegmentFence` |
-//! | `Requests` | issue time, nonce | `Result<Receipt, Error>` |
+//! | `Requests` | bucket of issue times | see `request_results` |
+//! | `Requests` | bucket, issue time, nonce | `Result<Receipt, Error>` |
 //! | `Namespaces` | tenant, namespace | `NamespaceRow` |
 //! | `Garbage` | sequence number | `Garbage` |
 //! | `ExpiryTimes` | expiry time, group | `created_version` |
@@ -36,6 +37,8 @@ use crate::{RequestKey, Slot};
 const HASH_LENGTH: usize = 4;
 /// Well above three names of `MAX_NAME_BYTES`, and well below the key limit of the index.
 const MAX_GROUP_KEY_BYTES: usize = 16 << 10;
+/// The span of issue times whose results share a row. At most 2^16.
+const REQUEST_BUCKET_US: u64 = 1 << 14;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Table {
@@ -213,8 +216,19 @@ pub(crate) fn encode_fence(node: NodeId, boot: BootId) -> Key {
     Key::new(Table::Fences).with_integer(node.0.into()).with_bytes(&boot.0)
 }
 
+/// The first issue time of the bucket of `issue_time_us`.
+pub(crate) fn compute_bucket_start(issue_time_us: u64) -> u64 {
+    issue_time_us - issue_time_us % REQUEST_BUCKET_US
+}
+
+pub(crate) fn encode_request_bucket(issue_time_us: u64) -> Key {
+    Key::new(Table::Requests).with_integer(compute_bucket_start(issue_time_us))
+}
+
 pub(crate) fn encode_request(request: RequestKey) -> Key {
-    Key::new(Table::Requests).with_integer(request.issue_time_us).with_bytes(&request.nonce)
+    encode_request_bucket(request.issue_time_us)
+        .with_integer(request.issue_time_us)
+        .with_bytes(&request.nonce)
 }
 
 /// The namespace row of a group key, or of a result of `GroupKey::encode_prefix`.

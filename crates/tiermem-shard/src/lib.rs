@@ -19,15 +19,18 @@ mod commit;
 mod copies;
 mod dram_entries;
 mod expiry;
+mod file_cache;
 mod files;
 mod garbage;
 mod keys;
 mod migration;
 mod overrides;
 pub mod query;
+mod range_deletion;
 mod read;
 mod record;
 mod request;
+mod request_results;
 mod requirement;
 mod rows;
 mod verify;
@@ -37,6 +40,7 @@ pub use command::*;
 pub use copies::LOCAL_COPY_COUNT;
 pub use dram_entries::DramEntries;
 pub use files::is_pack_released;
+pub use range_deletion::RangeDeletion;
 pub use record::*;
 pub use requirement::*;
 use tiermem_proto::{KeyRange, Membership};
@@ -60,15 +64,35 @@ pub fn apply(
     membership: &Membership,
     command: Command,
 ) -> Result<Outcome> {
-    let mut writer = Writer::open(transaction, membership)?;
-    let outcome = execute_command(&mut writer, command)?;
-    for (key, value) in writer.finish() {
-        match value {
-            Some(value) => transaction.put(key, value),
-            None => transaction.delete(key),
+    let mut outcomes = apply_batch(transaction, [Ok((membership, command))])?;
+    Ok(outcomes.pop().expect("each command has an outcome"))
+}
+
+/// As [`apply`] for each command with its membership, with the same results and rows. Consecutive
+/// commits share the reads and writes of the shard row and of file rows. After an error,
+/// `transaction` must be discarded.
+pub fn apply_batch<'a>(
+    transaction: &mut Transaction<'_>,
+    commands: impl IntoIterator<Item = Result<(&'a Membership, Command)>>,
+) -> Result<Vec<Outcome>> {
+    let mut commands = commands.into_iter().peekable();
+    let mut outcomes = Vec::with_capacity(commands.size_hint().0);
+    while let Some((membership, command)) = commands.next().transpose()? {
+        let mut writer = Writer::open(transaction.lend_changes(), membership)?;
+        let is_commit = matches!(command, Command::Commit(_));
+        outcomes.push(execute_command(&mut writer, command)?);
+        writer.finish_command();
+        let can_share = |next: &Result<(&Membership, Command)>| {
+            is_commit
+                && matches!(next, Ok((other, Command::Commit(_))) if std::ptr::eq(*other, membership))
+        };
+        while let Some(Ok((_, command))) = commands.next_if(can_share) {
+            outcomes.push(execute_command(&mut writer, command)?);
+            writer.finish_command();
         }
+        transaction.restore_changes(writer.finish());
     }
-    Ok(outcome)
+    Ok(outcomes)
 }
 
 fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome> {

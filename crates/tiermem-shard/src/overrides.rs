@@ -9,7 +9,7 @@ use tiermem_storage::Result;
 
 use crate::keys::{self, Key, Table};
 use crate::request::Execution;
-use crate::rows::{Garbage, GarbageKind, NamespaceRow, ObjectRow, get_row};
+use crate::rows::{Garbage, GarbageKind, NamespaceRow, get_object, get_row};
 use crate::writer::Writer;
 use crate::{KindTargets, OverrideAddress, OverrideChange, Overrides, Receipt, Ttl, WriteOutcome};
 
@@ -107,7 +107,7 @@ impl Writer<'_> {
         let indexed = record.get_index_entries();
         if let Some(name) = object {
             let key = keys::encode_object(group, record.created_version, name);
-            let Some(mut row) = get_row::<ObjectRow>(&self.rows, &key)? else {
+            let Some(mut row) = get_object(&self.rows, group, &record, name)? else {
                 return Ok(Err(change.address.create_absent_error()));
             };
             record.overrides.remove_object(row.kind(), row.target());

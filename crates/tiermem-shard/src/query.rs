@@ -1,15 +1,16 @@
 //! Reads of one snapshot of a shard. An error means that the index is damaged.
 
-use tiermem_proto::{AgingTime, BootId, Error, FileId, GroupKey, NodeId, api, codec};
+use tiermem_proto::{AgingTime, BootId, FileId, GroupKey, NodeId, api, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Rows};
 
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 pub use crate::read::{ReadPlan, Slice, plan_read};
-use crate::rows::{self, Collector, NamespaceRow, ObjectRow, get_row, get_shard_row};
+use crate::request_results::RequestBucket;
+use crate::rows::{self, Collector, NamespaceRow, get_row, get_shard_row};
 use crate::{
-    FileRecord, GroupRecord, OverrideAddress, Overrides, PayloadRecord, Receipt, RequestKey,
-    SegmentFence, ShardRecord, Slot, WriteOutcome,
+    FileRecord, GroupRecord, OverrideAddress, Overrides, PayloadRecord, RequestKey, SegmentFence,
+    ShardRecord, Slot, WriteOutcome,
 };
 
 /// The number of groups of a deleted namespace after which a listing returns a short page.
@@ -40,8 +41,7 @@ pub fn get_request_result(
     index: &dyn IndexRead,
     request: RequestKey,
 ) -> Result<Option<WriteOutcome>> {
-    let result: Option<Result<Receipt, Error>> = get_row(index, &keys::encode_request(request))?;
-    Ok(result.map(|result| result.map_or_else(WriteOutcome::Refused, WriteOutcome::Duplicate)))
+    RequestBucket::load(index, request)?.find_result(index)
 }
 
 /// Reads up to `limit` rows of the version log of `group`, from `start` upward. Start at the
@@ -170,8 +170,7 @@ pub fn get_overrides(
         }
         OverrideAddress::Object(group, name) => {
             let Some(record) = get_group(index, group)? else { return Ok(None) };
-            let key = keys::encode_object(group, record.created_version, name);
-            let row: Option<ObjectRow> = get_row(index, &key)?;
+            let row = rows::get_object(index, group, &record, name)?;
             Ok(row.map(|row| Overrides { target: row.target(), ttl: None }))
         }
     }

@@ -4,11 +4,14 @@ use std::ops::Range;
 
 use tiermem_proto::api::trace_read::Start;
 use tiermem_proto::{Error, GroupKey, Kind, api, codec, limits};
-use tiermem_storage::{Result, index::IndexRead};
+use tiermem_storage::{Result, StorageError, index::IndexRead};
 
 use crate::query::get_group;
-use crate::rows::{self, ChunkRow, ObjectRow, PayloadRun, TraceRow, get_row, sum_sizes};
+use crate::rows::{self, ChunkRow, ObjectRow, TraceRow, get_row, sum_sizes};
 use crate::{GroupRecord, PayloadRecord, Slot, keys};
+
+/// A read that starts at most this many records before the end of a trace needs no scan.
+const MAX_POINT_READ_DISTANCE: u64 = 64;
 
 /// A part of a payload that a read returns.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,14 +41,13 @@ pub fn plan_read(
     group: &GroupKey,
     request: &api::ReadRequest,
 ) -> Result<Result<ReadPlan, Error>> {
-    let record = get_group(index, group)?;
     let mut response = api::ReadResponse::default();
-    let Some(GroupRecord { created_version, version, .. }) = record else {
+    let Some(record) = get_group(index, group)? else {
         response.ranges.resize(request.ranges.len(), api::RangeResult::default());
         return Ok(Ok(ReadPlan { group: None, response, slices: Vec::new() }));
     };
-    response.version = version;
-    let mut planner = Planner { index, group, created_version, slices: Vec::new() };
+    response.version = record.version;
+    let mut planner = Planner { index, group, record, slices: Vec::with_capacity(8) };
     for read in &request.objects {
         if let Some(object) = planner.get_object(&read.name)? {
             let length = if read.metadata_only { 0 } else { read.length.unwrap_or(u64::MAX) };
@@ -71,31 +73,36 @@ pub fn plan_read(
             None => {}
         }
     }
-    Ok(Ok(ReadPlan { group: record, response, slices: planner.slices }))
+    Ok(Ok(ReadPlan { group: Some(planner.record), response, slices: planner.slices }))
 }
 
 struct Planner<'a> {
     index: &'a dyn IndexRead,
     group: &'a GroupKey,
-    created_version: u64,
+    record: GroupRecord,
     slices: Vec<Slice>,
 }
 
 impl Planner<'_> {
     fn get_object(&self, name: &str) -> Result<Option<ObjectRow>> {
-        get_row(self.index, &keys::encode_object(self.group, self.created_version, name))
+        rows::get_object(self.index, self.group, &self.record, name)
     }
 
     /// Selects `bytes` of the concatenation of `payloads`, and returns how many of them exist.
-    fn add_slices(&mut self, payloads: &PayloadRun, bytes: Range<u64>) -> Result<u64> {
+    fn add_slices(
+        &mut self,
+        payloads: impl IntoIterator<Item = (Slot, u32)>,
+        bytes: Range<u64>,
+    ) -> Result<u64> {
         let (mut position, mut length) = (0, 0);
-        for (slot, size) in payloads.iter() {
+        for (slot, size) in payloads {
             let clamp = |offset: u64| offset.saturating_sub(position).min(size.into()) as u32;
             let range = clamp(bytes.start)..clamp(bytes.end);
             position += u64::from(size);
             if !range.is_empty() {
                 length += range.len() as u64;
-                let payload = rows::get_referenced_payload(self.index, self.group, slot)?;
+                let key = keys::encode_payload(self.group, slot);
+                let payload = rows::get_referenced_payload(self.index, &key)?;
                 self.slices.push(Slice { slot, payload, range });
             }
         }
@@ -118,7 +125,7 @@ impl Planner<'_> {
         match row {
             ObjectRow::Value { metadata, payloads, .. } => {
                 object.metadata = metadata;
-                object.data_length = self.add_slices(&payloads, bytes)?;
+                object.data_length = self.add_slices(payloads.iter(), bytes)?;
             }
             ObjectRow::Trace(trace) => object.trace_length = trace.length,
         }
@@ -127,9 +134,12 @@ impl Planner<'_> {
 
     fn plan_range(&mut self, read: &api::RangeRead, limit: usize) -> Result<api::RangeResult> {
         let bounds = read.range.as_ref().map(|range| [&*range.prefix, &range.start, &range.end]);
-        let range =
-            keys::select_objects(self.group, self.created_version, bounds.unwrap_or_default());
-        let cursor = keys::encode_object(self.group, self.created_version, &read.cursor);
+        let range = keys::select_objects(
+            self.group,
+            self.record.created_version,
+            bounds.unwrap_or_default(),
+        );
+        let cursor = keys::encode_object(self.group, self.record.created_version, &read.cursor);
         let prefix_length = cursor.len() - read.cursor.len();
         let rows = match (read.reverse, read.cursor.is_empty()) {
             (false, true) => range.scan(self.index),
@@ -141,12 +151,16 @@ impl Planner<'_> {
         let mut result = api::RangeResult::default();
         for row in rows {
             let (key, value) = row?;
+            let object = codec::decode(&value)?;
+            if self.record.is_object_hidden(&key, &object) {
+                continue;
+            }
             if result.objects.len() == limit {
                 result.next_cursor = result.objects[limit - 1].name.clone();
                 break;
             }
             let name = keys::decode_object_name(&key, prefix_length)?;
-            result.objects.push(self.plan_object(name, codec::decode(&value)?, bytes.clone())?);
+            result.objects.push(self.plan_object(name, object, bytes.clone())?);
         }
         Ok(result)
     }
@@ -174,25 +188,48 @@ impl Planner<'_> {
         if offsets.is_empty() {
             return Ok(record_sizes);
         }
-        // Chunks are keyed by their end, so the first key above an offset holds that record.
-        let prefix = keys::encode_trace(self.group, trace.id);
-        let (prefix_length, start) = (prefix.len(), prefix.clone().with_integer(offsets.start + 1));
-        for row in prefix.into_prefix_range().starting_at(start).scan(self.index) {
-            let (key, value) = row?;
-            let chunk: ChunkRow = codec::decode(&value)?;
-            let chunk_end = keys::decode_chunk_end(&key, prefix_length)?;
+        for (chunk_end, chunk) in self.list_chunks(trace, &offsets)? {
             let record_count = chunk.record_sizes.len() as u64;
             let chunk_start = chunk_end.saturating_sub(record_count);
             let clamp = |offset: u64| offset.saturating_sub(chunk_start).min(record_count) as usize;
             let (skipped, selected) =
                 chunk.record_sizes[..clamp(offsets.end)].split_at(clamp(offsets.start));
             let first_byte = sum_sizes(skipped);
-            self.add_slices(&chunk.payloads, first_byte..first_byte + sum_sizes(selected))?;
+            self.add_slices(chunk.payloads, first_byte..first_byte + sum_sizes(selected))?;
             record_sizes.extend(selected);
-            if chunk_end >= offsets.end {
-                break;
-            }
         }
         Ok(record_sizes)
+    }
+
+    /// Reads consecutive chunks that cover `offsets`, in order and with their end offsets.
+    fn list_chunks(&self, trace: TraceRow, offsets: &Range<u64>) -> Result<Vec<(u64, ChunkRow)>> {
+        let encode_prefix = || keys::encode_trace(self.group, trace.id);
+        if trace.length - offsets.start <= MAX_POINT_READ_DISTANCE {
+            // A chunk is keyed by its end, which is the start of the next one.
+            let mut chunks = vec![(trace.length, trace.tail)];
+            while let Some((end, chunk)) = chunks.last()
+                && let start = end - chunk.record_sizes.len() as u64
+                && start > offsets.start
+            {
+                let key = encode_prefix().with_integer(start);
+                let create_error = || StorageError::Corrupt(format!("the chunk {key:?} is absent"));
+                chunks.push((start, get_row(self.index, &key)?.ok_or_else(create_error)?));
+            }
+            chunks.reverse();
+            return Ok(chunks);
+        }
+        // The first key above an offset holds that record.
+        let (prefix, mut chunks) = (encode_prefix(), Vec::new());
+        let (prefix_length, start) = (prefix.len(), prefix.clone().with_integer(offsets.start + 1));
+        for row in prefix.into_prefix_range().starting_at(start).scan(self.index) {
+            let (key, value) = row?;
+            let chunk_end = keys::decode_chunk_end(&key, prefix_length)?;
+            chunks.push((chunk_end, codec::decode(&value)?));
+            if chunk_end >= offsets.end {
+                return Ok(chunks);
+            }
+        }
+        chunks.push((trace.length, trace.tail));
+        Ok(chunks)
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingTime, BootId, Epoch, KeyRange, Kind, Location, NodeId, PayloadId};
 
-use crate::{DramEntries, GroupOverrides, KindTargets, Requirement};
+use crate::{DramEntries, GroupOverrides, KindTargets, RangeDeletion, Requirement};
 
 /// The position of a payload in the version log of its group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -141,6 +141,8 @@ pub struct GroupRecord {
     pub commit_time: AgingTime,
     /// The inputs of `placement.requirement`, and the TTL.
     pub overrides: GroupOverrides,
+    /// Their objects count in the totals above until they are collected. The oldest is first.
+    pub range_deletions: Vec<RangeDeletion>,
 }
 
 /// The references of this shard to one file. The row of a segment is removed with its last

@@ -7,8 +7,9 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, SegmentId};
 use tiermem_storage::Result;
 
+use crate::request_results::RequestBucket;
 use crate::writer::Writer;
-use crate::{Receipt, RequestKey, WriteOutcome, keys, query};
+use crate::{Receipt, RequestKey, WriteOutcome};
 
 /// The first execution of a write. Unless it is applied, its changes are discarded.
 pub(crate) enum Execution {
@@ -18,7 +19,7 @@ pub(crate) enum Execution {
     },
     /// The state of the shard refuses the write. The error is recorded.
     Refused(Error),
-    /// The proposer built an invalid command. Another attempt may succeed.
+    /// The command is invalid or came too early. Another attempt may succeed.
     Malformed(Error),
     StaleLocations(Vec<SegmentId>),
 }
@@ -30,11 +31,6 @@ impl Writer<'_> {
         request: RequestKey,
         execute: impl FnOnce(&mut Self) -> Result<Execution>,
     ) -> Result<WriteOutcome> {
-        if let Some(outcome) = query::get_request_result(&self.rows, request)?
-            && !is_planted(Bug::NoDeduplication)
-        {
-            return Ok(outcome);
-        }
         let floor_us = self.shard.request_floor_us;
         if request.issue_time_us < floor_us {
             let message = format!(
@@ -45,27 +41,30 @@ impl Writer<'_> {
             error.detail.cluster_time_us = floor_us;
             return Ok(WriteOutcome::Refused(error));
         }
+        let bucket = RequestBucket::load(&self.rows, request)?;
+        if let Some(outcome) = bucket.find_result(&self.rows)?
+            && !is_planted(Bug::NoDeduplication)
+        {
+            return Ok(outcome);
+        }
+        let checkpoint = self.create_checkpoint();
         let execution = execute(self)?;
         if !matches!(execution, Execution::Applied { .. }) {
-            self.roll_back()?;
+            self.roll_back(checkpoint);
         }
         Ok(match execution {
             Execution::Applied { receipt, is_new_group } => {
-                self.record_result(request, Ok(&receipt));
+                bucket.record_result(self, Ok(&receipt));
                 let dropped_payloads = std::mem::take(&mut self.dropped_payloads);
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads }
             }
             Execution::Refused(mut error) => {
                 error.detail.recorded = true;
-                self.record_result(request, Err(&error));
+                bucket.record_result(self, Err(&error));
                 WriteOutcome::Refused(error)
             }
             Execution::Malformed(error) => WriteOutcome::Refused(error),
             Execution::StaleLocations(segments) => WriteOutcome::StaleLocations(segments),
         })
-    }
-
-    fn record_result(&mut self, request: RequestKey, result: Result<&Receipt, &Error>) {
-        self.put(&keys::encode_request(request), &result);
     }
 }

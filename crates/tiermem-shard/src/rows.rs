@@ -123,7 +123,7 @@ pub(crate) enum ObjectRow {
     Trace(TraceRow),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TraceRow {
     pub id: TraceId,
     pub version: u64,
@@ -132,6 +132,8 @@ pub(crate) struct TraceRow {
     /// The total size of the records.
     pub size: u64,
     pub target: Option<Target>,
+    /// The newest records, which have no chunk row yet. It is not full, and may be empty.
+    pub tail: ChunkRow,
 }
 
 impl ObjectRow {
@@ -167,11 +169,20 @@ impl ObjectRow {
     }
 }
 
-/// The records of one append; at least one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The records of consecutive appends. A stored chunk has at least one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ChunkRow {
     pub record_sizes: Vec<u32>,
-    pub payloads: PayloadRun,
+    /// The slot and size of each payload.
+    pub payloads: Vec<(Slot, u32)>,
+}
+
+impl ChunkRow {
+    /// Whether the tail of a trace becomes a chunk row. Each append rewrites the tail, so it stays
+    /// short; the last 16 records are usually in the tail and one chunk.
+    pub fn is_full(&self) -> bool {
+        self.record_sizes.len().max(self.payloads.len()) >= 16
+    }
 }
 
 /// Rows that await removal or a refresh. The start of `rows` advances with each collected row.
@@ -191,6 +202,8 @@ pub(crate) enum GarbageKind {
     Trace { group: GroupKey, created_version: u64 },
     /// The group rows of a deleted namespace, mixed with those of its successor.
     Namespace,
+    /// The objects in a range that the commit `version` deleted at `time`, mixed with newer ones.
+    Objects { group: GroupKey, version: u64, time: AgingTime },
     /// Live group rows that must adopt changed overrides, and then become due at `time`.
     StaleOverrides { time: AgingTime },
 }
@@ -210,14 +223,21 @@ pub(crate) fn get_shard_row(index: &dyn IndexRead) -> Result<ShardRow> {
     }
 }
 
-/// Reads a payload to which a live object refers.
-pub(crate) fn get_referenced_payload(
+/// Reads the object `name` of the group with `record`, unless it was deleted.
+pub(crate) fn get_object(
     index: &dyn IndexRead,
     group: &GroupKey,
-    slot: Slot,
-) -> Result<PayloadRecord> {
-    get_row(index, &keys::encode_payload(group, slot))?.ok_or_else(|| {
-        StorageError::Corrupt(format!("group {group:?} refers to the absent payload {slot:?}"))
+    record: &GroupRecord,
+    name: &str,
+) -> Result<Option<ObjectRow>> {
+    let key = keys::encode_object(group, record.created_version, name);
+    Ok(get_row(index, &key)?.filter(|object| !record.is_object_hidden(&key, object)))
+}
+
+/// Reads a payload to which a live object refers.
+pub(crate) fn get_referenced_payload(index: &dyn IndexRead, key: &Key) -> Result<PayloadRecord> {
+    get_row(index, key)?.ok_or_else(|| {
+        StorageError::Corrupt(format!("an object refers to the absent payload row {key:?}"))
     })
 }
 
@@ -247,9 +267,9 @@ impl Collector {
         RowRange::of_table(Table::ExpiryTimes).starting_at(start)
     }
 
-    /// The request results that are stored, but below `floor_us`.
+    /// The stored buckets of request results that lie wholly below `floor_us`.
     pub fn select_expired_requests(&self, floor_us: u64) -> RowRange {
-        let encode = |time_us| Key::new(Table::Requests).with_integer(time_us);
+        let encode = keys::encode_request_bucket;
         RowRange { start: encode(self.request_cursor_us), end: encode(floor_us) }
     }
 }

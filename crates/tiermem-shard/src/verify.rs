@@ -53,6 +53,10 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
         let contents = read_contents(index, group, record)?;
         verify_group(index, shard, group, record, &contents)?;
         verify_overrides(index, shard, group, record, &contents, has_garbage)?;
+        check(
+            has_garbage || record.range_deletions.is_empty(),
+            format_args!("the range deletions of {group:?} are not queued"),
+        )?;
         object_count += contents.object_count;
         chunk_count += contents.chunk_count;
         for payload in contents.payloads.values() {
@@ -108,7 +112,8 @@ fn read_contents(
     let mut contents = Contents::default();
     let mut runs = Vec::new();
     for row in keys::select_objects(group, record.created_version, [""; 3]).scan(index) {
-        let object: ObjectRow = codec::decode(&row?.1)?;
+        let (key, value) = row?;
+        let object: ObjectRow = codec::decode(&value)?;
         check(
             (record.created_version..=record.version).contains(&object.version()),
             format_args!("the version of {object:?} is outside those of {record:?}"),
@@ -116,34 +121,42 @@ fn read_contents(
         contents.object_count += 1;
         contents.overrides.add_object(object.kind(), object.target());
         contents.logical_bytes += object.size();
+        if record.is_object_hidden(&key, &object) {
+            continue;
+        }
         let trace = match object {
             ObjectRow::Value { kind, payloads, .. } => {
-                runs.push((kind, payloads));
+                runs.push((kind, payloads.iter().collect()));
                 continue;
             }
             ObjectRow::Trace(trace) => trace,
         };
         let prefix = keys::encode_trace(group, trace.id);
-        let (prefix_length, mut length, mut size) = (prefix.len(), 0, 0);
+        let (prefix_length, mut chunks) = (prefix.len(), Vec::new());
         for row in prefix.into_prefix_range().scan(index) {
             let (key, value) = row?;
-            let ChunkRow { record_sizes, payloads } = codec::decode(&value)?;
+            chunks.push((keys::decode_chunk_end(&key, prefix_length)?, codec::decode(&value)?));
+            contents.chunk_count += 1;
+        }
+        chunks.push((trace.length, trace.tail.clone()));
+        let (mut length, mut size) = (0, 0);
+        for (chunk_end, ChunkRow { record_sizes, payloads }) in chunks {
+            let payload_bytes: u64 = payloads.iter().map(|(_, size)| u64::from(*size)).sum();
             length += record_sizes.len() as u64;
-            size += payloads.size();
+            size += payload_bytes;
             check_equal(
                 format_args!("the end offset and size of a chunk of {trace:?} in {group:?}"),
-                (keys::decode_chunk_end(&key, prefix_length)?, rows::sum_sizes(&record_sizes)),
-                (length, payloads.size()),
+                (chunk_end, rows::sum_sizes(&record_sizes)),
+                (length, payload_bytes),
             )?;
-            contents.chunk_count += 1;
             runs.push((ObjectKind::Trace, payloads));
         }
         let quantity = format_args!("the length and size of {trace:?} in {group:?}");
         check_equal(quantity, (trace.length, trace.size), (length, size))?;
     }
     for (kind, run) in runs {
-        for (slot, size) in run.iter() {
-            let payload = rows::get_referenced_payload(index, group, slot)?;
+        for (slot, size) in run {
+            let payload = rows::get_referenced_payload(index, &keys::encode_payload(group, slot))?;
             let quantity = format_args!("the kind and size of {slot:?} in {group:?}");
             check_equal(quantity, (payload.kind, payload.size), (kind, size))?;
             let is_unique = contents.payloads.insert(slot, payload).is_none();

@@ -1,68 +1,89 @@
-//! The uncommitted changes of one command.
+//! The changes of one command, or of consecutive commits.
 //!
-//! They reach the caller's transaction only through [`Writer::finish`], so a refused command leaves
-//! no partial change. The shard row and the file rows are changed in memory and written once.
+//! The shard row and the file rows are changed in memory and written once. The resulting rows do
+//! not depend on which commands share a writer, because replicas batch them differently.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
 use serde::Serialize;
-use tiermem_proto::{AgingTime, FileId, GroupKey, Membership, PayloadId, codec};
+use tiermem_proto::{AgingTime, GroupKey, Membership, PayloadId, codec};
 use tiermem_storage::Result;
-use tiermem_storage::index::{IndexRead, Transaction, WriteBatch};
+use tiermem_storage::index::{Changes, Savepoint, Transaction};
 
-use crate::files::CachedFile;
+use crate::file_cache::FileCache;
+use crate::garbage::INLINE_ROW_BUDGET;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, Collector, FORMAT_VERSION, IndexEntries, NamespaceRow, ShardRow};
 use crate::{GroupRecord, ShardRecord};
 
 pub(crate) struct Writer<'a> {
-    base: &'a dyn IndexRead,
     pub rows: Transaction<'a>,
     pub membership: &'a Membership,
     pub shard: ShardRecord,
     pub collector: Collector,
-    pub files: BTreeMap<FileId, CachedFile>,
+    pub files: FileCache,
     /// The payloads that this command removed or skipped.
     pub dropped_payloads: Vec<PayloadId>,
     /// The number of garbage rows that this command may still remove.
     pub row_budget: usize,
 }
 
+/// The state of a [`Writer`] before a command.
+pub(crate) struct Checkpoint {
+    savepoint: Savepoint,
+    shard: ShardRecord,
+    collector: Collector,
+}
+
 /// Sets `key` to the encoding of `value`.
 pub(crate) fn put_row(transaction: &mut Transaction<'_>, key: &Key, value: &impl Serialize) {
-    // Exact copies, because the index keeps these buffers in memory until its next flush.
-    transaction.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(&codec::encode(value)));
+    transaction.put_with(key, |buffer| codec::append_encoding(value, buffer));
 }
 
 impl<'a> Writer<'a> {
-    pub fn open(base: &'a dyn IndexRead, membership: &'a Membership) -> Result<Self> {
-        let ShardRow { record, collector, .. } = rows::get_shard_row(base)?;
+    pub fn open(rows: Transaction<'a>, membership: &'a Membership) -> Result<Self> {
+        let ShardRow { record, collector, .. } = rows::get_shard_row(&rows)?;
         Ok(Self {
-            base,
-            rows: Transaction::new(base),
+            rows,
             membership,
             shard: record,
             collector,
-            files: BTreeMap::new(),
+            files: FileCache::default(),
             dropped_payloads: Vec::new(),
-            row_budget: crate::garbage::INLINE_ROW_BUDGET,
+            row_budget: INLINE_ROW_BUDGET,
         })
     }
 
-    /// Discards all changes.
-    pub fn roll_back(&mut self) -> Result<()> {
-        *self = Self::open(self.base, self.membership)?;
-        Ok(())
+    /// Saves the state before the first change of a command.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        let (shard, collector) = (self.shard.clone(), self.collector.clone());
+        Checkpoint { savepoint: self.rows.create_savepoint(), shard, collector }
     }
 
-    /// Returns all changes.
-    pub fn finish(mut self) -> WriteBatch {
-        self.write_files();
-        let Self { mut rows, shard: record, collector, .. } = self;
+    /// Discards the changes of the current command.
+    pub fn roll_back(&mut self, checkpoint: Checkpoint) {
+        self.rows.roll_back(checkpoint.savepoint);
+        self.files.roll_back();
+        (self.shard, self.collector) = (checkpoint.shard, checkpoint.collector);
+    }
+
+    /// Ends the current command.
+    pub fn finish_command(&mut self) {
+        self.files.finish_command(&mut self.shard);
+        self.dropped_payloads.clear();
+        self.row_budget = INLINE_ROW_BUDGET;
+    }
+
+    /// Returns the writes of all finished commands.
+    pub fn finish(self) -> Changes {
+        let Self { mut rows, shard: record, collector, files, .. } = self;
+        files.write_rows(&mut rows);
         let row = ShardRow { format_version: FORMAT_VERSION, record, collector };
         put_row(&mut rows, &Key::new(Table::Shard), &row);
-        rows.into_batch()
+        rows.into_changes()
+    }
+
+    /// As [`Self::put`], for a `key` that is absent.
+    pub fn create(&mut self, key: &Key, value: &impl Serialize) {
+        self.rows.create_with(key, |buffer| codec::append_encoding(value, buffer));
     }
 
     pub fn put(&mut self, key: &Key, value: &impl Serialize) {
@@ -70,7 +91,7 @@ impl<'a> Writer<'a> {
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.rows.delete(Bytes::copy_from_slice(key));
+        self.rows.delete(key);
     }
 
     /// Takes the next version or epoch.

@@ -170,14 +170,8 @@ impl HostedReplica {
             let index = &node.environment.index;
             let rows = self.row.keyspace.open(index.snapshot());
             let mut transaction = Transaction::new(&rows);
-            for command in commands {
-                let outcome = match self.shard.id {
-                    ShardId::CONTROL => apply_control(node, &mut transaction, &command.data)?,
-                    _ => {
-                        let decoded = codec::decode(&command.data)?;
-                        Ok(tiermem_shard::apply(&mut transaction, &command.membership, decoded)?)
-                    }
-                };
+            let outcomes = apply_commands(node, self.shard.id, &mut transaction, &commands)?;
+            for (command, outcome) in commands.iter().zip(outcomes) {
                 if self.led_term == Some(command.term)
                     && let Some(waiter) =
                         self.proposals.pop_front_if(|w| w.position == command.index)
@@ -186,9 +180,10 @@ impl HostedReplica {
                 }
             }
             self.row.applied = self.replica.applied().clone();
-            let mut batch = self.row.keyspace.qualify(transaction.into_batch());
-            batch.push(self.row.to_row(self.shard.id));
-            index.write(batch);
+            let (prefix, changes) = (rows.qualify(&[]), transaction.into_changes());
+            // Without a live snapshot, the index overwrites rows in place.
+            drop(rows);
+            index.write_changes(&prefix, &changes, vec![self.row.to_row(self.shard.id)]);
         }
         self.observe_term(node);
         self.publish(node);
@@ -264,6 +259,20 @@ fn create_view(
         first_log_index: replica.first_index(),
         leadership,
     }
+}
+
+fn apply_commands(
+    node: &Node,
+    shard: ShardId,
+    transaction: &mut Transaction<'_>,
+    commands: &[CommittedCommand],
+) -> Result<Vec<Result<Outcome, Error>>> {
+    let commands = commands.iter();
+    if shard == ShardId::CONTROL {
+        return commands.map(|command| apply_control(node, transaction, &command.data)).collect();
+    }
+    let decoded = commands.map(|command| Ok((&*command.membership, codec::decode(&command.data)?)));
+    Ok(tiermem_shard::apply_batch(transaction, decoded)?.into_iter().map(Ok).collect())
 }
 
 fn apply_control(

@@ -57,6 +57,8 @@ fn refusal_is_recorded_and_leaves_no_partial_change() {
         let append = build_append("trace", vec![create_payload(1, 5)]);
         shard.commit(&group, vec![build_put("value", vec![]), append]);
         let rows = shard.list_rows();
+        // The result goes into a bucket of its own.
+        shard.request_count += 1_000_000;
         let mut operations = vec![build_put("value", vec![create_payload(2, 5)])];
         operations.extend(operation);
         let conditions = condition.into_iter().collect();
@@ -166,6 +168,21 @@ fn common_commit_writes_only_the_rows_that_it_changes() {
         ];
         shard.commit(&group, operations);
     }
-    // Shard, request and group; 3 objects; 1 chunk; 3 new and 2 old payloads; 3 files.
-    assert_eq!(shard.write_count, 15);
+    // Shard, request and group; 3 objects; 3 new and 2 old payloads; 3 files.
+    assert_eq!(shard.write_count, 14);
+}
+
+#[test]
+fn retries_find_long_results_and_those_of_full_buckets() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+    let mut results = Vec::new();
+    for index in 0..400 {
+        let append_count = if index % 50 == 0 { 300 } else { 1 };
+        let commit = shard.build_commit(&group, vec![build_append("t", vec![]); append_count]);
+        let WriteOutcome::Applied { receipt, .. } = shard.write(&commit) else { panic!() };
+        results.push((commit, WriteOutcome::Duplicate(receipt)));
+    }
+    for (commit, expected) in results {
+        assert_eq!(shard.write(&commit), expected);
+    }
 }

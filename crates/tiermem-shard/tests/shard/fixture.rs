@@ -19,7 +19,10 @@ pub struct Shard {
     pub membership: Membership,
     /// The number of rows that the latest command wrote or deleted.
     pub write_count: usize,
-    request_count: u64,
+    /// The issue time of the latest request.
+    pub request_count: u64,
+    /// The applied commands, each with its membership and outcome.
+    history: Vec<(Membership, Command, Outcome)>,
 }
 
 impl Shard {
@@ -33,8 +36,13 @@ impl Shard {
         let mut transaction = Transaction::new(&*snapshot);
         initialize(&mut transaction, range);
         index.write(transaction.into_batch());
-        let mut shard =
-            Self { index, membership: Membership::default(), write_count: 0, request_count: 0 };
+        let mut shard = Self {
+            index,
+            membership: Membership::default(),
+            write_count: 0,
+            request_count: 0,
+            history: Vec::new(),
+        };
         (1..=5).for_each(|node| shard.rejoin(node, 1));
         shard
     }
@@ -57,14 +65,29 @@ impl Shard {
     }
 
     pub fn apply_unverified(&mut self, command: Command) -> Outcome {
-        let command = codec::decode(&codec::encode(&command)).unwrap();
+        let command: Command = codec::decode(&codec::encode(&command)).unwrap();
         let snapshot = self.snapshot();
         let mut transaction = Transaction::new(&*snapshot);
-        let outcome = apply(&mut transaction, &self.membership, command).unwrap();
+        let outcome = apply(&mut transaction, &self.membership, command.clone()).unwrap();
+        self.history.push((self.membership.clone(), command, outcome.clone()));
         let batch = transaction.into_batch();
         self.write_count = batch.len();
         self.index.write(batch);
         outcome
+    }
+
+    /// Asserts that a replica which applies all commands in batches has the same outcomes and rows.
+    pub fn verify_batched_replay(&self) {
+        let replica = Self::new();
+        for batch in self.history.chunk_by(|left, right| left.0 == right.0) {
+            let snapshot = replica.snapshot();
+            let mut transaction = Transaction::new(&*snapshot);
+            let commands = batch.iter().map(|(_, command, _)| Ok((&batch[0].0, command.clone())));
+            let outcomes = apply_batch(&mut transaction, commands).unwrap();
+            assert!(outcomes.iter().eq(batch.iter().map(|(_, _, outcome)| outcome)));
+            replica.index.write(transaction.into_batch());
+        }
+        assert_eq!(replica.list_rows(), self.list_rows());
     }
 
     /// Applies `command` and verifies the invariants.

@@ -92,13 +92,15 @@ fn small_deletion_needs_no_collection() {
 #[test]
 fn expired_requests_are_removed_in_bounded_steps() {
     let mut shard = Shard::new();
-    for _ in 0..5000 {
+    let interval_us = 1 << 20;
+    for _ in 0..1500 {
+        shard.request_count += interval_us - 1;
         let command = shard.build_namespace_deletion("n");
         shard.apply_unverified(command);
     }
-    assert!(!query::has_garbage(&*shard.snapshot(), 1).unwrap());
-    assert!(query::has_garbage(&*shard.snapshot(), 2).unwrap());
-    shard.apply(Command::CollectGarbage { request_floor_us: 5000 });
+    assert!(!query::has_garbage(&*shard.snapshot(), interval_us).unwrap());
+    assert!(query::has_garbage(&*shard.snapshot(), 2 * interval_us).unwrap());
+    shard.apply(Command::CollectGarbage { request_floor_us: 1500 * interval_us });
     assert_eq!(shard.collect_garbage(), 1);
     // The shard row, and the result whose issue time equals the floor.
     assert_eq!(shard.list_rows().len(), 2);
@@ -131,7 +133,7 @@ fn trace_read_touches_only_the_selected_records() {
         let plan = query::plan_read(&index, &group, &request).unwrap().unwrap();
         let sequences = plan.slices.iter().map(|slice| slice.payload.id.sequence);
         assert!(sequences.eq(first_offset..first_offset + 10));
-        // Group, namespace and object; a chunk and a payload for each record.
-        assert_eq!(index.1.into_inner(), 23);
+        // Group, namespace and object; up to two chunks; a payload for each record.
+        assert!((14..=15).contains(&index.1.into_inner()));
     }
 }

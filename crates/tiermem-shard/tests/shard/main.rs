@@ -8,3 +8,4 @@ mod migrations;
 mod model;
 mod overrides;
 mod random_commands;
+mod range_deletions;

@@ -365,6 +365,7 @@ proptest! {
             }
         }
         let Simulation { mut shard, .. } = simulation;
+        shard.verify_batched_replay();
         for namespace in NAMESPACES {
             let command = shard.build_namespace_deletion(namespace);
             shard.apply(command);

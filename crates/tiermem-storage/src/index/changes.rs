@@ -42,6 +42,7 @@ struct KeyOrder {
 
 /// Writes that become visible together. A write allocates nothing, and keys are ordered only if
 /// a scan needs that.
+#[derive(Default)]
 pub struct Changes {
     bytes: Vec<u8>,
     writes: Vec<Write>,

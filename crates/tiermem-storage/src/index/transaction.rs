@@ -63,6 +63,16 @@ impl<'a> Transaction<'a> {
         self.changes.truncate(savepoint.0);
     }
 
+    /// Moves the writes to a transaction with the same base, until [`Self::restore_changes`].
+    pub fn lend_changes(&mut self) -> Self {
+        Self { base: self.base, changes: std::mem::take(&mut self.changes) }
+    }
+
+    /// Takes back the writes of a result of [`Self::lend_changes`].
+    pub fn restore_changes(&mut self, changes: Changes) {
+        self.changes = changes;
+    }
+
     /// Returns the writes in key order.
     pub fn into_batch(self) -> WriteBatch {
         self.changes.to_batch(&[])

@@ -1,0 +1,129 @@
+//! Deletion of name ranges.
+//!
+//! A commit removes a bounded number of objects itself. The rest of a range is recorded in the
+//! group row, which hides its older objects at once, and is queued for `CollectGarbage`. Hidden
+//! objects count in the totals of their group until they are collected.
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, codec};
+use tiermem_storage::Result;
+
+use crate::GroupRecord;
+use crate::keys::{Key, RowRange};
+use crate::rows::{Garbage, GarbageKind, ObjectRow};
+use crate::writer::Writer;
+
+/// The number of objects and payloads that the range deletions of one commit remove themselves.
+pub(crate) const INLINE_DELETION_BUDGET: usize = 1024;
+/// The budget of each range after that is spent, so that small ranges are never recorded.
+const MIN_RANGE_BUDGET: usize = 16;
+/// Bounds the size of a group row.
+const MAX_PENDING_DELETION_COUNT: usize = 256;
+
+/// A deleted name range whose objects have not all been collected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeDeletion {
+    /// The version of the commit. It hides the objects with lower versions.
+    version: u64,
+    rows: RowRange,
+}
+
+impl GroupRecord {
+    /// Whether `object`, which is stored under `key`, has been deleted.
+    pub(crate) fn is_object_hidden(&self, key: &[u8], object: &ObjectRow) -> bool {
+        self.range_deletions.iter().any(|RangeDeletion { version, rows }| {
+            object.version() < *version && (&*rows.start..&*rows.end).contains(&key)
+        })
+    }
+}
+
+impl ObjectRow {
+    /// The number of rows that a removal deletes, apart from those of the chunks of a trace.
+    fn count_rows(&self) -> usize {
+        match self {
+            Self::Value { payloads, .. } => 1 + payloads.sizes.len(),
+            Self::Trace(_) => 1,
+        }
+    }
+}
+
+impl Writer<'_> {
+    /// Deletes the objects in `rows` for the commit with `record.version`, and lowers `budget`.
+    /// The commit must not have written an object yet, unless `budget` is unlimited. An inner error
+    /// refuses the commit; if its kind is `Unavailable`, a later attempt can succeed.
+    pub fn delete_range(
+        &mut self,
+        group: &GroupKey,
+        record: &mut GroupRecord,
+        mut rows: RowRange,
+        budget: &mut usize,
+        time: AgingTime,
+    ) -> Result<Result<(), Error>> {
+        *budget = MIN_RANGE_BUDGET.max(*budget);
+        if self.remove_objects(group, record, &mut rows, record.version + 1, budget)? {
+            return Ok(Ok(()));
+        }
+        let (version, pending) = (record.version, &mut record.range_deletions);
+        if pending.len() == MAX_PENDING_DELETION_COUNT {
+            let is_temporary = pending[0].version < version;
+            let kind = if is_temporary { ErrorKind::Unavailable } else { ErrorKind::LimitExceeded };
+            let message = format!(
+                "group {group:?} would have more than {MAX_PENDING_DELETION_COUNT} large deleted \
+                 ranges that await collection"
+            );
+            return Ok(Err(Error::new(kind, message)));
+        }
+        pending.push(RangeDeletion { version, rows: rows.clone() });
+        let kind = GarbageKind::Objects { group: group.clone(), version, time };
+        self.queue_garbage(&Garbage { kind, rows });
+        Ok(Ok(()))
+    }
+
+    /// Continues the deletion that the commit `version` queued, and returns whether it is complete.
+    pub fn collect_objects(
+        &mut self,
+        group: &GroupKey,
+        version: u64,
+        time: AgingTime,
+        rows: &mut RowRange,
+    ) -> Result<bool> {
+        let record = self.get_group(group)?.filter(|record| record.created_version <= version);
+        let Some(mut record) = record else { return Ok(true) };
+        let (indexed, mut budget) = (record.get_index_entries(), self.row_budget);
+        let initial_budget = budget;
+        let is_complete = self.remove_objects(group, &mut record, rows, version, &mut budget)?;
+        self.row_budget = self.row_budget.saturating_sub(initial_budget - budget);
+        // The queue and the list have the same order.
+        if is_complete && !record.range_deletions.is_empty() {
+            record.range_deletions.remove(0);
+        }
+        record.update_requirement(&self.shard.kind_targets, time);
+        self.put_group(group, &record, indexed);
+        Ok(is_complete)
+    }
+
+    /// Removes the objects in `rows` with a version below `version`, within `budget`. Returns
+    /// whether none is left; otherwise `rows` is the remainder.
+    fn remove_objects(
+        &mut self,
+        group: &GroupKey,
+        record: &mut GroupRecord,
+        rows: &mut RowRange,
+        version: u64,
+        budget: &mut usize,
+    ) -> Result<bool> {
+        for (key, value) in self.read_rows(rows, budget.saturating_add(1))? {
+            if *budget == 0 {
+                rows.start = Key::from(&key);
+                return Ok(false);
+            }
+            let object: ObjectRow = codec::decode(&value)?;
+            *budget = budget.saturating_sub(object.count_rows());
+            if object.version() < version {
+                self.release_object(group, record, object)?;
+                self.delete(&key);
+            }
+        }
+        Ok(true)
+    }
+}

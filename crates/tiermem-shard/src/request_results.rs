@@ -1,0 +1,94 @@
+//! The stored results of requests.
+//!
+//! Results whose issue times lie in one bucket of 16 ms share a row. A busy shard thus rewrites
+//! one cached row instead of looking up, adding and later deleting a row for each commit.
+//!
+//! A bucket row is a sequence of entries: the nonce, the low 16 bits of the issue time, the length
+//! of the result in one byte, and the result. A result has a row of its own if its bucket is full,
+//! or if it is too long, in which case its entry has length 0.
+
+use bytes::Bytes;
+use tiermem_proto::{Error, codec};
+use tiermem_storage::index::IndexRead;
+use tiermem_storage::{Result, StorageError};
+
+use crate::keys::{self, Key};
+use crate::rows::get_row;
+use crate::writer::Writer;
+use crate::{Receipt, RequestKey, WriteOutcome};
+
+/// A bucket of this size takes no further entry.
+const FULL_BUCKET_BYTES: usize = 4096;
+const ID_LENGTH: usize = 18;
+
+/// The results in the bucket of one request.
+pub(crate) struct RequestBucket {
+    request: RequestKey,
+    key: Key,
+    entries: Bytes,
+}
+
+impl RequestBucket {
+    pub fn load(index: &dyn IndexRead, request: RequestKey) -> Result<Self> {
+        let key = keys::encode_request_bucket(request.issue_time_us);
+        Ok(Self { request, entries: index.get(&key)?.unwrap_or_default(), key })
+    }
+
+    fn encode_id(&self) -> [u8; ID_LENGTH] {
+        let mut id = [0; ID_LENGTH];
+        id[..16].copy_from_slice(&self.request.nonce);
+        id[16..].copy_from_slice(&(self.request.issue_time_us as u16).to_le_bytes());
+        id
+    }
+
+    fn is_full(&self) -> bool {
+        self.entries.len() >= FULL_BUCKET_BYTES
+    }
+
+    /// Returns the encoded result in the entry of the request.
+    fn find_entry(&self) -> Result<Option<&[u8]>> {
+        let (id, mut remainder) = (self.encode_id(), &self.entries[..]);
+        while !remainder.is_empty() {
+            let entry = remainder.split_first_chunk::<{ ID_LENGTH + 1 }>();
+            let entry = entry.and_then(|([entry_id @ .., length], rest)| {
+                Some((entry_id, rest.split_at_checked((*length).into())?))
+            });
+            let Some((entry_id, (result, rest))) = entry else {
+                let message = format!("the request bucket {:?} is truncated", self.key);
+                return Err(StorageError::Corrupt(message));
+            };
+            if *entry_id == id {
+                return Ok(Some(result));
+            }
+            remainder = rest;
+        }
+        Ok(None)
+    }
+
+    /// Reads the recorded result of the request: `Duplicate` or `Refused`.
+    pub fn find_result(&self, index: &dyn IndexRead) -> Result<Option<WriteOutcome>> {
+        let result: Option<Result<Receipt, Error>> = match self.find_entry()? {
+            None if !self.is_full() => None,
+            None | Some([]) => get_row(index, &keys::encode_request(self.request))?,
+            Some(result) => Some(codec::decode(result)?),
+        };
+        Ok(result.map(|result| result.map_or_else(WriteOutcome::Refused, WriteOutcome::Duplicate)))
+    }
+
+    /// Stores the result of the request. The bucket must not have changed since it was loaded.
+    pub fn record_result(self, writer: &mut Writer<'_>, result: Result<&Receipt, &Error>) {
+        let encoded = codec::encode(&result);
+        let length = u8::try_from(encoded.len()).unwrap_or(0);
+        if length == 0 || self.is_full() {
+            writer.rows.put(&*keys::encode_request(self.request), &encoded);
+        }
+        if !self.is_full() {
+            writer.rows.put_with(&self.key, |row| {
+                for part in [&self.entries[..], &self.encode_id(), &[length]] {
+                    row.extend_from_slice(part);
+                }
+                row.extend_from_slice(&encoded[..length.into()]);
+            });
+        }
+    }
+}
