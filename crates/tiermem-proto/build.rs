@@ -2,8 +2,14 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors =
-        protox::compile(["memory.proto", "admin.proto", "pipeline.proto"], ["proto"])?;
-    tonic_prost_build::configure().bytes(".").btree_map(".").compile_fds(descriptors)?;
+    let descriptors = protox::compile(
+        ["memory.proto", "admin.proto", "access.proto", "pipeline.proto"],
+        ["proto"],
+    )?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .btree_map(".")
+        .skip_debug([".tiermem.v1.CreateTokenResponse"])
+        .compile_fds(descriptors)?;
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! One method for each call of the Rust client. Each returns a [`Call`] that has not started.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -14,8 +15,8 @@ use tiermem_client::api::{
     ObjectRead, PrefetchRequest, ReadRequest, SetOverridesRequest, StatRequest, TraceRead,
 };
 use tiermem_client::{
-    ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, format_request_id,
-    parse_request_id,
+    ClientCredentials, ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, Token,
+    format_request_id, parse_request_id,
 };
 
 use crate::call::Call;
@@ -121,6 +122,7 @@ fn import_trace_read((name, last, offset, limit): TraceReadTuple) -> TraceRead {
 pub struct Client {
     endpoints: String,
     timeout: Duration,
+    credentials: ClientCredentials,
     shared: Arc<Mutex<Option<ProcessLocal<tiermem_client::Client>>>>,
 }
 
@@ -130,7 +132,9 @@ impl Client {
         if let Some(client) = shared.as_ref().and_then(ProcessLocal::get) {
             return Ok(client.with_timeout(self.timeout));
         }
-        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
+        let credentials = Some(self.credentials.clone());
+        let options =
+            ClientOptions { timeout: self.timeout, credentials, ..ClientOptions::default() };
         let result = tiermem_client::Client::new(&self.endpoints, options);
         *shared = result.clone().ok().map(ProcessLocal::new);
         drop(shared);
@@ -141,14 +145,24 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(py: Python<'_>, endpoints: String, timeout: Duration) -> PyResult<Self> {
-        let client = Self { endpoints, timeout, shared: Arc::default() };
+    fn new(
+        py: Python<'_>,
+        endpoints: String,
+        timeout: Duration,
+        token: Option<String>,
+        ca_certificate: Option<PathBuf>,
+    ) -> PyResult<Self> {
+        let credentials = (token.map(|token| Token::parse(&token, "token")).transpose())
+            .and_then(|token| ClientCredentials::resolve(token, ca_certificate.as_deref()))
+            .map_err(|error| convert_error(py, error.into()))?;
+        let client = Self { endpoints, timeout, credentials, shared: Arc::default() };
         client.get_client(py)?;
         Ok(client)
     }
 
     fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { endpoints: self.endpoints.clone(), timeout, shared: self.shared.clone() }
+        let (endpoints, credentials) = (self.endpoints.clone(), self.credentials.clone());
+        Self { endpoints, timeout, credentials, shared: self.shared.clone() }
     }
 
     fn close(&self) {

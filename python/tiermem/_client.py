@@ -25,7 +25,11 @@ class ClientBase:
     """The connection state of `Client` and `AsyncClient`."""
 
     def __init__(
-        self, endpoints: str | Iterable[str] | None = None, timeout: float | timedelta = 10.0
+        self,
+        endpoints: str | Iterable[str] | None = None,
+        timeout: float | timedelta = 10.0,
+        token: str | None = None,
+        ca_certificate: str | os.PathLike[str] | None = None,
     ) -> None:
         """Create a client. It connects at the first call.
 
@@ -34,13 +38,21 @@ class ClientBase:
                 `TIERMEM_ENDPOINTS`, or else "127.0.0.1:7400".
             timeout: The limit for one call in seconds, retries included. For a large value it is
                 the limit for a period without progress.
+            token: The token of a tenant. The default is `TIERMEM_TOKEN`, or the content of the file
+                `TIERMEM_TOKEN_FILE`. A pickled client includes this argument.
+            ca_certificate: The path of the cluster's `ca.pem`, which turns on TLS. The default is
+                `TIERMEM_CA_CERTIFICATE`.
         """
+        if token is not None and not isinstance(token, str):
+            raise TypeError(f"token must be a str, not {type(token).__name__}")
+        path = None if ca_certificate is None else os.path.abspath(ca_certificate)
+        self._credentials = token, path
         if endpoints is None:
             endpoints = os.environ.get("TIERMEM_ENDPOINTS") or _DEFAULT_ENDPOINTS
         items = [endpoints] if isinstance(endpoints, str) else check_list("endpoints", endpoints)
         self._endpoints = ",".join(check_string("an endpoint", item) for item in items)
         self._timeout = convert_timeout(timeout)
-        self._native = _native.Client(self._endpoints, self._timeout)
+        self._native = _native.Client(self._endpoints, self._timeout, *self._credentials)
 
     def with_timeout(self: _Client, timeout: float | timedelta) -> _Client:
         """Return a client with the same connections and another timeout."""
@@ -55,8 +67,8 @@ class ClientBase:
             f"{type(self).__name__}({self._endpoints!r}, timeout={self._timeout.total_seconds()})"
         )
 
-    def __reduce__(self) -> tuple[type[ClientBase], tuple[str, timedelta]]:
-        return type(self), (self._endpoints, self._timeout)
+    def __reduce__(self) -> tuple[type[ClientBase], tuple[object, ...]]:
+        return type(self), (self._endpoints, self._timeout, *self._credentials)
 
     def _select_groups(self, namespace: str, prefix: str) -> _Listing:
         namespace, prefix = check_string("namespace", namespace), check_string("prefix", prefix)

@@ -22,7 +22,15 @@ class InvalidArgumentError(TiermemError, ValueError):
 
 
 class PermissionDeniedError(TiermemError):
-    """The caller may not make this call. It had no effect."""
+    """The token is missing, revoked or has another role. The call had no effect."""
+
+
+class QuotaExceededError(TiermemError):
+    """The commit would exceed the tenant's quota of stored bytes. It had no effect."""
+
+
+class RateLimitedError(TiermemError):
+    """The tenant exceeded its request rate for the whole timeout. The call had no effect."""
 
 
 class NotFoundError(TiermemError):
@@ -51,6 +59,8 @@ _CLASSES_BY_KIND: dict[str, type[TiermemError]] = {
     "ERROR_KIND_LIMIT_EXCEEDED": LimitExceededError,
     "ERROR_KIND_INVALID_ARGUMENT": InvalidArgumentError,
     "ERROR_KIND_PERMISSION_DENIED": PermissionDeniedError,
+    "ERROR_KIND_QUOTA_EXCEEDED": QuotaExceededError,
+    "ERROR_KIND_RATE_LIMITED": RateLimitedError,
     "ERROR_KIND_NOT_FOUND": NotFoundError,
     "ERROR_KIND_UNAVAILABLE": UnavailableError,
 }

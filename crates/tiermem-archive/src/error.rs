@@ -10,6 +10,9 @@ pub enum ArchiveError {
     /// Correct the configuration.
     #[error("invalid [archive.emulator] configuration: {0}")]
     InvalidConfiguration(String),
+    /// Supply valid credentials, or listen on loopback.
+    #[error(transparent)]
+    Security(#[from] tiermem_security::SecurityError),
     /// Stop the process that uses the port, or choose another address.
     #[error("the archive cannot listen on {address}: {cause}")]
     Listen {

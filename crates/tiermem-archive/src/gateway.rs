@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
-use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue, ORIGIN};
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, StatusCode, http::request::Parts};
 use parking_lot::Mutex;
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -17,6 +17,7 @@ use s3s::{Body, HttpResponse, S3Error, StdError, s3_error};
 use tokio::time::sleep;
 use tracing::{Dispatch, instrument::WithSubscriber};
 
+use crate::access::ADMINISTRATION_PREFIX;
 use crate::bandwidth::BandwidthLimiter;
 use crate::faults::{Failure, FaultInjector, RequestKind, RequestPlan};
 use crate::s3::{Backend, create_full_error};
@@ -55,16 +56,10 @@ impl Gateway {
     /// An error closes the connection without a response.
     pub async fn handle_request(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        head: Parts,
+        incoming: Incoming,
     ) -> Result<HttpResponse, StdError> {
-        let (head, incoming) = request.into_parts();
-        // A web page must not reach a service that trusts every local client.
-        if let Some(origin) = head.headers.get(ORIGIN) {
-            let error =
-                s3_error!(AccessDenied, "browser requests are refused: Origin is {origin:?}");
-            return create_error_response(error);
-        }
-        if head.uri.path().starts_with("/_tiermem/") {
+        if head.uri.path().starts_with(ADMINISTRATION_PREFIX) {
             return Ok(self.handle_administration(&head, incoming.into()).await);
         }
 

@@ -1,9 +1,10 @@
 //! Durable S3-compatible service with injected latency and faults.
 //!
-//! A request passes through `gateway` (HTTP, counters, latency, bandwidth and faults), `s3` (the S3
-//! operations) and `store` (files). The service does not authenticate: it accepts any signature,
-//! or none.
+//! A request passes through `access` (signatures and browser checks), `gateway` (HTTP, counters,
+//! latency, bandwidth and faults), `s3` (the S3 operations) and `store` (files). Without
+//! credentials the service listens only on loopback, and accepts any signature, or none.
 
+mod access;
 mod bandwidth;
 mod error;
 mod faults;

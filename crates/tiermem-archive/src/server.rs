@@ -6,17 +6,21 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::{server::conn::http1, service::service_fn};
+use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
+use s3s::{HttpResponse, StdError};
 use tiermem_config::EmulatorConfig;
+use tiermem_security::{Acceptor, Credentials, check_listen_address};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::access::AccessControl;
 use crate::gateway::Gateway;
 use crate::store::Store;
 use crate::{ArchiveError, Latency};
 
 /// The pause after a failed `accept`, as when the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The parameters of [`ArchiveServer::bind`].
 #[derive(Clone, Debug)]
@@ -27,6 +31,10 @@ pub struct ArchiveOptions {
     pub listen_address: SocketAddr,
     /// Latency, bandwidth and capacity.
     pub emulator: EmulatorConfig,
+    /// They turn on TLS and signatures. A `listen_address` beyond loopback requires them.
+    pub credentials: Option<Credentials>,
+    /// A further name or address for the certificate, for stock S3 clients.
+    pub advertise_host: Option<String>,
 }
 
 /// An S3-compatible service that has locked its directory and listens on its port.
@@ -34,12 +42,28 @@ pub struct ArchiveServer {
     listener: TcpListener,
     local_address: SocketAddr,
     gateway: Arc<Gateway>,
+    acceptor: Acceptor,
+    access: Arc<AccessControl>,
 }
 
 impl ArchiveServer {
     /// Listens, then opens or creates the data directory. Connections wait until [`Self::serve`].
     pub async fn bind(options: ArchiveOptions) -> Result<Self, ArchiveError> {
-        let ArchiveOptions { data_directory, listen_address: address, emulator } = options;
+        let ArchiveOptions {
+            data_directory,
+            listen_address: address,
+            emulator,
+            credentials,
+            advertise_host,
+        } = options;
+        check_listen_address(address, credentials.as_ref())?;
+        let acceptor = match &credentials {
+            Some(credentials) => {
+                credentials.issue_identity(address, advertise_host.as_deref())?.create_acceptor()?
+            }
+            None => Acceptor::default(),
+        };
+        let access = Arc::new(AccessControl::new(credentials.as_ref()));
         let latency = Latency { min: emulator.latency_min, p99: emulator.latency_p99 };
         latency.validate("latency_").map_err(ArchiveError::InvalidConfiguration)?;
         if emulator.bandwidth.as_u64() == 0 {
@@ -50,15 +74,12 @@ impl ArchiveServer {
         let create_listen_error = |cause| ArchiveError::Listen { address, cause };
         let listener = TcpListener::bind(address).await.map_err(create_listen_error)?;
         let local_address = listener.local_addr().map_err(create_listen_error)?;
-        if !address.ip().is_loopback() {
-            tracing::warn!(%local_address, "the archive accepts requests without authentication");
-        }
         let capacity = emulator.capacity.as_u64();
         let store = tokio::task::spawn_blocking(move || Store::open(&data_directory, capacity))
             .await
             .expect("opening the store does not panic")?;
         let gateway = Arc::new(Gateway::new(store, latency, emulator.bandwidth.as_u64()));
-        Ok(Self { listener, local_address, gateway })
+        Ok(Self { listener, local_address, gateway, acceptor, access })
     }
 
     /// The address on which the service listens.
@@ -69,7 +90,7 @@ impl ArchiveServer {
     /// Serves until `shutdown` completes, then closes all connections and unlocks the directory.
     /// An interrupted write takes effect entirely or not at all.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
-        let Self { listener, gateway, .. } = self;
+        let Self { listener, gateway, acceptor, access, .. } = self;
         let tasks = gateway.tasks.clone();
         let _stop_tasks_on_drop = tasks.stop_token.clone().drop_guard();
         let mut shutdown = pin!(shutdown);
@@ -80,7 +101,12 @@ impl ArchiveServer {
                 accepted = listener.accept() => accepted,
             };
             match accepted {
-                Ok((socket, _)) => tasks.spawn(serve_connection(gateway.clone(), socket)),
+                Ok((socket, _)) => tasks.spawn(serve_connection(
+                    gateway.clone(),
+                    access.clone(),
+                    acceptor.clone(),
+                    socket,
+                )),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -94,13 +120,32 @@ impl ArchiveServer {
     }
 }
 
-async fn serve_connection(gateway: Arc<Gateway>, socket: TcpStream) {
-    if let Err(error) = socket.set_nodelay(true) {
-        tracing::debug!(%error, "cannot set TCP_NODELAY");
-    }
-    let service = service_fn(|request| gateway.clone().handle_request(request));
+async fn serve_connection(
+    gateway: Arc<Gateway>,
+    access: Arc<AccessControl>,
+    acceptor: Acceptor,
+    socket: TcpStream,
+) {
+    let handshake = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await;
+    let socket = match handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        Ok(socket) => socket,
+        Err(error) => return tracing::warn!(%error, "refused a connection"),
+    };
+    let service = service_fn(|request| handle_request(gateway.clone(), access.clone(), request));
     if let Err(error) = http1::Builder::new().serve_connection(TokioIo::new(socket), service).await
     {
         tracing::debug!(%error, "a connection ended with an error");
     }
+}
+
+async fn handle_request(
+    gateway: Arc<Gateway>,
+    access: Arc<AccessControl>,
+    request: Request<Incoming>,
+) -> Result<HttpResponse, StdError> {
+    let (head, incoming) = request.into_parts();
+    if let Some(refusal) = access.find_refusal(&head).await? {
+        return Ok(refusal);
+    }
+    gateway.handle_request(head, incoming).await
 }

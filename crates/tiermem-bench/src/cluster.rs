@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tiermem_client::{Client, ClientOptions};
 use tiermem_config::Config;
 use tiermem_launcher::{ClusterOptions, LocalCluster};
+use tiermem_security::CredentialArguments;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::affinity::{self, CpuAssignment, MAX_GENERATOR_THREAD_COUNT};
@@ -34,6 +35,9 @@ pub struct ClusterArguments {
     /// The server executable [default: `tiermem` beside this program]
     #[arg(long, value_name = "FILE")]
     tiermem_binary: Option<PathBuf>,
+    /// For `--endpoints`. A cluster that the benchmark starts uses only `--credentials`.
+    #[command(flatten)]
+    access: CredentialArguments,
 }
 
 /// A running cluster.
@@ -96,15 +100,18 @@ impl ClusterArguments {
         cpus: &CpuAssignment,
         timeout: Duration,
     ) -> Result<Cluster> {
-        let (endpoints, local) = match &self.endpoints {
-            Some(endpoints) => (endpoints.clone(), None),
+        let (client, local) = match &self.endpoints {
+            Some(endpoints) => {
+                let credentials = Some(self.access.resolve()?);
+                let options = ClientOptions { credentials, ..ClientOptions::default() };
+                (Client::new(endpoints, options)?, None)
+            }
             None => {
                 let local = LocalCluster::start(self.create_options(config, cpus)?).await?;
-                (local.endpoints().join(","), Some(local))
+                (local.create_client(), Some(local))
             }
         };
         // The default timeout reports a wrong endpoint sooner than a long `timeout` would.
-        let client = Client::new(&endpoints, ClientOptions::default())?;
         client.get_routing().await.context("cannot reach the cluster")?;
         let hardware = Hardware::detect(cpus, local.as_ref().map(LocalCluster::data_directory));
         Ok(Cluster { client: client.with_timeout(timeout), local, hardware })
@@ -134,6 +141,7 @@ impl ClusterArguments {
         Ok(ClusterOptions {
             config,
             data_directory: self.data_dir.clone(),
+            credentials_directory: self.access.credentials.clone(),
             cpus: if is_pinned { cpus.server_cpus.clone() } else { Vec::new() },
             ..ClusterOptions::new(binary)
         })

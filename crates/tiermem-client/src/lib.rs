@@ -18,6 +18,7 @@
 //! [`Group`] builds those messages. Every call is validated, routed to the shard leader and
 //! retried until [`ClientOptions::timeout`]. Calls need a Tokio runtime.
 
+mod access;
 mod admin;
 mod call;
 mod channel;

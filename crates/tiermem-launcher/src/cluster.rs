@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use serde_json::json;
 use tiermem_client::api::{ClusterStatus, InitRequest, NodeStatus};
-use tiermem_client::{Client, ClientOptions, ErrorKind};
+use tiermem_client::{Client, ClientCredentials, ClientOptions, ErrorKind};
 use tiermem_config::Config;
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +32,7 @@ pub struct LocalCluster {
     layout: Layout,
     options: ClusterOptions,
     config: Config,
+    credentials: ClientCredentials,
 }
 
 impl LocalCluster {
@@ -54,6 +55,11 @@ impl LocalCluster {
         }
         options.config.iter().try_for_each(Config::validate)?;
         options.binary = resolve_path("find the tiermem executable", &options.binary)?;
+        let mut credentials = ClientCredentials::default();
+        if let Some(directory) = &mut options.credentials_directory {
+            credentials = ClientCredentials::load_admin(directory)?;
+            *directory = resolve_path("find the credentials", directory)?;
+        }
         let directory = Directory::open(options.data_directory.as_deref())?;
         directory.remove_manifest()?;
         let mut layout = directory.read_layout()?;
@@ -74,8 +80,16 @@ impl LocalCluster {
         let shared_count = NonZeroU32::new(node_count as u32);
         config.scheduler.nodes_per_disk = config.scheduler.nodes_per_disk.or(shared_count);
         let (nodes, reservations) = (Vec::new(), Vec::new());
-        let mut cluster =
-            Self { nodes, archive: None, reservations, directory, layout, options, config };
+        let mut cluster = Self {
+            nodes,
+            archive: None,
+            reservations,
+            directory,
+            layout,
+            options,
+            config,
+            credentials,
+        };
         cluster.assign_ports(node_count)?;
         cluster.directory.write_file(CONFIG_FILE, &cluster.config.to_toml())?;
         let builder = cluster.create_builder();
@@ -161,9 +175,9 @@ impl LocalCluster {
         Ok(index)
     }
 
-    /// Creates a client with the default options for all nodes.
+    /// Creates a client for all nodes, with the default timeout and the admin role.
     pub fn create_client(&self) -> Client {
-        create_client(&self.nodes)
+        self.create_client_for(&self.nodes)
     }
 
     /// Returns the status of the cluster from a running node.
@@ -172,12 +186,12 @@ impl LocalCluster {
         if running_nodes.is_empty() {
             return Err(LaunchError::NotRunning("every node".into()));
         }
-        Ok(create_client(running_nodes).get_status().await?)
+        Ok(self.create_client_for(running_nodes).get_status().await?)
     }
 
     /// Returns the status that the node with `index` reports of itself.
     pub async fn get_node_status(&self, index: usize) -> Result<NodeStatus> {
-        Ok(create_client([&self.nodes[index]]).get_node_status().await?)
+        Ok(self.create_client_for([&self.nodes[index]]).get_node_status().await?)
     }
 
     /// Fails, once for each exit, if a process has exited unexpectedly.
@@ -238,6 +252,13 @@ impl LocalCluster {
     /// The configuration of the servers.
     pub fn config(&self) -> &Config {
         &self.config
+    }
+
+    fn create_client_for<'a>(&self, nodes: impl IntoIterator<Item = &'a Process>) -> Client {
+        let endpoints: Vec<_> = nodes.into_iter().map(Process::endpoint).collect();
+        let credentials = Some(self.credentials.clone());
+        let options = ClientOptions { credentials, ..ClientOptions::default() };
+        Client::new(&endpoints.join(","), options).expect("the endpoints are valid")
     }
 
     fn create_builder(&self) -> CommandBuilder<'_> {
@@ -331,11 +352,6 @@ impl LocalCluster {
             !status.nodes.iter().any(|node| node.name == process.name() && has_rejoined(node))
         })
     }
-}
-
-fn create_client<'a>(nodes: impl IntoIterator<Item = &'a Process>) -> Client {
-    let endpoints: Vec<_> = nodes.into_iter().map(Process::endpoint).collect();
-    Client::new(&endpoints.join(","), ClientOptions::default()).expect("the endpoints are valid")
 }
 
 /// Rejects the options that would cut a reopened cluster off from its data.

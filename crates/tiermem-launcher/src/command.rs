@@ -84,6 +84,9 @@ impl CommandBuilder<'_> {
             ("--worker-threads", self.get_worker_threads().to_string()),
         ];
         command.extend(flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]));
+        if let Some(directory) = &self.options.credentials_directory {
+            command.extend(["--credentials".into(), directory.display().to_string()]);
+        }
         Specification {
             log_path: self.directory.join(LOG_DIRECTORY).join(format!("{name}.log")),
             name,

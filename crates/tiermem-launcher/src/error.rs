@@ -15,6 +15,9 @@ pub enum LaunchError {
     /// The configuration is invalid. Nothing was started.
     #[error(transparent)]
     Config(#[from] tiermem_config::ConfigError),
+    /// The credentials are unusable. Nothing was started.
+    #[error(transparent)]
+    Security(#[from] tiermem_security::SecurityError),
     /// Another launcher holds the lock of the data directory. Nothing was changed.
     #[error("the data directory {0:?} is in use by a running cluster")]
     DirectoryInUse(PathBuf),

@@ -29,6 +29,8 @@ pub struct ClusterOptions {
     pub worker_threads: Option<usize>,
     /// The shard count of a new cluster; 0 selects the default of the nodes.
     pub shard_count: u32,
+    /// The credentials directory of all servers. Without one they use no TLS and need no token.
+    pub credentials_directory: Option<PathBuf>,
     /// Additional environment variables of all servers.
     pub environment: Vec<(String, String)>,
     /// Settings of single nodes, by index.
@@ -61,6 +63,7 @@ impl ClusterOptions {
             cpus: Vec::new(),
             worker_threads: None,
             shard_count: 0,
+            credentials_directory: None,
             environment: Vec::new(),
             nodes: BTreeMap::new(),
             timeout: Duration::from_secs(120),

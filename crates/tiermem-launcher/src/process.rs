@@ -188,6 +188,7 @@ impl Process {
         let mut invocation = Command::new(program);
         invocation
             .args(&command[1..])
+            .env_remove(tiermem_security::DIRECTORY_VARIABLE)
             .envs(environment.iter().cloned())
             .env(SUPERVISED_VARIABLE, "1")
             .stdin(Stdio::piped())

@@ -21,6 +21,7 @@ mod migration;
 mod node;
 pub mod peer;
 mod planted;
+mod quota;
 mod raft_host;
 pub mod server;
 mod service;

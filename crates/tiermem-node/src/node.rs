@@ -57,6 +57,7 @@ pub(crate) struct Node {
     pub snapshot_sessions: SnapshotSessions,
     /// The process is about to exit, so its replicas give up their leaderships.
     pub is_stopping: AtomicBool,
+    pub tenant_usage: crate::quota::TenantUsage,
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
@@ -101,6 +102,7 @@ impl Node {
             failure_detector: FailureDetector::default(),
             snapshot_sessions: SnapshotSessions::default(),
             is_stopping: AtomicBool::new(false),
+            tenant_usage: Default::default(),
             inbox,
             shards: RwLock::default(),
             served_shards: Mutex::default(),
@@ -110,6 +112,7 @@ impl Node {
         });
         raft_host::start(&node, receiver)?;
         cluster::start(&node);
+        crate::quota::start(&node);
         holder::start(&node);
         migration::start(&node);
         Ok(node)

@@ -66,6 +66,8 @@ pub(crate) enum MemberRequest {
     AdoptMap(ClusterMap),
     /// Yields `Done`.
     DeclareLost(LostNodes),
+    /// For the control leader. Yields `Usage`.
+    ExchangeUsage(crate::quota::UsageReport),
     /// For a shard leader. Yields `Outcome`.
     Propose(ShardId, Command),
     /// Asks a shard leader to move the payloads of `groups` out of `file`. Yields `Done`.
@@ -88,6 +90,7 @@ pub(crate) enum Response {
     Description(Box<Description>),
     Map(ClusterMap),
     Heartbeat(HeartbeatReply),
+    Usage(crate::quota::TenantBytes),
     Outcome(Outcome),
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),
@@ -144,6 +147,7 @@ define_conversions!(
     Description(Box<Description>),
     Map(ClusterMap),
     Heartbeat(HeartbeatReply),
+    Usage(crate::quota::TenantBytes),
     Outcome(Outcome),
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),

@@ -268,6 +268,9 @@ impl Node {
                     self.cluster.add_lost_nodes(lost).await?;
                     Response::Done
                 }
+                MemberRequest::ExchangeUsage(report) => {
+                    Response::Usage(crate::quota::answer_exchange(self, report)?)
+                }
                 MemberRequest::Propose(shard, command) => {
                     Response::Outcome(self.get_led_shard(shard)?.propose(&command).await?)
                 }

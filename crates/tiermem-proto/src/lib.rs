@@ -33,6 +33,12 @@ impl From<&str> for api::DeleteNamespaceRequest {
     }
 }
 
+impl std::fmt::Debug for api::CreateTokenResponse {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("CreateTokenResponse").finish_non_exhaustive()
+    }
+}
+
 impl api::Target {
     /// A latency target, rounded up to microseconds.
     pub fn from_latency(latency: std::time::Duration) -> Self {

@@ -11,11 +11,8 @@ use crate::{SecurityError, Token};
 const TOKEN_VARIABLE: &str = "TIERMEM_TOKEN";
 const TOKEN_FILE_VARIABLE: &str = "TIERMEM_TOKEN_FILE";
 const CA_CERTIFICATE_VARIABLE: &str = "TIERMEM_CA_CERTIFICATE";
-const DIRECTORY_VARIABLE: &str = "TIERMEM_CREDENTIALS";
-
-/// All environment variables that name or hold credentials.
-pub const ENVIRONMENT_VARIABLES: [&str; 4] =
-    [TOKEN_VARIABLE, TOKEN_FILE_VARIABLE, CA_CERTIFICATE_VARIABLE, DIRECTORY_VARIABLE];
+/// The environment variable that names the credentials directory, for servers and clients.
+pub const DIRECTORY_VARIABLE: &str = "TIERMEM_CREDENTIALS";
 
 /// A token and a CA certificate. The default has neither, which suits a loopback cluster.
 #[derive(Clone, Debug, Default)]
@@ -55,29 +52,21 @@ impl ClientCredentials {
 
     /// Reads the admin token and the CA certificate of a credentials directory.
     pub fn load_admin(directory: &Path) -> Result<Self, SecurityError> {
-        let token = Token::read(&directory.join(ADMIN_TOKEN_FILE))?;
-        Self::resolve(Some(token), Some(&directory.join(CA_CERTIFICATE_FILE)))
+        Ok(Self {
+            token: Some(Token::read(&directory.join(ADMIN_TOKEN_FILE))?),
+            ca_certificate: Some(read_certificate(&directory.join(CA_CERTIFICATE_FILE))?),
+        })
     }
 }
 
 impl Token {
     /// Reads a file that holds one token.
     pub fn read(path: &Path) -> Result<Self, SecurityError> {
-        check_path(path)?;
         Self::parse(&read_file(path)?, path.display())
     }
 }
 
-/// Keeps a token that was given in the place of a path out of the error.
-fn check_path(path: &Path) -> Result<(), SecurityError> {
-    match Token::parse(&path.to_string_lossy(), "") {
-        Ok(_) => Err(SecurityError::invalid("a token", "was given where a file path is expected")),
-        Err(_) => Ok(()),
-    }
-}
-
 pub(crate) fn read_certificate(path: &Path) -> Result<String, SecurityError> {
-    check_path(path)?;
     let text = read_file(path)?;
     match CertificateDer::from_pem_slice(text.as_bytes()) {
         Ok(_) => Ok(text),

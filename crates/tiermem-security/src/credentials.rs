@@ -21,6 +21,8 @@ use crate::{ClientCredentials, Identity, SERVER_NAME, Secret, SecurityError, Tok
 pub(crate) const CA_CERTIFICATE_FILE: &str = "ca.pem";
 pub(crate) const ADMIN_TOKEN_FILE: &str = "admin.token";
 const CA_KEY_FILE: &str = "ca.key";
+/// For stock S3 clients, in the format of `AWS_SHARED_CREDENTIALS_FILE`. No server reads it.
+const ARCHIVE_KEYS_FILE: &str = "archive.credentials";
 const CA_NAME: &str = "tiermem cluster CA";
 
 /// What a node or the archive service needs to listen beyond loopback.
@@ -34,7 +36,7 @@ pub struct Credentials {
 impl Credentials {
     /// Whether `directory` holds any credentials file.
     pub fn exist_in(directory: &Path) -> bool {
-        let names = [CA_KEY_FILE, CA_CERTIFICATE_FILE, ADMIN_TOKEN_FILE];
+        let names = [CA_KEY_FILE, CA_CERTIFICATE_FILE, ADMIN_TOKEN_FILE, ARCHIVE_KEYS_FILE];
         names.iter().any(|name| directory.join(name).exists())
     }
 
@@ -45,10 +47,21 @@ impl Credentials {
         }
         let key = KeyPair::generate()?;
         let admin_token = Token::new(None, 0, &Secret::generate());
+        let credentials = Self {
+            ca_certificate: describe_ca().self_signed(&key)?.pem(),
+            ca_key: key.serialize_pem().into(),
+            admin_token: Some(admin_token.clone()),
+        };
+        let (key_id, secret) = credentials.derive_archive_keys();
+        let archive_keys = format!(
+            "[default]\naws_access_key_id = {key_id}\naws_secret_access_key = {}\n",
+            secret.expose()
+        );
         let files = [
             (CA_KEY_FILE, key.serialize_pem()),
-            (CA_CERTIFICATE_FILE, describe_ca().self_signed(&key)?.pem()),
+            (CA_CERTIFICATE_FILE, credentials.ca_certificate.clone()),
             (ADMIN_TOKEN_FILE, format!("{}\n", admin_token.expose())),
+            (ARCHIVE_KEYS_FILE, archive_keys),
         ];
         let write_files = || {
             DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
@@ -62,7 +75,7 @@ impl Credentials {
             File::open(directory)?.sync_all()
         };
         write_files().map_err(|cause| create_io_error(directory, cause))?;
-        Self::load(directory)
+        Ok(credentials)
     }
 
     /// Reads `directory`. `admin.token` may be absent. Secrets that all users can read are refused.
@@ -172,6 +185,10 @@ fn create_name(common_name: &str) -> DistinguishedName {
 }
 
 fn create_io_error(path: &Path, cause: io::Error) -> SecurityError {
+    // A token that was given instead of a path must stay out of the error.
+    if path.iter().any(|part| Token::parse(&part.to_string_lossy(), "").is_ok()) {
+        return SecurityError::invalid("a token", "was given where a path is expected");
+    }
     SecurityError::Io { path: path.to_owned(), cause }
 }
 

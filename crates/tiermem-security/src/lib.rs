@@ -3,6 +3,8 @@
 //! - A listener has [`Credentials`], or it is on loopback; [`check_listen_address`] enforces that.
 //! - A secret is only held in a type whose `Debug` output omits it, and no error quotes one.
 
+#[cfg(feature = "clap")]
+mod arguments;
 mod browser;
 mod client;
 mod credentials;
@@ -10,8 +12,10 @@ mod error;
 mod tls;
 mod token;
 
+#[cfg(feature = "clap")]
+pub use arguments::CredentialArguments;
 pub use browser::{check_browser_request, is_loopback_host};
-pub use client::{ClientCredentials, ENVIRONMENT_VARIABLES};
+pub use client::{ClientCredentials, DIRECTORY_VARIABLE};
 pub use credentials::{Credentials, check_listen_address};
 pub use error::SecurityError;
 pub use tls::{Acceptor, Connector, Identity, SERVER_NAME, Stream};

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use tiermem_client::api::{DeclareLostRequest, DrainRequest, InitRequest};
 use tiermem_launcher::MIN_NODE_COUNT;
+use tiermem_security::{Credentials, DIRECTORY_VARIABLE};
 
 use crate::connection::Connection;
 use crate::output::{format_bytes, print_diagnostic, print_line};
@@ -23,11 +24,26 @@ pub struct InitArguments {
 }
 
 impl InitArguments {
-    /// Creates the cluster and prints its ID.
+    /// Generates the credentials if their directory has none. Otherwise it creates the cluster and
+    /// prints its ID.
     pub async fn run(self) -> Result<()> {
-        let client = self.connection.create_client()?;
         let endpoints = self.connection.endpoints.split(',').map(str::trim);
         let endpoints: Vec<_> = endpoints.filter(|e| !e.is_empty()).map(String::from).collect();
+        let variable = std::env::var_os(DIRECTORY_VARIABLE).filter(|value| !value.is_empty());
+        let directory = self.connection.access.credentials.clone().or(variable.map(Into::into));
+        if let Some(directory) = directory.filter(|directory| !Credentials::exist_in(directory)) {
+            Credentials::generate(&directory)?;
+            let message = format!(
+                "generated credentials in {}; copy the directory to each machine, start the \
+                 servers with --credentials, and run `tiermem init` again with their --endpoints",
+                directory.display()
+            );
+            // No running node can have these credentials, so no cluster is created.
+            ensure!(endpoints.len() < MIN_NODE_COUNT, message);
+            print_diagnostic(message);
+            return Ok(());
+        }
+        let client = self.connection.create_client()?;
         ensure!(
             endpoints.len() >= MIN_NODE_COUNT,
             "--endpoints lists {} nodes, but a cluster needs at least {MIN_NODE_COUNT}",

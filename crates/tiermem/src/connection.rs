@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use tiermem_client::{Client, ClientOptions};
+use tiermem_security::CredentialArguments;
 
 /// How to reach the cluster.
 #[derive(Args)]
@@ -21,13 +22,24 @@ pub struct Connection {
     /// Limit for each call, retries included, such as 500ms or 2m; a plain number means seconds
     #[arg(long, default_value = "10s", value_parser = parse_timeout, value_name = "DURATION")]
     pub timeout: Duration,
+    /// Tenant whose data an admin addresses [default: that of the token, or "default"]
+    #[arg(long = "tenant", value_name = "NAME")]
+    selected_tenant: Option<String>,
+    #[command(flatten)]
+    pub access: CredentialArguments,
 }
 
 impl Connection {
     /// Creates a client, which connects at its first call.
     pub fn create_client(&self) -> Result<Client> {
-        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
-        Ok(Client::new(&self.endpoints, options)?)
+        let credentials = Some(self.access.resolve()?);
+        let options =
+            ClientOptions { timeout: self.timeout, credentials, ..ClientOptions::default() };
+        let client = Client::new(&self.endpoints, options)?;
+        Ok(match &self.selected_tenant {
+            Some(tenant) => client.with_tenant(tenant)?,
+            None => client,
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tiered long-term memory for AI agents: the servers and their command line.
 
+mod access;
 mod address;
 mod admin;
 mod connection;
@@ -40,11 +41,17 @@ enum Command {
     Demo,
     /// Start or reopen a local cluster and stay in the foreground
     Up(up::UpArguments),
-    /// Create a cluster from five or more running nodes
+    /// Generate credentials, or create a cluster from five or more running nodes
     Init(admin::InitArguments),
     /// Run and manage nodes
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Manage tenants and their quotas
+    #[command(subcommand)]
+    Tenant(access::TenantCommand),
+    /// Manage tokens
+    #[command(subcommand)]
+    Token(access::TokenCommand),
     /// Run the bundled archive service
     #[command(subcommand)]
     Archive(ArchiveCommand),
@@ -111,6 +118,8 @@ impl Command {
             Self::Node(NodeCommand::Drain(arguments)) => arguments.run().await,
             Self::Node(NodeCommand::DeclareLost(arguments)) => arguments.run().await,
             Self::Archive(ArchiveCommand::Run(arguments)) => arguments.run().await,
+            Self::Tenant(command) => command.run().await,
+            Self::Token(command) => command.run().await,
             Self::Status(arguments) => arguments.print_cluster().await,
             Self::Put(arguments) => arguments.run().await,
             Self::Get(arguments) => arguments.run().await,

@@ -5,13 +5,14 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tiermem_archive::{ArchiveOptions, ArchiveServer, DEFAULT_BUCKET};
 use tiermem_config::{ArchiveConfig, Config};
 use tiermem_launcher::SUPERVISED_VARIABLE;
 use tiermem_node::server::{NodeServer, ServerOptions};
+use tiermem_security::{Credentials, DIRECTORY_VARIABLE, check_listen_address};
 
 use crate::output::print_line;
 use crate::signal::listen_for_signals;
@@ -28,9 +29,12 @@ pub struct ServerArguments {
     /// Configuration file
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Allow listening beyond loopback, although there is no authentication or encryption
-    #[arg(long)]
-    insecure_allow_remote: bool,
+    /// Credentials from `tiermem init`; they turn on TLS, and are required beyond loopback
+    #[arg(long, value_name = "DIR", env = DIRECTORY_VARIABLE, hide_env_values = true)]
+    credentials: Option<PathBuf>,
+    /// Host at which others reach this process [default: that of --listen]
+    #[arg(long, value_name = "HOST")]
+    advertise_host: Option<String>,
     /// Worker threads [default: one for each CPU, at most 8]
     #[arg(long, value_name = "COUNT")]
     worker_threads: Option<NonZero<usize>>,
@@ -43,20 +47,17 @@ impl ServerArguments {
         self.worker_threads.unwrap_or(cpu_count.min(MAX_DEFAULT_WORKER_THREADS))
     }
 
-    /// Checks `listen_address`, sets up the process, and returns the configuration.
-    fn prepare_process(&self, listen_address: SocketAddr) -> Result<Config> {
-        ensure!(
-            is_loopback(listen_address) || self.insecure_allow_remote,
-            "--listen is {listen_address}, which is not a loopback address. tiermem has no \
-             authentication or encryption; on a trusted network, pass --insecure-allow-remote"
-        );
+    /// Checks `listen_address`, sets up the process, and returns its configuration and credentials.
+    fn prepare_process(&self, listen_address: SocketAddr) -> Result<(Config, Option<Credentials>)> {
+        let credentials = self.credentials.as_deref().map(Credentials::load).transpose()?;
+        check_listen_address(listen_address, credentials.as_ref())?;
         let config = self.config.as_ref().map(Config::load).transpose()?.unwrap_or_default();
         raise_file_limit();
         exit_on_panic();
         if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
             exit_with_launcher()?;
         }
-        Ok(config)
+        Ok((config, credentials))
     }
 }
 
@@ -79,9 +80,6 @@ pub struct NodeArguments {
     /// Failure domain, such as a rack; replicas are spread over zones
     #[arg(long)]
     zone: Option<String>,
-    /// Host at which clients and other nodes reach this node [default: that of --listen]
-    #[arg(long, value_name = "HOST")]
-    advertise_host: Option<String>,
     /// Address at which other nodes reach the peer port, such as that of a proxy
     #[arg(long, value_name = "HOST:PORT")]
     advertise_peer_address: Option<String>,
@@ -92,35 +90,36 @@ pub struct NodeArguments {
 impl NodeArguments {
     /// Runs the node until SIGINT or SIGTERM.
     pub async fn run(self) -> Result<()> {
-        let mut config = self.server.prepare_process(self.listen)?;
-        self.select_archive(&mut config.archive)?;
+        let (mut config, credentials) = self.server.prepare_process(self.listen)?;
+        let archive_address = self.select_archive(&mut config.archive)?;
         let node = NodeServer::bind(ServerOptions {
             name: self.name,
             zone: self.zone.unwrap_or_default(),
             data_directory: self.server.data_dir,
             listen_address: self.listen,
-            advertise_host: self.advertise_host,
+            advertise_host: self.server.advertise_host,
             advertise_peer_address: self.advertise_peer_address,
             seed_endpoints: self.join,
             config,
-            credentials: None,
+            archive_address,
+            credentials,
         })
         .await?;
         Ok(node.serve(announce_readiness(self.listen)?).await?)
     }
 
-    /// Points `config` at the bundled service, unless it names a bucket.
-    fn select_archive(&self, config: &mut ArchiveConfig) -> Result<()> {
+    /// Points `config` at the bundled service and returns its address, unless it names a bucket.
+    fn select_archive(&self, config: &mut ArchiveConfig) -> Result<Option<SocketAddr>> {
         let address = match (&config.url, &config.endpoint, self.archive) {
-            (Some(_), _, None) => return Ok(()),
+            (Some(_), _, None) => return Ok(None),
             (Some(url), _, Some(address)) => {
                 bail!("--archive is {address}, but archive.url is {url:?}; set only one of them")
             }
             (None, Some(endpoint), _) => {
                 bail!("archive.endpoint is {endpoint:?}, but archive.url is not set")
             }
-            (None, None, Some(address)) => address.to_string(),
-            (None, None, None) if is_loopback(self.listen) => DEFAULT_ARCHIVE_ADDRESS.to_owned(),
+            (None, None, Some(address)) => address,
+            (None, None, None) if is_loopback(self.listen) => DEFAULT_ARCHIVE_ADDRESS.parse()?,
             (None, None, None) => bail!(
                 "--listen is {}, so pass --archive or set archive.url: all nodes must share one \
                  archive",
@@ -128,8 +127,7 @@ impl NodeArguments {
             ),
         };
         config.url = Some(format!("s3://{DEFAULT_BUCKET}"));
-        config.endpoint = Some(format!("http://{address}"));
-        Ok(())
+        Ok(Some(address))
     }
 }
 
@@ -147,11 +145,13 @@ pub struct ArchiveArguments {
 impl ArchiveArguments {
     /// Runs the archive service until SIGINT or SIGTERM.
     pub async fn run(self) -> Result<()> {
-        let config = self.server.prepare_process(self.listen)?;
+        let (config, credentials) = self.server.prepare_process(self.listen)?;
         let archive = ArchiveServer::bind(ArchiveOptions {
             data_directory: self.server.data_dir,
             listen_address: self.listen,
             emulator: config.archive.emulator,
+            credentials,
+            advertise_host: self.server.advertise_host,
         })
         .await?;
         let shutdown = announce_readiness(archive.local_address())?;

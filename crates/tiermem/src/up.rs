@@ -31,6 +31,9 @@ pub struct UpArguments {
     /// Configuration file [default: the configuration of the previous run]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Credentials from `tiermem init`, to require TLS and tokens also on loopback
+    #[arg(long, value_name = "DIR", env = tiermem_security::DIRECTORY_VARIABLE, hide_env_values = true)]
+    credentials: Option<PathBuf>,
     /// Worker threads of each node [default: its share of the CPUs, from 2 to 4]
     #[arg(long, value_name = "COUNT")]
     worker_threads: Option<std::num::NonZero<usize>>,
@@ -51,6 +54,7 @@ impl UpArguments {
             base_port: self.base_port,
             default_base_port: Some(DEFAULT_BASE_PORT),
             config: self.config.map(Config::load).transpose()?,
+            credentials_directory: self.credentials,
             worker_threads: self.worker_threads.map(usize::from),
             ..create_cluster_options()?
         })?;

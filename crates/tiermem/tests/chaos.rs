@@ -47,6 +47,7 @@ async fn recording_across_a_restart_writes_a_valid_history() {
     let mut cluster = LocalCluster::start(ClusterOptions::new(BINARY)).await.unwrap();
     let output = cluster.data_directory().join("history.jsonl");
     let options = RecordOptions {
+        credentials: Default::default(),
         endpoints: cluster.endpoints().join(","),
         seed: 1,
         duration: Duration::from_secs(4),

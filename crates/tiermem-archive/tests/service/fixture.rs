@@ -19,6 +19,8 @@ pub fn create_options(data_directory: &Path) -> ArchiveOptions {
         data_directory: data_directory.into(),
         listen_address: ([127, 0, 0, 1], 0).into(),
         emulator: EmulatorConfig { latency_min, latency_p99, ..EmulatorConfig::default() },
+        credentials: None,
+        advertise_host: None,
     }
 }
 

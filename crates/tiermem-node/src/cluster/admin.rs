@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use tiermem_consensus::quorum::{LostNodes, MAX_MISSING_VOTERS};
-use tiermem_control::{ClusterMap, Command};
+use tiermem_control::{ClusterMap, Command, NodeState};
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 
 use super::heartbeat::send_heartbeat;
@@ -21,13 +21,19 @@ pub(crate) async fn submit(node: &Arc<Node>, command: Command) -> Result<Cluster
 
 pub(crate) async fn set_time_scale(node: &Arc<Node>, scale: f64) -> Result<()> {
     let wall_time_us = node.get_unix_time_us();
-    submit(node, Command::SetTimeScale { wall_time_us, scale, is_configured: false }).await?;
+    let command = Command::SetTimeScale { wall_time_us, scale, is_configured: false };
     // Under a fast clock, a node that is one heartbeat behind would be hours off.
-    let map = ClusterMap::clone(&node.get_map());
-    let nodes = map.nodes.keys().filter(|id| map.is_up(**id));
+    submit_and_broadcast(node, command).await.map(drop)
+}
+
+/// As [`submit`], and waits until each reachable node has the map.
+pub(crate) async fn submit_and_broadcast(node: &Arc<Node>, command: Command) -> Result<ClusterMap> {
+    let map = submit(node, command).await?;
+    let is_running = |state| matches!(state, NodeState::Up | NodeState::Draining);
+    let nodes = map.nodes.iter().filter(|(_, node)| is_running(node.state)).map(|(id, _)| id);
     let adopt = |id: &NodeId| node.call(*id, MemberRequest::AdoptMap(map.clone()), CALL_TIMEOUT);
     let _: Vec<Result<Response>> = join_all(nodes.map(adopt)).await;
-    Ok(())
+    Ok(map)
 }
 
 pub(crate) async fn drain(node: &Arc<Node>, name: &str) -> Result<()> {

@@ -7,7 +7,7 @@ mod heartbeat;
 mod shutdown;
 mod view;
 
-pub(crate) use admin::{declare_lost, drain, set_time_scale, submit};
+pub(crate) use admin::{declare_lost, drain, set_time_scale, submit, submit_and_broadcast};
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use heartbeat::{answer_heartbeat, start};
 pub(crate) use view::{ClusterRecord, ClusterView};

@@ -16,6 +16,7 @@ use super::commit::{self, PreparedCommit};
 use super::pins::Pin;
 use crate::migration;
 use crate::node::Node;
+use crate::quota::CommitQuota;
 use crate::raft_host::Shard;
 
 /// Smaller than for values, because a read of the newest records fetches whole payloads.
@@ -64,6 +65,7 @@ pub struct CommitUpload {
     cached: Vec<Payload>,
     cached_bytes: usize,
     pin: Option<Arc<Pin>>,
+    quota: Option<CommitQuota>,
 }
 
 impl CommitUpload {
@@ -76,6 +78,7 @@ impl CommitUpload {
         let group = GroupKey::new(tenant, &request.namespace, &request.group);
         let mut upload = Self {
             shard: node.find_led_shard(&group)?,
+            quota: CommitQuota::find(&node, tenant),
             node,
             group,
             header: request.clone(),
@@ -128,6 +131,7 @@ impl CommitUpload {
         let put = get_operation(&self.header.puts, "put_index", index)?;
         limits::validate_object_size(&put.name, self.values[index].size + data.len() as u64)?;
         self.receive(index, data);
+        self.check_quota_early()?;
         self.cut_payloads(MAX_PAYLOAD_BYTES).await
     }
 
@@ -143,6 +147,7 @@ impl CommitUpload {
         self.operation_count += records.len().saturating_sub(counted) as u64;
         limits::validate_operation_count(self.operation_count)?;
         self.receive_records(index, records);
+        self.check_quota_early()?;
         self.cut_payloads(MAX_PAYLOAD_BYTES).await
     }
 
@@ -159,12 +164,45 @@ impl CommitUpload {
                 error,
             );
         }
+        let counting =
+            self.quota.take().map(|quota| (quota, self.group.clone(), self.sum_data_bytes()));
         let Self { node, shard, group, header, values, cached, pin: _pin, .. } = self;
         reach_failpoint(node.id, "Commit.after_copies").await;
-        PreparedCommit { group, request, header, values, cached }.run(&node, &shard).await
+        let commit = PreparedCommit { group, request, header, values, cached };
+        match counting {
+            None => commit.run(&node, &shard).await,
+            Some((quota, group, bytes)) => {
+                // Boxed, so that a commit without a quota does not carry the state twice.
+                let commit = Box::pin(commit.run(&node, &shard));
+                quota.count_commit(&node, &shard, (&group, bytes), commit).await
+            }
+        }
+    }
+
+    fn sum_data_bytes(&self) -> u64 {
+        self.values.iter().map(|value| value.size).sum()
+    }
+
+    fn check_quota(&self) -> Result<()> {
+        match &self.quota {
+            Some(quota) if !self.values.is_empty() => {
+                quota.check_space(&self.node, self.sum_data_bytes())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends a stream that exceeds the quota, unless it repeats a request that has a result.
+    fn check_quota_early(&mut self) -> Result<()> {
+        let Err(error) = self.check_quota() else { return Ok(()) };
+        let Some(request) = self.header.request_id else { return Err(error) };
+        commit::resolve_failure(&self.node, &self.shard, self.group.as_bytes(), request, error)?;
+        self.quota = None;
+        Ok(())
     }
 
     async fn write_remaining_payloads(&mut self) -> Result<()> {
+        self.check_quota()?;
         self.cut_payloads(1).await?;
         let last = std::mem::take(&mut self.batch);
         let last = write_batch(&self.node, &self.shard, last).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tiermem_client::{Client, ClientCredentials, ClientOptions};
+use tiermem_proto::api::access_server::AccessServer;
 use tiermem_proto::api::admin_server::AdminServer;
 use tiermem_proto::api::memory_server::MemoryServer;
 use tiermem_proto::api::pipeline_server::PipelineServer;
@@ -150,6 +151,7 @@ pub(super) async fn serve(
         .http2_max_pending_accept_reset_streams(Some(MAX_PENDING_RESET_STREAMS))
         .layer(MapResponseLayer::new(add_error_detail))
         .add_service(memory)
+        .add_service(AccessServer::from_arc(gateway.clone()))
         .add_service(pipeline)
         .add_service(AdminServer::from_arc(gateway))
         .serve_with_incoming_shutdown(incoming, stop.cancelled_owned())

@@ -5,6 +5,7 @@
 //! index and log and catches up from its peers.
 
 mod access;
+mod access_service;
 mod admin_service;
 mod boot;
 mod directory;

@@ -8,7 +8,8 @@ use object_store::ObjectStore;
 use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_proto::BootId;
-use tiermem_security::Credentials;
+use tiermem_security::{Credentials, SERVER_NAME};
+use tiermem_storage::pack::{self, PrivateService};
 
 use super::ServerError;
 use crate::NodeOptions;
@@ -32,6 +33,8 @@ pub struct ServerOptions {
     pub advertise_peer_address: Option<String>,
     /// The gRPC endpoints through which a node without state finds its cluster.
     pub seed_endpoints: Vec<String>,
+    /// The address of the bundled archive service, which must have the same `credentials`.
+    pub archive_address: Option<SocketAddr>,
     /// The configuration. `archive.url` must be set.
     pub config: Config,
     /// They turn on TLS and token checks. A `listen_address` beyond loopback requires them.
@@ -85,8 +88,22 @@ impl ServerOptions {
         let url = archive.url.as_deref();
         let url =
             url.ok_or_else(|| ServerError::InvalidOptions("archive.url is not set".into()))?;
-        tiermem_storage::pack::connect(url, archive.endpoint.as_deref())
-            .map_err(|error| ServerError::InvalidOptions(error.to_string()))
+        let store = match (self.archive_address, &self.credentials) {
+            (Some(address), Some(credentials)) => {
+                let (key_id, secret) = credentials.derive_archive_keys();
+                let service = PrivateService {
+                    address,
+                    server_name: SERVER_NAME,
+                    ca_certificate: credentials.get_ca_certificate(),
+                    key_id,
+                    secret_key: secret.expose(),
+                };
+                pack::connect_private(url, service)
+            }
+            (Some(address), None) => pack::connect(url, Some(&format!("http://{address}"))),
+            (None, _) => pack::connect(url, archive.endpoint.as_deref()),
+        };
+        store.map_err(|error| ServerError::InvalidOptions(error.to_string()))
     }
 
     /// The address of the peer port. The options must be valid.

@@ -2,6 +2,7 @@
 
 use tiermem_security::{
     Acceptor, ClientCredentials, Connector, Credentials, Identity, SecurityError,
+    check_listen_address,
 };
 
 use super::ServerOptions;
@@ -20,7 +21,9 @@ pub(super) struct Security {
 }
 
 impl Security {
+    /// Fails if the node would listen beyond loopback without credentials.
     pub fn new(options: &ServerOptions) -> Result<Self, SecurityError> {
+        check_listen_address(options.listen_address, options.credentials.as_ref())?;
         let Some(credentials) = &options.credentials else { return Ok(Self::default()) };
         let identity = credentials
             .issue_identity(options.listen_address, options.advertise_host.as_deref())?;

@@ -34,11 +34,11 @@ impl TestNode {
             advertise_host: None,
             advertise_peer_address: None,
             seed_endpoints: Vec::new(),
+            archive_address: Some(archive_address),
             config: Default::default(),
             credentials: None,
         };
         options.config.archive.url = Some("s3://tiermem".into());
-        options.config.archive.endpoint = Some(format!("http://{archive_address}"));
         loop {
             options.listen_address.set_port(rand::random_range(10_000..30_000));
             match Self::start(options.clone()).await {
@@ -77,6 +77,8 @@ impl TestNode {
 
 async fn start_nodes(root: &Path, node_count: usize) -> Vec<TestNode> {
     let options = ArchiveOptions {
+        credentials: None,
+        advertise_host: None,
         data_directory: root.join("archive"),
         listen_address: ([127, 0, 0, 1], 0).into(),
         emulator: Default::default(),

@@ -1,6 +1,6 @@
 //! Opens an S3 bucket.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -27,11 +27,7 @@ impl HttpConnector for FixedConnector {
 /// instance role. With an `endpoint`, or `AWS_ENDPOINT_URL`, they come only from the environment,
 /// and requests are unsigned if it has none. A loopback endpoint never uses a proxy.
 pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>> {
-    let (bucket, prefix) = parse_bucket_url(url)?;
-    // An error means that the process already has a provider.
-    #[allow(deprecated, reason = "the alternative, aws-lc-rs, adds a native build dependency")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-
+    install_crypto_provider();
     let mut builder = AmazonS3Builder::from_env();
     let endpoint = endpoint
         .map(str::to_owned)
@@ -40,6 +36,51 @@ pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>
     if let Some(endpoint) = endpoint {
         builder = configure_endpoint(&builder, &endpoint)?;
     }
+    open_bucket(builder, url)
+}
+
+/// An S3 service with a private CA and static keys.
+pub struct PrivateService<'a> {
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// The name in its certificate.
+    pub server_name: &'a str,
+    /// The only trusted root, in PEM format.
+    pub ca_certificate: &'a str,
+    /// The access key ID.
+    pub key_id: &'a str,
+    /// The secret access key.
+    pub secret_key: &'a str,
+}
+
+/// Opens `url` on `service` without sending a request. It uses no proxy and no `AWS_*` variable.
+pub fn connect_private(url: &str, service: PrivateService<'_>) -> Result<Arc<dyn ObjectStore>> {
+    install_crypto_provider();
+    let PrivateService { address, server_name, ca_certificate, key_id, secret_key } = service;
+    let build_client = || {
+        let root = reqwest::Certificate::from_pem(ca_certificate.as_bytes())?;
+        let client = reqwest::Client::builder().http1_only().no_proxy().tls_certs_only([root]);
+        client.resolve(server_name, address).build()
+    };
+    let client = build_client().map_err(|error| {
+        StorageError::Fatal(format!("cannot create an HTTP client for {address}: {error}"))
+    })?;
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(format!("https://{server_name}:{}", address.port()))
+        .with_access_key_id(key_id)
+        .with_secret_access_key(secret_key)
+        .with_http_connector(FixedConnector(client));
+    open_bucket(builder, url)
+}
+
+fn install_crypto_provider() {
+    // An error means that the process already has a provider.
+    #[allow(deprecated, reason = "the alternative, aws-lc-rs, adds a native build dependency")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+}
+
+fn open_bucket(builder: AmazonS3Builder, url: &str) -> Result<Arc<dyn ObjectStore>> {
+    let (bucket, prefix) = parse_bucket_url(url)?;
     // `PackStore` owns timeouts and retries. Signing the body would hash each pack on a runtime
     // thread, and the pack has its own checksums.
     let store = builder

@@ -25,7 +25,7 @@ use tiermem_proto::{BootId, PackId, ShardId, api::ArchiveTraffic};
 use tokio::sync::Semaphore;
 
 use self::client::{ArchiveClient, FetchedRange};
-pub use self::connect::connect;
+pub use self::connect::{PrivateService, connect, connect_private};
 pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};

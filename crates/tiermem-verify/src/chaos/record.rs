@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tiermem_client::{Client, ClientOptions};
+use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::monitor::{Monitor, Statistics};
@@ -21,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub struct RecordOptions {
     /// A comma-separated list of `HOST:PORT`.
     pub endpoints: String,
+    /// The wait for a healthy cluster needs the admin role.
+    pub credentials: ClientCredentials,
     /// Selects the requests.
     pub seed: u64,
     /// The duration of the traffic.
@@ -36,8 +38,11 @@ pub async fn run_recording(options: &RecordOptions) -> Result<Vec<Result<()>>> {
     if let Some(path) = &options.output {
         File::create(path).with_context(|| format!("cannot create {path:?}"))?;
     }
-    let store = Arc::new(Monitor::new(Client::new(&options.endpoints, ClientOptions::default())?));
+    let credentials = Some(options.credentials.clone());
+    let client_options = ClientOptions { credentials, ..ClientOptions::default() };
+    let store = Arc::new(Monitor::new(Client::new(&options.endpoints, client_options)?));
     let routing = store.client.get_routing().await.context("cannot reach the cluster")?;
+    store.client.get_node_status().await.context("cannot read the status of the cluster")?;
     // The time keeps the groups of two runs with one seed apart.
     let prefix = format!("record-{}-{}", options.seed, routing.cluster_time_us);
 

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use tiermem_security::CredentialArguments;
 use tiermem_verify::chaos::{RecordOptions, run_recording};
 
 use super::chaos::{print_verdict, run_until_signal};
@@ -25,11 +26,15 @@ pub struct Arguments {
     /// Writes the history to this file, one JSON event a line.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    access: CredentialArguments,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { endpoints, seed, duration, recovery_timeout, output } = arguments;
-    let options = RecordOptions { endpoints, seed, duration, recovery_timeout, output };
+    let Arguments { endpoints, seed, duration, recovery_timeout, output, access } = arguments;
+    let credentials = access.resolve()?;
+    let options =
+        RecordOptions { endpoints, credentials, seed, duration, recovery_timeout, output };
     let results = run_until_signal(run_recording(&options))?;
     let passed_count = results.iter().flatten().count() as u64;
     print_verdict(passed_count, &results.into_iter().filter_map(Result::err).collect::<Vec<_>>());

@@ -20,8 +20,8 @@ async fn invalid_options_fail_before_anything_is_created() {
         (&up, &["--nodes=4"], &["4", "at least 5"]),
         (&node, &[&address, "--config=bad.toml"], &["bad.toml", "capacty"]),
         (&archive, &[&address, "--config=bad.toml"], &["bad.toml", "capacty"]),
-        (&node, &["0.0.0.0:0"], &["0.0.0.0", "--insecure-allow-remote"]),
-        (&archive, &["0.0.0.0:0"], &["0.0.0.0", "--insecure-allow-remote"]),
+        (&node, &["0.0.0.0:0"], &["0.0.0.0", "--credentials"]),
+        (&archive, &["0.0.0.0:0"], &["0.0.0.0", "--credentials"]),
         (&node, &["7400"], &["7400", "HOST:PORT"]),
     ];
     for (prefix, arguments, expected_parts) in cases {

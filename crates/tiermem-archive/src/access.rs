@@ -1,0 +1,79 @@
+//! Decides whether a request may reach the gateway. A refused request has no effect on it.
+
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper::http::{Extensions, request::Parts};
+use hyper::{HeaderMap, Method, Request, Uri};
+use s3s::auth::SimpleAuth;
+use s3s::route::S3Route;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, HttpResponse, S3Request, S3Response, S3Result, StdError, s3_error};
+use tiermem_security::{Credentials, SecretHash, TokenParts, check_browser_request};
+use tracing::{Dispatch, instrument::WithSubscriber};
+
+/// The paths of the counters and faults.
+pub(crate) const ADMINISTRATION_PREFIX: &str = "/_tiermem/";
+
+/// Without credentials, every local program may make every request.
+pub(crate) struct AccessControl(Option<Verifier>);
+
+struct Verifier {
+    /// Checks the signature of a request head, and runs no operation.
+    signatures: S3Service,
+    admin_token_hash: Option<SecretHash>,
+}
+
+/// Takes every request with a valid signature; the default of [`S3Route`] refuses the others.
+struct SignedRoute;
+
+impl s3s::S3 for SignedRoute {}
+
+#[async_trait::async_trait]
+impl S3Route for SignedRoute {
+    fn is_match(&self, _: &Method, _: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
+        true
+    }
+
+    async fn call(&self, _: S3Request<Body>) -> S3Result<S3Response<Body>> {
+        Ok(S3Response::new(Body::empty()))
+    }
+}
+
+impl AccessControl {
+    pub fn new(credentials: Option<&Credentials>) -> Self {
+        Self(credentials.map(|credentials| {
+            let (key_id, secret) = credentials.derive_archive_keys();
+            let mut builder = S3ServiceBuilder::new(SignedRoute);
+            builder.set_auth(SimpleAuth::from_single(key_id, secret.expose()));
+            builder.set_route(SignedRoute);
+            let admin_token = credentials.get_admin_token();
+            let admin_token_hash = admin_token.map(|token| token.get_parts().secret_hash);
+            Verifier { signatures: builder.build(), admin_token_hash }
+        }))
+    }
+
+    /// Returns the response with which the request is refused, if it is.
+    pub async fn find_refusal(&self, head: &Parts) -> Result<Option<HttpResponse>, StdError> {
+        let refuse =
+            |reason: &str| Ok(Some(s3_error!(AccessDenied, "{reason}").to_http_response()?));
+        if let Err(reason) = check_browser_request(&head.uri, &head.headers, self.0.is_some()) {
+            return refuse(reason);
+        }
+        let get_header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
+        let content_type = get_header(CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();
+        if head.method == Method::POST && content_type.starts_with("multipart/form-data") {
+            return refuse("the service accepts no upload from an HTML form");
+        }
+        let Some(verifier) = &self.0 else { return Ok(None) };
+        if head.uri.path().starts_with(ADMINISTRATION_PREFIX) {
+            let token = get_header(AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
+            return match token.and_then(TokenParts::parse) {
+                Some(token) if Some(token.secret_hash) == verifier.admin_token_hash => Ok(None),
+                _ => refuse("the request requires `Authorization: Bearer` with admin.token"),
+            };
+        }
+        // The logs of s3s would include the headers.
+        let call = verifier.signatures.call(Request::from_parts(head.clone(), Body::empty()));
+        let response = call.with_subscriber(Dispatch::none()).await?;
+        Ok(Some(response).filter(|response| !response.status().is_success()))
+    }
+}

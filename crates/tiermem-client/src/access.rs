@@ -1,0 +1,72 @@
+//! The calls that manage tenants and tokens. They require the admin role.
+
+use tonic::{Response, Status};
+
+use crate::api::access_client::AccessClient;
+use crate::api::{
+    CreateTokenRequest, DeleteTenantRequest, ListTenantsRequest, ListTokensRequest,
+    PutTenantRequest, RevokeTokenRequest, Tenant, TokenInfo,
+};
+use crate::channel::Channel;
+use crate::retry::{RetryState, Semantics};
+use crate::shard_map::Target;
+use crate::{Client, Result, Token, limits};
+
+impl Client {
+    /// Creates a tenant or changes its quotas.
+    pub async fn put_tenant(&self, request: PutTenantRequest) -> Result<()> {
+        let call =
+            |mut stub: AccessClient<_>, request| async move { stub.put_tenant(request).await };
+        self.call_access(Semantics::Idempotent, request, call).await.map(drop)
+    }
+
+    /// Deletes a tenant that has no tokens and no namespaces.
+    pub async fn delete_tenant(&self, name: &str) -> Result<()> {
+        let call =
+            |mut stub: AccessClient<_>, request| async move { stub.delete_tenant(request).await };
+        let request = DeleteTenantRequest { name: name.to_owned() };
+        self.call_access(Semantics::Idempotent, request, call).await.map(drop)
+    }
+
+    /// Lists the tenants in name order.
+    pub async fn list_tenants(&self) -> Result<Vec<Tenant>> {
+        let call =
+            |mut stub: AccessClient<_>, request| async move { stub.list_tenants(request).await };
+        Ok(self.call_access(Semantics::Read, ListTenantsRequest {}, call).await?.tenants)
+    }
+
+    /// Creates a token. An interrupted attempt may leave a further one whose secret nobody has.
+    pub async fn create_token(&self, request: CreateTokenRequest) -> Result<Token> {
+        let call =
+            |mut stub: AccessClient<_>, request| async move { stub.create_token(request).await };
+        let response = self.call_access(Semantics::Idempotent, request, call).await?;
+        Ok(Token::parse(&response.token, "the response")?)
+    }
+
+    /// Revokes the token with `id`, also for the streams that it has opened.
+    pub async fn revoke_token(&self, id: u64) -> Result<()> {
+        let call =
+            |mut stub: AccessClient<_>, request| async move { stub.revoke_token(request).await };
+        self.call_access(Semantics::Idempotent, RevokeTokenRequest { id }, call).await.map(drop)
+    }
+
+    /// Lists the valid tokens in the order of their creation.
+    pub async fn list_tokens(&self) -> Result<Vec<TokenInfo>> {
+        let call =
+            |mut stub: AccessClient<_>, request| async move { stub.list_tokens(request).await };
+        Ok(self.call_access(Semantics::Read, ListTokensRequest {}, call).await?.tokens)
+    }
+
+    async fn call_access<Message: Clone, T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        semantics: Semantics,
+        request: Message,
+        call: impl Fn(AccessClient<Channel>, Message) -> F,
+    ) -> Result<T> {
+        self.call_unary(Target::AnyNode, RetryState::new(semantics, None), |attempt| {
+            let stub = AccessClient::new(attempt.route.connection.channel);
+            call(stub.max_decoding_message_size(limits::MAX_MESSAGE_BYTES), request.clone())
+        })
+        .await
+    }
+}

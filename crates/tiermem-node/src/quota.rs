@@ -1,0 +1,247 @@
+//! The quota of stored bytes: how much each tenant stores, and whether a commit may add to it.
+//!
+//! Only tenants with such a quota are measured, and nothing is stored or replicated for it.
+//! - Each leader counts the logical bytes in its shards in a paced scan, again and again. Between
+//!   two scans it adds the change of each commit.
+//! - The nodes exchange their counts through the control leader. Without one, they keep the latest
+//!   counts of the other shards, so the data path never waits for the control group.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_proto::{Error, ErrorKind, GroupKey, Result, ShardId};
+use tiermem_shard::query;
+use tiermem_storage::index::IndexRead;
+use tokio::time::sleep;
+
+use crate::node::Node;
+use crate::peer::MemberRequest;
+use crate::raft_host::Shard;
+
+const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// A scan pauses for `SCAN_PAUSE` after this many rows, and so reads at most 50,000 a second.
+const SCAN_PAGE_ROWS: usize = 250;
+const SCAN_PAUSE: Duration = Duration::from_millis(5);
+/// What the start of a range read costs, in rows.
+const SEEK_COST_ROWS: usize = 10;
+
+/// Logical bytes, by tenant.
+pub(crate) type TenantBytes = BTreeMap<Arc<str>, u64>;
+/// The counts of some shards.
+pub(crate) type UsageReport = BTreeMap<ShardId, TenantBytes>;
+
+/// What this node knows of the bytes of each tenant with a quota.
+#[derive(Default)]
+pub(crate) struct TenantUsage {
+    state: Mutex<UsageState>,
+}
+
+#[derive(Default)]
+struct UsageState {
+    /// The shards that this node leads.
+    local: BTreeMap<ShardId, LocalCounts>,
+    /// The sum of all other shards.
+    remote: TenantBytes,
+    /// On the control leader, the latest report of each shard.
+    reports: UsageReport,
+}
+
+#[derive(Default)]
+struct LocalCounts {
+    /// Until the first scan ends, the previous leader's count of the shard is part of `remote`.
+    is_scanned: bool,
+    bytes: BTreeMap<Arc<str>, i64>,
+}
+
+impl UsageState {
+    fn get_count(&mut self, shard: ShardId, tenant: &Arc<str>) -> &mut i64 {
+        self.local.entry(shard).or_default().bytes.entry(tenant.clone()).or_default()
+    }
+}
+
+impl TenantUsage {
+    /// The logical bytes of `tenant` in the whole cluster.
+    pub fn get_stored_bytes(&self, tenant: &str) -> u64 {
+        let state = self.state.lock();
+        let local: i64 = state.local.values().filter_map(|counts| counts.bytes.get(tenant)).sum();
+        state.remote.get(tenant).copied().unwrap_or(0).saturating_add_signed(local)
+    }
+}
+
+/// The quota that applies to one commit.
+pub(crate) struct CommitQuota {
+    tenant: Arc<str>,
+    limit_bytes: u64,
+}
+
+impl CommitQuota {
+    /// Returns `None` if `tenant` has no quota of stored bytes.
+    pub fn find(node: &Node, tenant: &str) -> Option<Self> {
+        let map = node.get_map();
+        let (tenant, quota) = map.access.tenants.get_key_value(tenant)?;
+        quota.stored_bytes.map(|limit_bytes| Self { tenant: tenant.clone(), limit_bytes })
+    }
+
+    /// Refuses a commit with `commit_bytes` of data if they do not fit.
+    pub fn check_space(&self, node: &Node, commit_bytes: u64) -> Result<()> {
+        let Self { tenant, limit_bytes } = self;
+        let stored_bytes = node.tenant_usage.get_stored_bytes(tenant);
+        if stored_bytes.saturating_add(commit_bytes) <= *limit_bytes {
+            return Ok(());
+        }
+        let message = format!(
+            "tenant {tenant:?} stores {stored_bytes} bytes, and {commit_bytes} more would exceed \
+             its quota of {limit_bytes} bytes; delete data or raise the quota"
+        );
+        Err(Error::new(ErrorKind::QuotaExceeded, message))
+    }
+
+    /// Runs `commit`, which has `commit_bytes` of data, and counts how it changes `group`.
+    pub async fn count_commit<T>(
+        &self,
+        node: &Node,
+        shard: &Shard,
+        (group, commit_bytes): (&GroupKey, u64),
+        commit: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let measure_group = || {
+            let record = node.check_index(query::get_group(&shard.take_snapshot().rows, group));
+            record.map(|record| record.map_or(0, |record| record.logical_bytes as i64))
+        };
+        let previous_bytes = measure_group()?;
+        let response = commit.await?;
+        // Concurrent commits to the group can distort the change, until the next scan.
+        if let Ok(bytes) = measure_group() {
+            let change = (bytes - previous_bytes).min(commit_bytes as i64);
+            *node.tenant_usage.state.lock().get_count(shard.id, &self.tenant) += change;
+        }
+        Ok(response)
+    }
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    node.tasks.spawn(run_scans(node.clone()));
+    node.tasks.spawn(run_exchanges(node.clone()));
+}
+
+fn list_measured_tenants(node: &Node) -> Vec<Arc<str>> {
+    let map = node.get_map();
+    let tenants = map.access.tenants.iter().filter(|(_, quota)| quota.stored_bytes.is_some());
+    tenants.map(|(name, _)| name.clone()).collect()
+}
+
+async fn run_scans(node: Arc<Node>) {
+    loop {
+        sleep(SCAN_INTERVAL).await;
+        let tenants = list_measured_tenants(&node);
+        if tenants.is_empty() {
+            *node.tenant_usage.state.lock() = UsageState::default();
+            continue;
+        }
+        for shard in node.list_shards() {
+            if shard.id != ShardId::CONTROL
+                && let Err(error) = scan_shard(&node, shard.id, &tenants).await
+            {
+                tracing::trace!(shard = %shard.id, %error, "skipped a count of stored bytes");
+            }
+        }
+    }
+}
+
+async fn scan_shard(node: &Node, id: ShardId, tenants: &[Arc<str>]) -> Result<()> {
+    let (usage, mut row_count) = (&node.tenant_usage.state, 0);
+    for tenant in tenants {
+        let rows = node.get_led_shard(id)?.take_snapshot().rows;
+        let previous_count = *usage.lock().get_count(id, tenant);
+        let bytes = node.check_index(sum_tenant_bytes(&rows, tenant, &mut row_count).await)?;
+        // The commits since the snapshot stay counted.
+        *usage.lock().get_count(id, tenant) += bytes as i64 - previous_count;
+    }
+    if let Some(counts) = usage.lock().local.get_mut(&id) {
+        counts.is_scanned = true;
+        counts.bytes.retain(|tenant, bytes| *bytes != 0 && tenants.binary_search(tenant).is_ok());
+    }
+    Ok(())
+}
+
+/// `row_count` is the number of rows that have been read since the latest pause.
+async fn sum_tenant_bytes(
+    rows: &(impl IndexRead + Sync),
+    tenant: &str,
+    row_count: &mut usize,
+) -> tiermem_storage::Result<u64> {
+    let mut pace = async |page_length: usize| {
+        *row_count += SEEK_COST_ROWS + page_length;
+        if *row_count >= SCAN_PAGE_ROWS {
+            *row_count = 0;
+            sleep(SCAN_PAUSE).await;
+        }
+    };
+    let (mut bytes, mut cursor) = (0, String::new());
+    loop {
+        let page = query::list_namespaces(rows, tenant, "", &cursor, SCAN_PAGE_ROWS)?;
+        pace(page.names.len()).await;
+        for namespace in &page.names {
+            let (prefix, mut after) = (GroupKey::encode_prefix(tenant, namespace, ""), None);
+            loop {
+                let mut groups =
+                    query::list_groups_with_prefix(rows, &prefix, after.as_ref(), SCAN_PAGE_ROWS)?;
+                bytes += groups.iter().map(|(_, record)| record.logical_bytes).sum::<u64>();
+                pace(groups.len()).await;
+                if groups.len() < SCAN_PAGE_ROWS {
+                    break;
+                }
+                after = groups.pop().map(|(group, _)| group);
+            }
+        }
+        cursor = page.next_cursor;
+        if cursor.is_empty() {
+            return Ok(bytes);
+        }
+    }
+}
+
+async fn run_exchanges(node: Arc<Node>) {
+    loop {
+        sleep(EXCHANGE_INTERVAL).await;
+        if list_measured_tenants(&node).is_empty() {
+            continue;
+        }
+        let report = create_report(&node);
+        let request = MemberRequest::ExchangeUsage(report);
+        match node.call_leader(ShardId::CONTROL, request).await {
+            Ok(remote) => node.tenant_usage.state.lock().remote = remote,
+            Err(error) => tracing::debug!(%error, "cannot exchange the stored bytes of tenants"),
+        }
+    }
+}
+
+/// Also moves the counts of shards that this node no longer leads to `remote`.
+fn create_report(node: &Node) -> UsageReport {
+    let UsageState { local, remote, .. } = &mut *node.tenant_usage.state.lock();
+    for (_, counts) in local.extract_if(.., |id, _| node.get_led_shard(*id).is_err()) {
+        for (tenant, bytes) in counts.bytes {
+            let total = remote.entry(tenant).or_default();
+            *total = total.saturating_add_signed(bytes);
+        }
+    }
+    let convert = |(tenant, bytes): (&Arc<str>, &i64)| (tenant.clone(), (*bytes).max(0) as u64);
+    let scanned = local.iter().filter(|(_, counts)| counts.is_scanned);
+    scanned.map(|(id, counts)| (*id, counts.bytes.iter().map(convert).collect())).collect()
+}
+
+/// On the control leader: stores `report`, and returns the sum of all other shards.
+pub(crate) fn answer_exchange(node: &Node, report: UsageReport) -> Result<TenantBytes> {
+    node.get_led_shard(ShardId::CONTROL)?;
+    let (map, mut sum) = (node.get_map(), TenantBytes::new());
+    let reports = &mut node.tenant_usage.state.lock().reports;
+    reports.retain(|id, _| map.shards.contains_key(id) && !report.contains_key(id));
+    for (tenant, bytes) in reports.values().flatten() {
+        *sum.entry(tenant.clone()).or_default() += bytes;
+    }
+    reports.extend(report);
+    Ok(sum)
+}

@@ -1,0 +1,124 @@
+//! The `Access` service.
+
+use tiermem_control::{AccessCommand, AccessTable, Quota, TokenRecord};
+use tiermem_proto::api::access_server::Access;
+use tiermem_proto::{Error, Result, api, limits};
+use tiermem_security::{Secret, Token};
+use tonic::{Request, Response, Status};
+
+use super::grpc::{Effect, Gateway, run_until_stopped};
+use crate::{NodeService, cluster};
+
+type Reply<T> = Result<Response<T>, Status>;
+
+/// Commits `command`, and returns a table that includes it once the reachable nodes have it.
+async fn change_access(service: &NodeService, command: AccessCommand) -> Result<AccessTable> {
+    let change = cluster::submit_and_broadcast(
+        service.get_node()?,
+        tiermem_control::Command::Access(command),
+    );
+    let map = run_until_stopped(service, Effect::Possible, change).await?;
+    Ok(AccessTable::clone(&map.access))
+}
+
+#[tonic::async_trait]
+impl Access for Gateway {
+    async fn put_tenant(
+        &self,
+        request: Request<api::PutTenantRequest>,
+    ) -> Reply<api::AccessChangeResponse> {
+        let service = self.authorize_admin(&request)?;
+        let api::PutTenantRequest { name, create, max_bytes, max_requests_per_second } =
+            request.into_inner();
+        limits::validate_tenant(&name)?;
+        let change =
+            Quota { stored_bytes: max_bytes, requests_per_second: max_requests_per_second };
+        change_access(&service, AccessCommand::PutTenant { name, change, may_create: create })
+            .await?;
+        Ok(Response::new(api::AccessChangeResponse {}))
+    }
+
+    async fn delete_tenant(
+        &self,
+        request: Request<api::DeleteTenantRequest>,
+    ) -> Reply<api::AccessChangeResponse> {
+        let (service, name) = (self.authorize_admin(&request)?, request.into_inner().name);
+        limits::validate_tenant(&name)?;
+        // Data that outlived its tenant would belong to the next tenant of the same name.
+        let table = service.get_node()?.get_map().access.clone();
+        if table.tenants.contains_key(name.as_str()) {
+            let has_token =
+                table.tokens.values().any(|token| token.tenant.as_deref() == Some(&name));
+            let mut namespaces = self.get_forwarder(&name)?.list_namespaces("");
+            if has_token || futures::TryStreamExt::try_next(&mut namespaces).await?.is_some() {
+                return Err(Error::invalid_argument(format!(
+                    "tenant {name:?} still has tokens or namespaces; `tiermem tenant delete \
+                     --recursive` removes them"
+                ))
+                .into());
+            }
+            change_access(&service, AccessCommand::DeleteTenant(name)).await?;
+        }
+        Ok(Response::new(api::AccessChangeResponse {}))
+    }
+
+    async fn list_tenants(
+        &self,
+        request: Request<api::ListTenantsRequest>,
+    ) -> Reply<api::TenantList> {
+        let service = self.authorize_admin(&request)?;
+        let node = service.get_node()?;
+        let table = node.get_map().access.clone();
+        let tenants = table.tenants.iter().map(|(name, quota)| api::Tenant {
+            name: name.to_string(),
+            max_bytes: quota.stored_bytes,
+            max_requests_per_second: quota.requests_per_second,
+            stored_bytes: quota.stored_bytes.map(|_| node.tenant_usage.get_stored_bytes(name)),
+        });
+        Ok(Response::new(api::TenantList { tenants: tenants.collect() }))
+    }
+
+    async fn create_token(
+        &self,
+        request: Request<api::CreateTokenRequest>,
+    ) -> Reply<api::CreateTokenResponse> {
+        let service = self.authorize_admin(&request)?;
+        let api::CreateTokenRequest { tenant, admin, label } = request.into_inner();
+        if admin != tenant.is_empty() {
+            return Err(Error::invalid_argument("set exactly one of `tenant` and `admin`").into());
+        }
+        let tenant = Some(tenant.as_str()).filter(|_| !admin);
+        tenant.map(limits::validate_tenant).transpose()?;
+        let secret = Secret::generate();
+        let (secret_hash, creation_time_us) =
+            (secret.compute_hash(), service.environment.clock.get_unix_time_us());
+        let record =
+            TokenRecord { tenant: tenant.map(Into::into), secret_hash, label, creation_time_us };
+        let table = change_access(&service, AccessCommand::CreateToken(record)).await?;
+        let id = table.find_token(&secret_hash);
+        let id =
+            id.ok_or_else(|| Error::unavailable("the token was revoked during its creation"))?;
+        let token = Token::new(tenant, id, &secret).expose().to_owned();
+        Ok(Response::new(api::CreateTokenResponse { token }))
+    }
+
+    async fn revoke_token(
+        &self,
+        request: Request<api::RevokeTokenRequest>,
+    ) -> Reply<api::AccessChangeResponse> {
+        let service = self.authorize_admin(&request)?;
+        change_access(&service, AccessCommand::RevokeToken(request.get_ref().id)).await?;
+        Ok(Response::new(api::AccessChangeResponse {}))
+    }
+
+    async fn list_tokens(&self, request: Request<api::ListTokensRequest>) -> Reply<api::TokenList> {
+        let table = self.authorize_admin(&request)?.get_node()?.get_map().access.clone();
+        let tokens = table.tokens.iter().map(|(id, token)| api::TokenInfo {
+            id: *id,
+            tenant: token.tenant.as_deref().map(String::from),
+            label: token.label.clone(),
+            creation_time_us: token.creation_time_us,
+        });
+        Ok(Response::new(api::TokenList { tokens: tokens.collect() }))
+    }
+}

@@ -1,0 +1,249 @@
+//! `tenant` and `token`.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use futures::TryStreamExt;
+use serde_json::json;
+use tiermem_client::Client;
+use tiermem_client::api::{CreateTokenRequest, PutTenantRequest, Tenant, TokenInfo};
+
+use crate::connection::Connection;
+use crate::output::{format_bytes, print_diagnostic, print_json, print_line, print_table};
+
+/// The subcommands of `tenant`.
+#[derive(Subcommand)]
+pub enum TenantCommand {
+    /// Create a tenant
+    Create(QuotaArguments),
+    /// Change the quotas of a tenant
+    Set(QuotaArguments),
+    /// List the tenants, their quotas and their stored bytes
+    List(ListArguments),
+    /// Delete a tenant that has no tokens and no data
+    Delete {
+        /// Name of the tenant
+        name: String,
+        /// First revoke all its tokens and delete all its namespaces
+        #[arg(long)]
+        recursive: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+/// The arguments of `tenant create` and `tenant set`.
+#[derive(Args)]
+pub struct QuotaArguments {
+    /// Name of the tenant: up to 63 characters from a-z, 0-9, - and _
+    name: String,
+    /// Limit of its logical bytes, such as 10GiB, or "none"
+    #[arg(long, value_name = "SIZE", value_parser = parse_size_limit)]
+    max_bytes: Option<u64>,
+    /// Limit of its requests to each node in one second, or "none"
+    #[arg(long, value_name = "COUNT", value_parser = parse_rate_limit)]
+    max_requests_per_second: Option<u64>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// The arguments of `tenant list` and `token list`.
+#[derive(Args)]
+pub struct ListArguments {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// The subcommands of `token`.
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Create a token and print it; it cannot be shown again
+    Create {
+        /// Tenant to whose data the token gives access
+        #[arg(value_name = "TENANT", required_unless_present = "admin")]
+        tenant_name: Option<String>,
+        /// Create an admin token instead
+        #[arg(long, conflicts_with = "tenant_name")]
+        admin: bool,
+        /// Note for `token list`
+        #[arg(long, value_name = "TEXT", default_value = "")]
+        label: String,
+        /// Write the token to a new file with mode 0600 instead
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List the tokens, without their secrets
+    List(ListArguments),
+    /// Revoke a token
+    Revoke {
+        /// Its ID, from `token list`
+        // Parsed later, because clap would quote a whole token that was given by mistake.
+        id: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+/// The API encodes "none" as 0.
+fn parse_limit(text: &str, parse: impl Fn(&str) -> Result<u64>) -> Result<u64> {
+    if text == "none" {
+        return Ok(0);
+    }
+    let limit = parse(text)?;
+    ensure!(limit > 0, "the limit must be positive, or \"none\"");
+    Ok(limit)
+}
+
+fn parse_size_limit(text: &str) -> Result<u64> {
+    parse_limit(text, |text| Ok(text.parse::<ByteSize>().map_err(anyhow::Error::msg)?.as_u64()))
+}
+
+fn parse_rate_limit(text: &str) -> Result<u64> {
+    parse_limit(text, |text| Ok(text.parse()?))
+}
+
+impl TenantCommand {
+    /// Runs the subcommand.
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Create(arguments) => arguments.put_tenant(true).await,
+            Self::Set(arguments) => arguments.put_tenant(false).await,
+            Self::List(ListArguments { json, connection }) => {
+                print_tenants(&connection.create_client()?.list_tenants().await?, json)
+            }
+            Self::Delete { name, recursive, connection } => {
+                let client = connection.create_client()?;
+                if recursive {
+                    empty_tenant(&client, &name).await?;
+                }
+                Ok(client.delete_tenant(&name).await?)
+            }
+        }
+    }
+}
+
+impl QuotaArguments {
+    async fn put_tenant(self, create: bool) -> Result<()> {
+        let Self { name, max_bytes, max_requests_per_second, connection } = self;
+        let client = connection.create_client()?;
+        if create {
+            let exists = client.list_tenants().await?.iter().any(|tenant| tenant.name == name);
+            ensure!(!exists, "tenant {name:?} already exists; `tiermem tenant set` changes it");
+        }
+        let request = PutTenantRequest { name, create, max_bytes, max_requests_per_second };
+        Ok(client.put_tenant(request).await?)
+    }
+}
+
+async fn empty_tenant(client: &Client, name: &str) -> Result<()> {
+    ensure!(name != "default", "tenant {name:?} cannot be deleted");
+    let tenant_client = client.with_tenant(name)?;
+    for token in client.list_tokens().await? {
+        if token.tenant.as_deref() == Some(name) {
+            client.revoke_token(token.id).await?;
+        }
+    }
+    let mut namespaces = tenant_client.list_namespaces("");
+    while let Some(namespace) = namespaces.try_next().await? {
+        tenant_client.delete_namespace(namespace.as_str()).await?;
+    }
+    Ok(())
+}
+
+fn print_tenants(tenants: &[Tenant], as_json: bool) -> Result<()> {
+    if as_json {
+        let describe = |tenant: &Tenant| {
+            json!({
+                "name": tenant.name,
+                "stored_bytes": tenant.stored_bytes,
+                "max_bytes": tenant.max_bytes,
+                "max_requests_per_second": tenant.max_requests_per_second,
+            })
+        };
+        return print_json(&tenants.iter().map(describe).collect());
+    }
+    let rows = tenants.iter().map(|tenant| {
+        [
+            tenant.name.clone(),
+            tenant.stored_bytes.map_or("-".into(), format_bytes),
+            tenant.max_bytes.map_or("none".into(), format_bytes),
+            tenant.max_requests_per_second.map_or("none".into(), |rate| rate.to_string()),
+        ]
+    });
+    let header = ["NAME", "STORED", "MAX BYTES", "MAX REQUESTS/S"].map(String::from);
+    print_table([header].into_iter().chain(rows))
+}
+
+impl TokenCommand {
+    /// Runs the subcommand.
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Create { tenant_name, admin, label, output, connection } => {
+                let request =
+                    CreateTokenRequest { tenant: tenant_name.unwrap_or_default(), admin, label };
+                create_token(&connection.create_client()?, request, output).await
+            }
+            Self::List(ListArguments { json, connection }) => {
+                print_tokens(&connection.create_client()?.list_tokens().await?, json)
+            }
+            Self::Revoke { id, connection } => {
+                let id = id.parse().ok().context("the ID must be a number from `token list`")?;
+                Ok(connection.create_client()?.revoke_token(id).await?)
+            }
+        }
+    }
+}
+
+async fn create_token(
+    client: &Client,
+    request: CreateTokenRequest,
+    output_path: Option<PathBuf>,
+) -> Result<()> {
+    let Some(path) = output_path else {
+        return print_line(client.create_token(request).await?.expose());
+    };
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
+    let mut file = file.with_context(|| format!("cannot create {path:?}"))?;
+    let token = client.create_token(request).await.inspect_err(|_| {
+        let _ = std::fs::remove_file(&path);
+    })?;
+    let id = token.get_parts().id;
+    writeln!(file, "{}", token.expose())
+        .with_context(|| format!("cannot write token {id} to {path:?}"))?;
+    print_diagnostic(format_args!("wrote token {id} to {}", path.display()));
+    Ok(())
+}
+
+fn print_tokens(tokens: &[TokenInfo], as_json: bool) -> Result<()> {
+    let format_time = |token: &TokenInfo| {
+        let time = UNIX_EPOCH + Duration::from_micros(token.creation_time_us);
+        humantime::format_rfc3339_seconds(time).to_string()
+    };
+    if as_json {
+        let describe = |token: &TokenInfo| {
+            json!({
+                "id": token.id,
+                "tenant": token.tenant,
+                "label": token.label,
+                "creation_time": format_time(token),
+            })
+        };
+        return print_json(&tokens.iter().map(describe).collect());
+    }
+    let rows = tokens.iter().map(|token| {
+        let tenant = token.tenant.clone().unwrap_or_else(|| "(admin)".into());
+        [token.id.to_string(), tenant, format_time(token), token.label.clone()]
+    });
+    print_table([["ID", "TENANT", "CREATED", "LABEL"].map(String::from)].into_iter().chain(rows))
+}
