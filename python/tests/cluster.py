@@ -8,7 +8,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,14 +36,14 @@ def find_base_port() -> int:
 
 
 @contextmanager
-def run_cluster(configuration: str = "") -> Iterator[Cluster]:
+def run_cluster(configuration: str = "", arguments: Sequence[str] = ()) -> Iterator[Cluster]:
     binary = os.environ.get("TIERMEM_BINARY")
     assert binary, "set TIERMEM_BINARY to the path of the tiermem binary, or run `cargo xtask test`"
     with tempfile.TemporaryDirectory(prefix="tiermem-") as directory:
         data_directory, log_path = Path(directory, "data"), Path(directory, "up.log")
         configuration_path = Path(directory, "tiermem.toml")
         configuration_path.write_text(configuration)
-        command = [binary, "up", "--data-dir", str(data_directory)]
+        command = [binary, "up", "--data-dir", str(data_directory), *arguments]
         command += ["--base-port", str(find_base_port()), "--config", str(configuration_path)]
         with log_path.open("wb") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log)

@@ -261,7 +261,12 @@ impl Node {
                     Response::Map(ClusterMap::clone(&self.get_map()))
                 }
                 MemberRequest::AdoptMap(map) => {
+                    let has_issued_tokens = map.access.last_token_id > 0;
                     self.cluster.adopt_map(map);
+                    if has_issued_tokens {
+                        // A crash must not bring a revoked token back.
+                        self.environment.index.flush().await?;
+                    }
                     Response::Done
                 }
                 MemberRequest::DeclareLost(lost) => {

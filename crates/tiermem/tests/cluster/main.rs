@@ -1,5 +1,6 @@
 //! Tests of the `tiermem` binary on real processes.
 
+mod access;
 mod archive_latency;
 mod capacity;
 mod command_line;

@@ -51,12 +51,17 @@ impl TestCluster {
 
     /// Starts five nodes and a low-latency archive, with the changes of `configure`.
     pub async fn start_with(configure: impl FnOnce(&mut Config)) -> Self {
+        Self::start_with_options(|options| configure(options.config.as_mut().unwrap())).await
+    }
+
+    /// As [`Self::start_with`], with changes of any option of the launcher.
+    pub async fn start_with_options(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
         let permit = acquire_cluster_permit().await;
         let mut config = Config::default();
         config.archive.emulator.latency_min = Duration::from_millis(2);
         config.archive.emulator.latency_p99 = Duration::from_millis(10);
-        configure(&mut config);
-        let options = ClusterOptions { config: Some(config), ..ClusterOptions::new(BINARY) };
+        let mut options = ClusterOptions { config: Some(config), ..ClusterOptions::new(BINARY) };
+        configure(&mut options);
         let cluster = LocalCluster::prepare(options).unwrap();
         let client = cluster.create_client().with_timeout(TIMEOUT);
         let mut cluster = Self { cluster, client, _permit: permit };
