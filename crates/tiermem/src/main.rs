@@ -3,6 +3,7 @@
 mod access;
 mod address;
 mod admin;
+mod allocator;
 mod connection;
 mod data;
 mod demo;
@@ -20,9 +21,6 @@ use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The worker threads of every command that is not a server.
 const CLIENT_WORKER_THREADS: usize = 2;
@@ -160,6 +158,9 @@ fn install_logger(default_level: LevelFilter) {
 fn run_command(command: Command) -> Result<()> {
     let server = command.get_server_arguments();
     install_logger(if server.is_some() { LevelFilter::INFO } else { LevelFilter::WARN });
+    if server.is_some() {
+        allocator::retain_freed_memory();
+    }
     let worker_threads = match server {
         Some(server) => server.get_worker_threads(),
         None => NonZero::new(CLIENT_WORKER_THREADS).expect("the constant is positive"),
