@@ -90,8 +90,9 @@ impl Node {
             info,
             dram: DramTier::new(config.dram.capacity.as_u64())
                 .with_probation(config.damping.dram_probation),
+            packs: PackStore::new(environment.archive.clone(), record.map.cluster_id)
+                .with_scheduler(segments.scheduler().clone()),
             segments,
-            packs: PackStore::new(environment.archive.clone(), record.map.cluster_id),
             cluster: ClusterView::new(record, environment.index.clone()),
             config,
             environment,

@@ -55,3 +55,6 @@ impl api::Target {
 pub fn round_up_to_microseconds(duration: std::time::Duration) -> u64 {
     duration.as_nanos().div_ceil(1000).try_into().unwrap_or(u64::MAX)
 }
+
+/// The `Content-Type` of a pack in the archive.
+pub const PACK_CONTENT_TYPE: &str = "application/vnd.tiermem.pack";

@@ -8,6 +8,7 @@
 //!   background work finishes.
 //! - Without foreground load, no rate applies.
 
+mod congestion;
 mod controller;
 #[cfg(test)]
 mod tests;
@@ -73,6 +74,7 @@ pub struct SchedulerStatus {
 /// The scheduler of one disk.
 pub struct Scheduler {
     state: Mutex<State>,
+    upload_queue: tokio::sync::Mutex<()>,
 }
 
 /// The rank of a waiter: its arrival time, delayed by its priority, and its arrival number.
@@ -84,6 +86,7 @@ struct State {
     waiters: BTreeMap<Rank, Arc<Notify>>,
     arrival_count: u64,
     next_admission: Instant,
+    next_upload: Instant,
     in_flight_bytes: u64,
     admitted_bytes: u64,
 }
@@ -103,10 +106,11 @@ impl Default for Scheduler {
             waiters: BTreeMap::new(),
             arrival_count: 0,
             next_admission: now,
+            next_upload: now,
             in_flight_bytes: 0,
             admitted_bytes: 0,
         };
-        Self { state: Mutex::new(state) }
+        Self { state: Mutex::new(state), upload_queue: tokio::sync::Mutex::default() }
     }
 }
 
@@ -126,6 +130,16 @@ impl Scheduler {
     /// A step goes ahead of queued chunks, because a task takes many in sequence.
     pub async fn acquire_cpu_step(&self) {
         self.acquire(Priority::Repair, CPU_STEP_BYTES).await;
+    }
+
+    /// Waits until `bytes` may be sent to the archive. Uploads follow the same rate as disk
+    /// requests, but have their own budget, because their bytes were charged when they were read.
+    pub async fn acquire_upload(&self, bytes: u64) {
+        let _turn = self.upload_queue.lock().await;
+        loop {
+            let Some(deadline) = self.state.lock().try_admit_upload(bytes) else { return };
+            tokio::time::sleep_until(deadline).await;
+        }
     }
 
     /// Reports the latency of one foreground operation.
@@ -164,9 +178,7 @@ impl Scheduler {
         let _in_flight = InFlightGuard { scheduler: self, bytes: charged_bytes };
         let start_time = Instant::now();
         let output = request.await;
-        if bytes >= CHUNK_BYTES / 2 {
-            self.state.lock().controller.record_transfer(bytes, start_time.elapsed());
-        }
+        self.state.lock().controller.record_transfer(start_time.elapsed());
         output
     }
 
@@ -210,9 +222,7 @@ impl State {
             return Decision::WaitForNotification;
         }
         if let Some(rate) = rate {
-            let earliest = now.checked_sub(BURST_DURATION).unwrap_or(now);
-            let interval = Duration::from_secs_f64(bytes as f64 / rate);
-            self.next_admission = self.next_admission.max(earliest) + interval;
+            self.next_admission = advance_admission_time(self.next_admission, now, bytes, rate);
         }
         self.in_flight_bytes += in_flight_bytes;
         self.admitted_bytes += bytes;
@@ -220,11 +230,32 @@ impl State {
         Decision::Admit
     }
 
+    /// Returns the time of the next try, unless the bytes are admitted.
+    fn try_admit_upload(&mut self, bytes: u64) -> Option<Instant> {
+        let now = Instant::now();
+        match self.controller.get_admission(now) {
+            _ if self.mode == SchedulerMode::Off => None,
+            Admission::Unlimited => None,
+            Admission::Paused => Some(now + MAX_SLEEP),
+            Admission::Limited { .. } if self.next_upload > now => Some(self.next_upload),
+            Admission::Limited { bytes_per_second: rate } => {
+                self.next_upload = advance_admission_time(self.next_upload, now, bytes, rate);
+                None
+            }
+        }
+    }
+
     fn notify_first_waiter(&self) {
         if let Some(notify) = self.waiters.values().next() {
             notify.notify_one();
         }
     }
+}
+
+/// Returns the time of the next admission, after one of `bytes` that was permitted from `time`.
+fn advance_admission_time(time: Instant, now: Instant, bytes: u64, rate: f64) -> Instant {
+    let earliest = now.checked_sub(BURST_DURATION).unwrap_or(now);
+    time.max(earliest) + Duration::from_secs_f64(bytes as f64 / rate)
 }
 
 /// Leaves the queue, after admission or cancellation.

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{
-    GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path,
+    GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions, PutPayload,
+    path::Path,
 };
 use parking_lot::Mutex;
 use tiermem_proto::api::ArchiveTraffic;
@@ -123,7 +124,13 @@ impl ArchiveClient {
 
     /// Creates an object that ends with `footer`, and never replaces one. An existing object with
     /// the same footer counts as success: an earlier attempt may complete without a response.
-    pub async fn create(&self, path: &Path, body: PutPayload, footer: &[u8]) -> Result<()> {
+    pub async fn create(
+        &self,
+        path: &Path,
+        body: PutPayload,
+        options: &PutOptions,
+        footer: &[u8],
+    ) -> Result<()> {
         let transfer_time = body.content_length() as u64 / MIN_PUT_BYTES_PER_SECOND;
         let first_timeout = BASE_PUT_TIMEOUT + Duration::from_secs(transfer_time);
         let (body, progress) = (&body, &Progress::default());
@@ -131,7 +138,7 @@ impl ArchiveClient {
             let timeout = first_timeout * (1 << attempt_index);
             tokio::select! {
                 biased;
-                result = self.attempt_create(path, body.clone(), footer, progress) => result,
+                result = self.attempt_create(path, body.clone(), options, footer, progress) => result,
                 () = sleep(timeout) => {
                     Err(AttemptError::Transient(format!("no response for {timeout:?}")))
                 }
@@ -149,12 +156,13 @@ impl ArchiveClient {
         &self,
         path: &Path,
         body: PutPayload,
+        options: &PutOptions,
         footer: &[u8],
         progress: &Progress,
     ) -> Result<(), AttemptError> {
         let size = body.content_length() as u64;
         self.traffic.lock().put_requests += 1;
-        match self.store.put_opts(path, body, PutMode::Create.into()).await {
+        match self.store.put_opts(path, body, options.clone()).await {
             Ok(_) => {}
             Err(object_store::Error::AlreadyExists { .. }) => {
                 match self.attempt_get(path, GetRange::Suffix(footer.len() as u64), progress).await

@@ -4,11 +4,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector};
+use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 use object_store::{path::Path, prefix::PrefixStore};
 use reqwest::Url;
 
+use super::pacing::PacingConnector;
 use crate::{Result, StorageError};
 
 /// Supplies one configured client to `object_store`.
@@ -33,9 +34,14 @@ pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>
         .map(str::to_owned)
         .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
         .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
-    if let Some(endpoint) = endpoint {
-        builder = configure_endpoint(&builder, &endpoint)?;
-    }
+    builder = match endpoint {
+        Some(endpoint) => configure_endpoint(&builder, &endpoint)?,
+        None => {
+            let upload_client = build_client(|| Ok(reqwest::Client::builder()), url)?;
+            let connector = ReqwestConnector::default();
+            builder.with_http_connector(PacingConnector { connector, upload_client })
+        }
+    };
     open_bucket(builder, url)
 }
 
@@ -57,19 +63,16 @@ pub struct PrivateService<'a> {
 pub fn connect_private(url: &str, service: PrivateService<'_>) -> Result<Arc<dyn ObjectStore>> {
     install_crypto_provider();
     let PrivateService { address, server_name, ca_certificate, key_id, secret_key } = service;
-    let build_client = || {
+    let configure_client = || {
         let root = reqwest::Certificate::from_pem(ca_certificate.as_bytes())?;
-        let client = reqwest::Client::builder().http1_only().no_proxy().tls_certs_only([root]);
-        client.resolve(server_name, address).build()
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([root]);
+        Ok(client.resolve(server_name, address))
     };
-    let client = build_client().map_err(|error| {
-        StorageError::Fatal(format!("cannot create an HTTP client for {address}: {error}"))
-    })?;
     let builder = AmazonS3Builder::new()
         .with_endpoint(format!("https://{server_name}:{}", address.port()))
         .with_access_key_id(key_id)
         .with_secret_access_key(secret_key)
-        .with_http_connector(FixedConnector(client));
+        .with_http_connector(create_connector(configure_client, &address.to_string())?);
     open_bucket(builder, url)
 }
 
@@ -132,18 +135,36 @@ fn configure_endpoint(environment: &AmazonS3Builder, endpoint: &str) -> Result<A
             builder.with_skip_signature(true).with_access_key_id("").with_secret_access_key("");
     }
 
-    let mut client = reqwest::Client::builder().http1_only();
-    if is_loopback(&url) {
-        client = client.no_proxy();
-    }
-    if url.scheme() == "http" {
-        // Plain HTTP must work on a machine without a certificate store.
-        client = client.tls_certs_only([]);
-    }
-    let client = client.build().map_err(|error| {
-        StorageError::Fatal(format!("cannot create an HTTP client for {endpoint:?}: {error}"))
-    })?;
-    Ok(builder.with_http_connector(FixedConnector(client)))
+    let configure_client = || {
+        let mut client = reqwest::Client::builder();
+        if is_loopback(&url) {
+            client = client.no_proxy();
+        }
+        if url.scheme() == "http" {
+            // Plain HTTP must work on a machine without a certificate store.
+            client = client.tls_certs_only([]);
+        }
+        Ok(client)
+    };
+    Ok(builder.with_http_connector(create_connector(configure_client, endpoint)?))
+}
+
+/// Uploads have their own connections, because a connection stays on the runtime that opened it.
+fn create_connector(
+    configure: impl Fn() -> reqwest::Result<reqwest::ClientBuilder>,
+    target: &str,
+) -> Result<PacingConnector<FixedConnector>> {
+    let connector = FixedConnector(build_client(&configure, target)?);
+    Ok(PacingConnector { connector, upload_client: build_client(&configure, target)? })
+}
+
+fn build_client(
+    configure: impl Fn() -> reqwest::Result<reqwest::ClientBuilder>,
+    target: &str,
+) -> Result<reqwest::Client> {
+    configure().and_then(|builder| builder.http1_only().build()).map_err(|error| {
+        StorageError::Fatal(format!("cannot create an HTTP client for {target:?}: {error}"))
+    })
 }
 
 fn is_loopback(url: &Url) -> bool {

@@ -20,7 +20,8 @@ const FORMAT_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"TMEMPACK";
 const FOOTER_FIELD_BYTES: usize = 16;
 pub(super) const FOOTER_BYTES: usize = FOOTER_FIELD_BYTES + 4 + MAGIC.len();
-const BUFFER_BLOCK_BYTES: usize = 256 << 10;
+/// Smaller payloads are copied into blocks of this size. Larger ones are sent from their buffers.
+const BUFFER_BLOCK_BYTES: usize = 16 << 10;
 
 /// Consecutive payloads of one group. Their offsets follow from their sizes.
 #[derive(Serialize, Deserialize)]
@@ -66,7 +67,10 @@ impl PackBuilder {
             _ => self.runs.push(GroupRun { group: group.clone(), payloads: vec![summary] }),
         }
         let offset = self.payload_bytes();
-        self.buffer.extend_from_slice(&data);
+        match data.len() < BUFFER_BLOCK_BYTES {
+            true => self.buffer.extend_from_slice(&data),
+            false => self.buffer.push(data),
+        }
         Ok(offset)
     }
 

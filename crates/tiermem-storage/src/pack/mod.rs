@@ -8,6 +8,7 @@ mod client;
 mod connect;
 mod format;
 mod latency;
+mod pacing;
 mod retry;
 mod single_flight;
 #[cfg(test)]
@@ -19,9 +20,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{GetRange, ObjectStore};
+use object_store::{Attribute, GetRange, ObjectStore, PutMode, PutOptions};
 use tiermem_proto::codec::compute_checksum;
-use tiermem_proto::{BootId, PackId, ShardId, api::ArchiveTraffic};
+use tiermem_proto::{BootId, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
 use tokio::sync::Semaphore;
 
 use self::client::{ArchiveClient, FetchedRange};
@@ -30,9 +31,10 @@ pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
 pub use self::latency::PROBE_INTERVAL;
+use self::pacing::UploadPacing;
 use self::single_flight::SingleFlight;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
-use crate::scheduler::Priority;
+use crate::scheduler::{Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Result, StorageError};
 
 pub(crate) const GET_LIMITS: RangeLimits = RangeLimits {
@@ -58,6 +60,7 @@ pub struct PackStore {
     cluster_id: BootId,
     single_flight: SingleFlight,
     background_bytes: Semaphore,
+    put_options: PutOptions,
 }
 
 impl PackStore {
@@ -71,7 +74,18 @@ impl PackStore {
             cluster_id,
             single_flight: SingleFlight::default(),
             background_bytes: Semaphore::new(BACKGROUND_BYTES),
+            put_options: PutOptions {
+                mode: PutMode::Create,
+                attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),
+                ..PutOptions::default()
+            },
         }
+    }
+
+    /// Sends uploads at the rate of `scheduler`, if the object store is from [`connect`].
+    pub fn with_scheduler(mut self, scheduler: Arc<Scheduler>) -> Self {
+        self.put_options.extensions.insert(UploadPacing(scheduler));
+        self
     }
 
     /// Uploads a pack and returns its size. After an error the pack may exist, now or later.
@@ -79,7 +93,7 @@ impl PackStore {
         let (body, footer) = builder.finish(pack);
         let size = body.content_length() as u64;
         let path = format_pack_path(self.cluster_id, pack);
-        self.client.create(&path, body, &footer.encode()).await?;
+        self.client.create(&path, body, &self.put_options, &footer.encode()).await?;
         Ok(size)
     }
 

@@ -5,12 +5,17 @@
 //! slower than the baseline's p90 and p99 plus a tolerance. The rate rises while fewer than 10% and
 //! 1% are, and falls otherwise. If the baseline is missing or may be out of date, background work
 //! pauses for a *probe* window.
+//!
+//! The rate stays at or above the configured one, so that migrations finish on time, unless that
+//! rate congests the device; see [`CongestionLimit`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tiermem_config::{SchedulerConfig, SchedulerMode};
 use tokio::time::Instant;
+
+use super::congestion::{CongestionLimit, Window};
 
 const MIN_WINDOW: Duration = Duration::from_millis(100);
 /// A window with fewer than `WINDOW_SAMPLE_COUNT` samples is extended up to this duration.
@@ -25,15 +30,19 @@ const MAX_BASELINE_SAMPLE_COUNT: usize = 2048;
 /// The most samples that one window adds to the baseline, so that it spans many windows.
 const MAX_WINDOW_SAMPLE_COUNT: usize = 128;
 /// The relative increase of the rate after a window without a slow operation.
-const GAIN: f64 = 0.15;
+const GAIN: f64 = 0.05;
 /// Limits the decrease after one window, because many latency spikes have other causes.
 const MIN_RATE_FACTOR: f64 = 0.75;
-/// On a slow disk, the floor is this fraction of the measured throughput of one background request.
-const MAX_FLOOR_FRACTION: f64 = 0.5;
+/// The rate of one disk under any congestion.
 const MIN_FLOOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
-/// A window is quiet if recent background traffic is below this fraction of the floor.
+/// An operation has stalled if it takes this multiple of the threshold for p90.
+const STALL_FACTOR: u32 = 10;
+/// A window has stalls if this fraction of the operations of one class have stalled.
+const STALL_FRACTION: f64 = 0.05;
+/// A window is quiet if recent background traffic is below this fraction of the floor, and
+/// background requests took less than this fraction of its time.
 const QUIET_FRACTION: f64 = 0.25;
-/// The time between probes while the baseline is missing or the rate is at the floor.
+/// The time between probes while the baseline is missing or the rate is at its minimum.
 const SHORT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between other probes. They are rare, because they also measure the background work of
 /// other processes on the same device.
@@ -55,7 +64,7 @@ impl LatencyClass {
     /// The permitted ratio of a quantile to its baseline.
     fn get_tolerance(self) -> f64 {
         match self {
-            Self::Request => 1.15,
+            Self::Request => 1.1,
             // A disk read is a small part of a request, and a chunk ahead of it doubles it.
             Self::Read => 1.5,
             Self::Write => 2.0,
@@ -79,6 +88,7 @@ struct ClassState {
     window_samples: Vec<Duration>,
     sample_count: usize,
     slow_counts: [usize; 2],
+    stall_count: usize,
 }
 
 impl ClassState {
@@ -86,9 +96,13 @@ impl ClassState {
     fn compute_pressure(&self) -> Option<f64> {
         self.thresholds.filter(|_| self.sample_count > 0)?;
         let ratios = TAIL_FRACTIONS.iter().zip(self.slow_counts).map(|(fraction, slow_count)| {
-            slow_count as f64 / (fraction * self.sample_count as f64).max(1.0)
+            slow_count as f64 / (fraction * self.sample_count as f64)
         });
         ratios.reduce(f64::max)
+    }
+
+    fn has_stalls(&self) -> bool {
+        self.stall_count as f64 > self.sample_count as f64 * STALL_FRACTION
     }
 
     fn extend_baseline(&mut self, tolerance: f64) {
@@ -112,14 +126,17 @@ pub(super) struct RateController {
     is_fixed: bool,
     /// The nodes that share the disk.
     node_count: f64,
-    /// `scheduler.rate`, in bytes per second, as are the next three fields.
+    /// `scheduler.rate`, in bytes per second, as are the next two fields.
     disk_rate: f64,
     rate: f64,
-    /// The smoothed throughput of one background request.
-    request_throughput: f64,
     /// The smoothed background traffic.
     recent_traffic: f64,
+    /// Lowers the floor, so a single stall, such as a journal commit, does not count.
+    floor_limit: CongestionLimit,
+    /// Limits only the rate above the floor, where any stall counts.
+    surplus_limit: CongestionLimit,
     window_start: Instant,
+    window_transfer_time: Duration,
     window_bytes: u64,
     is_probing: bool,
     last_quiet_time: Instant,
@@ -135,9 +152,11 @@ impl RateController {
             node_count: 1.0,
             disk_rate: SchedulerConfig::default().rate.as_u64() as f64,
             rate: 0.0,
-            request_throughput: 0.0,
             recent_traffic: 0.0,
+            floor_limit: CongestionLimit::new(3),
+            surplus_limit: CongestionLimit::new(1),
             window_start: now,
+            window_transfer_time: Duration::ZERO,
             window_bytes: 0,
             is_probing: false,
             last_quiet_time: now,
@@ -152,16 +171,12 @@ impl RateController {
     }
 
     pub fn get_floor(&self) -> f64 {
-        let (configured_rate, node_count) = (self.disk_rate / self.node_count, self.node_count);
-        let limit = self.request_throughput * MAX_FLOOR_FRACTION / node_count;
-        match self.is_fixed {
-            true => configured_rate,
-            false => configured_rate.min(limit.max(MIN_FLOOR_BYTES_PER_SECOND)),
-        }
+        (self.disk_rate / self.node_count).min(self.floor_limit.get_rate())
     }
 
     pub fn get_rate(&self) -> f64 {
-        self.rate.max(self.get_floor())
+        let limit = self.floor_limit.get_rate().min(self.surplus_limit.get_rate());
+        self.rate.min(limit).max(self.get_floor())
     }
 
     pub fn get_admission(&mut self, now: Instant) -> Admission {
@@ -179,11 +194,9 @@ impl RateController {
         self.window_bytes += bytes;
     }
 
-    pub fn record_transfer(&mut self, bytes: u64, duration: Duration) {
-        if !duration.is_zero() {
-            let throughput = bytes as f64 / duration.as_secs_f64();
-            self.request_throughput += (throughput - self.request_throughput) / 32.0;
-        }
+    /// Reports the time that one background disk request took.
+    pub fn record_transfer(&mut self, duration: Duration) {
+        self.window_transfer_time += duration;
     }
 
     pub fn record_latency(&mut self, class: LatencyClass, latency: Duration, now: Instant) {
@@ -199,6 +212,8 @@ impl RateController {
         {
             *count += usize::from(latency > *threshold);
         }
+        let has_stalled = state.thresholds.is_some_and(|[p90, _]| latency > p90 * STALL_FACTOR);
+        state.stall_count += usize::from(has_stalled);
     }
 
     fn advance_window(&mut self, now: Instant) {
@@ -211,7 +226,16 @@ impl RateController {
         let seconds = elapsed.as_secs_f64();
         let traffic = self.window_bytes as f64 / seconds;
         self.recent_traffic += (traffic - self.recent_traffic) * seconds.min(1.0);
-        let is_idle = traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION;
+        let is_idle = traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION
+            && self.window_transfer_time < elapsed.mul_f64(QUIET_FRACTION);
+        let has_stalls = !is_idle
+            && !self.is_probing
+            && self.classes.iter().any(|(_, state)| state.has_stalls());
+        self.update_limits(Window {
+            seconds,
+            background_bytes: self.window_bytes as f64,
+            has_stalls,
+        });
 
         let pressures = self.classes.iter().filter_map(|(_, state)| state.compute_pressure());
         let pressure = pressures.reduce(f64::max);
@@ -222,21 +246,36 @@ impl RateController {
             }
             if is_idle {
                 // The next burst of background work starts slowly.
-                self.rate *= 1.0 - GAIN;
+                self.rate *= MIN_RATE_FACTOR;
             }
         } else if sample_count > 0 {
             self.adjust_rate(pressure.unwrap_or(0.0), traffic);
         }
 
-        let is_baseline_suspect = pressure.is_none() || self.rate <= self.get_floor();
+        let is_at_minimum = self.get_rate() < 1.1 * MIN_FLOOR_BYTES_PER_SECOND / self.node_count;
+        let is_baseline_suspect = pressure.is_none() || is_at_minimum;
         let interval = if is_baseline_suspect { SHORT_PROBE_INTERVAL } else { LONG_PROBE_INTERVAL };
         self.is_probing = sample_count > 0 && now - self.last_quiet_time >= interval;
         self.window_start = now;
         self.window_bytes = 0;
+        self.window_transfer_time = Duration::ZERO;
         for (_, state) in &mut self.classes {
             state.window_samples.clear();
             state.sample_count = 0;
             state.slow_counts = [0; 2];
+            state.stall_count = 0;
+        }
+    }
+
+    fn update_limits(&mut self, window: Window) {
+        let floor = self.get_floor();
+        let has_stalls = window.has_stalls && window.background_bytes > floor * window.seconds;
+        let has_stalls = has_stalls && self.get_rate() > floor;
+        self.surplus_limit.record_window(Window { has_stalls, ..window }, floor);
+        self.floor_limit.record_window(window, MIN_FLOOR_BYTES_PER_SECOND / self.node_count);
+        if self.get_floor() < floor {
+            let bytes_per_second = self.get_floor() as u64;
+            tracing::info!(bytes_per_second, "congestion limits background work");
         }
     }
 

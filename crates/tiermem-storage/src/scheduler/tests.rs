@@ -1,3 +1,6 @@
+use std::cell::Cell;
+
+use bytesize::ByteSize;
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -6,6 +9,13 @@ use tokio::time::{sleep, timeout};
 use super::*;
 
 const MIB: f64 = (1 << 20) as f64;
+
+fn create_controller(now: Instant, rate_mib: u64) -> RateController {
+    let mut controller = RateController::new(now);
+    controller
+        .apply_config(&SchedulerConfig { rate: ByteSize::mib(rate_mib), ..Default::default() });
+    controller
+}
 
 /// Runs a controller for `seconds` with 2,000 requests a second, and returns the mean background
 /// rate in MiB/s. `get_slowdown` maps the current rate in MiB/s to a factor of the latency.
@@ -37,8 +47,8 @@ fn run_controller(
 fn rate_follows_the_interference_of_the_device() {
     type Slowdown = fn(f64) -> f64;
     let cases: [(&str, Slowdown, std::ops::Range<f64>); 4] = [
-        ("20% slower at 100 MiB/s", |rate| 1.0 + rate / 500.0, 40.0..100.0),
-        ("20% slower at 1,000 MiB/s", |rate| 1.0 + rate / 5000.0, 400.0..1000.0),
+        ("20% slower at 100 MiB/s", |rate| 1.0 + rate / 500.0, 20.0..100.0),
+        ("20% slower at 1,000 MiB/s", |rate| 1.0 + rate / 5000.0, 200.0..1000.0),
         ("no interference", |_| 1.0, 1500.0..2000.0),
         ("any rate interferes", |rate| if rate > 0.0 { 10.0 } else { 1.0 }, 13.0..20.0),
     ];
@@ -46,7 +56,7 @@ fn rate_follows_the_interference_of_the_device() {
         // Without a quiet period, probes must provide the baseline.
         for quiet_seconds in [0, 5] {
             let now = &mut Instant::now();
-            let controller = &mut RateController::new(*now);
+            let controller = &mut create_controller(*now, 16);
             run_controller(controller, now, quiet_seconds, false, get_slowdown);
             run_controller(controller, now, 15, true, get_slowdown);
             let rate = run_controller(controller, now, 60, true, get_slowdown);
@@ -57,9 +67,44 @@ fn rate_follows_the_interference_of_the_device() {
 }
 
 #[test]
+fn rate_settles_below_a_bandwidth_quota() {
+    for quota_mib in [60.0, 150.0, 600.0] {
+        let now = &mut Instant::now();
+        let controller = &mut create_controller(*now, 200);
+        let (request_count, stall_count) = (Cell::new(0), Cell::new(0));
+        let get_slowdown = |rate| {
+            request_count.set(request_count.get() + 1);
+            stall_count.set(stall_count.get() + u32::from(rate > quota_mib));
+            if rate > quota_mib { 50.0 } else { 1.0 }
+        };
+        run_controller(controller, now, 5, false, get_slowdown);
+        run_controller(controller, now, 60, true, get_slowdown);
+        (request_count.take(), stall_count.take());
+        let rate = run_controller(controller, now, 600, true, get_slowdown);
+        assert!(rate > quota_mib * 0.6, "quota_mib={quota_mib}, rate={rate}");
+        let stall_fraction = f64::from(stall_count.get()) / f64::from(request_count.get());
+        assert!(stall_fraction < 0.005, "quota_mib={quota_mib}, stall_fraction={stall_fraction}");
+    }
+}
+
+#[test]
+fn rate_recovers_from_a_stall_with_another_cause() {
+    let now = &mut Instant::now();
+    let controller = &mut create_controller(*now, 200);
+    let get_slowdown = |rate| if rate > 0.0 { 1.5 } else { 1.0 };
+    run_controller(controller, now, 5, false, get_slowdown);
+    run_controller(controller, now, 5, true, get_slowdown);
+    let stall_count = Cell::new(0);
+    let rate = run_controller(controller, now, 30, true, |rate| {
+        if stall_count.replace(stall_count.get() + 1) < 1000 { 50.0 } else { get_slowdown(rate) }
+    });
+    assert!((190.0..205.0).contains(&rate), "rate={rate}");
+}
+
+#[test]
 fn baseline_follows_a_change_of_the_foreground_load() {
     let now = &mut Instant::now();
-    let controller = &mut RateController::new(*now);
+    let controller = &mut create_controller(*now, 16);
     run_controller(controller, now, 5, false, |_| 1.0);
     run_controller(controller, now, 60, true, |_| 3.0);
     let rate = run_controller(controller, now, 30, true, |_| 3.0);
@@ -91,6 +136,7 @@ async fn only_background_work_under_load_waits() {
     };
     assert_eq!(measure_wait(Priority::Scrub).await, 0);
     assert_eq!(run_under_load(scheduler, measure_wait(Priority::Foreground)).await, 0);
+    scheduler.apply_config(&SchedulerConfig { rate: ByteSize::mib(16), ..Default::default() });
     let wait_ms = run_under_load(scheduler, measure_wait(Priority::Repair)).await;
     assert!((400..=1100).contains(&wait_ms), "wait_ms={wait_ms}");
     scheduler.apply_config(&SchedulerConfig { mode: SchedulerMode::Off, ..Default::default() });

@@ -1,0 +1,90 @@
+//! The limit on the background rate of a device that cannot sustain the configured one.
+//!
+//! A disk with a bandwidth quota is fast up to the quota and stalls above it, so latency gives no
+//! warning. The limit therefore remembers the rate at which the device was congested, and returns
+//! to it more slowly each time that the congestion recurs. It does no I/O and reads no clock.
+
+use std::collections::VecDeque;
+
+/// The recent windows among which those with stalls are counted.
+const WINDOW_COUNT: usize = 5;
+/// The limit after congestion, relative to the traffic during it.
+const DECREASE_FACTOR: f64 = 0.7;
+/// The time after a decrease in which queues drain.
+const DRAIN_SECONDS: f64 = 0.5;
+/// The relative growth of the limit each second after a first congestion, which may have had
+/// another cause. Each recurrence divides it by `GROWTH_BACKOFF`.
+const INITIAL_GROWTH: f64 = 0.15;
+const GROWTH_BACKOFF: f64 = 16.0;
+const MIN_GROWTH: f64 = 0.001;
+/// The limit is dropped at this multiple of the congested rate.
+const RECOVERY_FACTOR: f64 = 2.0;
+
+/// One window of the controller.
+#[derive(Clone, Copy)]
+pub(super) struct Window {
+    pub seconds: f64,
+    pub background_bytes: f64,
+    /// Foreground operations stalled while background work was running.
+    pub has_stalls: bool,
+}
+
+struct Limit {
+    /// In bytes per second, as is `congested_rate`.
+    rate: f64,
+    congested_rate: f64,
+    growth: f64,
+    age_seconds: f64,
+}
+
+pub(super) struct CongestionLimit {
+    /// The recent windows with stalls that amount to congestion.
+    congested_window_count: usize,
+    windows: VecDeque<Window>,
+    limit: Option<Limit>,
+}
+
+impl CongestionLimit {
+    pub fn new(congested_window_count: usize) -> Self {
+        Self { congested_window_count, windows: VecDeque::new(), limit: None }
+    }
+
+    /// In bytes per second; infinite without congestion.
+    pub fn get_rate(&self) -> f64 {
+        self.limit.as_ref().map_or(f64::INFINITY, |limit| limit.rate)
+    }
+
+    /// `min_rate` is the value below which the limit never falls.
+    pub fn record_window(&mut self, window: Window, min_rate: f64) {
+        if let Some(limit) = &mut self.limit {
+            limit.age_seconds += window.seconds;
+            // A confirmed limit grows only while it is being tested.
+            let is_tested = window.background_bytes >= limit.rate * window.seconds / 2.0;
+            if is_tested || limit.growth == INITIAL_GROWTH {
+                limit.rate *= (1.0 + limit.growth).powf(window.seconds);
+            }
+            if limit.age_seconds < DRAIN_SECONDS {
+                return;
+            }
+        }
+        self.limit.take_if(|limit| limit.rate > limit.congested_rate * RECOVERY_FACTOR);
+        if self.windows.len() == WINDOW_COUNT {
+            self.windows.pop_front();
+        }
+        self.windows.push_back(window);
+        if self.windows.iter().filter(|window| window.has_stalls).count()
+            < self.congested_window_count
+        {
+            return;
+        }
+        let windows = self.windows.drain(..).skip_while(|window| !window.has_stalls);
+        let (bytes, seconds) = windows.fold((0.0, 0.0), |(bytes, seconds), window| {
+            (bytes + window.background_bytes, seconds + window.seconds)
+        });
+        let congested_rate = (bytes / seconds).min(self.get_rate()).max(min_rate);
+        let growth = (self.limit.as_ref())
+            .map_or(INITIAL_GROWTH, |limit| (limit.growth / GROWTH_BACKOFF).max(MIN_GROWTH));
+        let rate = (congested_rate * DECREASE_FACTOR).max(min_rate);
+        self.limit = Some(Limit { rate, congested_rate, growth, age_seconds: 0.0 });
+    }
+}
