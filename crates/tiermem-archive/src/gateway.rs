@@ -66,7 +66,11 @@ impl Gateway {
         let kind = classify_request(&head);
         let plan = self.injector.lock().plan_request(kind);
         self.count_request(kind, &plan);
-        let delay = plan.latency + plan.hang.unwrap_or_default();
+        // An upload is received at once and answered late. Otherwise its first megabytes would
+        // collect in the socket buffers, and reach the disk in one burst.
+        let is_upload = matches!(kind, RequestKind::Put);
+        let response_delay = if is_upload { plan.latency } else { Duration::ZERO };
+        let delay = plan.latency - response_delay + plan.hang.unwrap_or_default();
         if !delay.is_zero() {
             sleep(delay).await;
         }
@@ -91,6 +95,9 @@ impl Gateway {
         }?;
         // Closing a connection with unread bytes resets it, and the client would miss the status.
         incoming.discard_remainder().await;
+        if !response_delay.is_zero() {
+            sleep(response_delay).await;
+        }
         Ok(self.meter_response(response, plan.failure == Some(Failure::ShortBody)))
     }
 

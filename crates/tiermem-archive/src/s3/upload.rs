@@ -1,19 +1,18 @@
 //! Writes a request body to the staging directory and verifies its length and checksums.
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
-
 use bytes::Bytes;
 use futures::StreamExt;
 use hex_simd::AsciiCase;
 use hyper::HeaderMap;
 use s3s::checksum::ChecksumHasher;
-use s3s::crypto::{Checksum, Md5};
+use s3s::crypto::{Checksum, Crc32c, Md5};
 use s3s::{S3Result, dto::StreamingBlob, s3_error};
+use tiermem_proto::PACK_CONTENT_TYPE;
 
 use super::Backend;
 use super::aws_chunked::ChunkedDecoder;
-use crate::store::StagedData;
+use crate::store::direct_writer::DirectWriter;
+use crate::store::{StagedData, Store};
 
 /// The bytes that one blocking task hashes and writes.
 const WRITE_BATCH_BYTES: usize = 256 << 10;
@@ -27,6 +26,7 @@ const CONTENT_SHA256: &str = "x-amz-content-sha256";
 /// A complete and verified body.
 pub(super) struct ReceivedBody {
     pub staged: StagedData,
+    /// Of the body or, for a pack, of its CRC-32C.
     pub md5: [u8; 16],
 }
 
@@ -38,9 +38,41 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 
+/// The source of an ETag.
+enum TagHasher {
+    Md5(Md5),
+    /// No node compares the ETag of a pack, and its MD5 would take more CPU time than the rest of a
+    /// demotion. S3 also has opaque ETags, for encrypted objects.
+    Opaque(Crc32c),
+}
+
+impl TagHasher {
+    fn new(headers: &HeaderMap) -> Self {
+        let is_pack = get_header(headers, "content-type") == Some(PACK_CONTENT_TYPE);
+        match is_pack && !headers.contains_key("content-md5") {
+            true => Self::Opaque(Checksum::new()),
+            false => Self::Md5(Checksum::new()),
+        }
+    }
+
+    fn update(&mut self, data: &[u8]) {
+        match self {
+            Self::Md5(hasher) => hasher.update(data),
+            Self::Opaque(hasher) => hasher.update(data),
+        }
+    }
+
+    fn finalize(self) -> [u8; 16] {
+        match self {
+            Self::Md5(hasher) => hasher.finalize(),
+            Self::Opaque(hasher) => Md5::checksum(&hasher.finalize()),
+        }
+    }
+}
+
 struct BodyWriter {
-    file: BufWriter<File>,
-    md5: Md5,
+    file: DirectWriter,
+    md5: TagHasher,
     hasher: ChecksumHasher,
 }
 
@@ -49,13 +81,8 @@ impl BodyWriter {
         for data in batch {
             self.md5.update(data);
             self.hasher.update(data);
-            self.file.write_all(data)?;
+            self.file.append_data(data)?;
         }
-        self.file.flush()?;
-        // This starts the writeback. Otherwise the final fsync would queue the whole object at
-        // once, ahead of the reads of the nodes that share the disk.
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(self.file.get_ref(), 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
     }
 }
@@ -126,12 +153,13 @@ impl Backend {
             get_header(headers, length_name).and_then(|length| length.parse().ok()).ok_or_else(
                 || s3_error!(MissingContentLength, "{length_name} is missing or invalid"),
             )?;
-        let (file, staged) = self.call_store(move |store| store.stage_data(size, 0)).await?;
-        let mut writer = BodyWriter {
-            file: BufWriter::new(file),
-            md5: Md5::new(),
-            hasher: create_hasher(headers),
+        let create_file = move |store: &Store| {
+            let (file, staged) = store.stage_data(size, 0)?;
+            Ok((DirectWriter::new(file, size)?, staged))
         };
+        let (file, staged) = self.call_store(create_file).await?;
+        let mut writer =
+            BodyWriter { file, md5: TagHasher::new(headers), hasher: create_hasher(headers) };
 
         let mut frames = futures::stream::iter(body).flatten();
         let mut decoder = ChunkedDecoder::default();
@@ -162,6 +190,7 @@ impl Backend {
             writer =
                 self.call_store(move |_| Ok(writer.write_batch(&batch).map(|()| writer)?)).await?;
         }
+        self.call_store(move |_| Ok(writer.file.finish()?)).await?;
         let md5 = writer.md5.finalize();
         verify_checksums(headers, &decoder.trailers, &md5, writer.hasher)?;
         Ok(ReceivedBody { staged, md5 })

@@ -5,6 +5,7 @@
 //! - The lock of a key covers the precondition, the rename and the sync.
 //! - After a failed directory sync the store refuses every request until it is opened again.
 
+pub(crate) mod direct_writer;
 mod layout;
 mod listing;
 mod object_file;
