@@ -201,12 +201,36 @@ impl Job {
         if *versions.start() > record.version.min(*versions.end()) {
             return Ok(None);
         }
-        let start = Slot { version: *versions.start(), ordinal: 0 };
-        let mut job = Self { versions, evacuated, ..Self::new(group, record, purpose) };
-        let rows = list_rows(index, group, start, *job.versions.end(), SAMPLE_ROW_COUNT)?;
-        let affected = rows.iter().filter(|(_, payload)| job.covers(payload, topology));
-        job.estimated_bytes = affected.map(|(_, payload)| u64::from(payload.size)).sum();
-        Ok((job.estimated_bytes > 0 || rows.len() == SAMPLE_ROW_COUNT).then_some(job))
+        let job = Self { versions, evacuated, ..Self::new(group, record, purpose) };
+        job.estimate_bytes(index, |job, payload| job.covers(payload, topology))
+    }
+
+    /// Gives a new local copy to the warm payloads whose holder is silent. The old copy is dropped
+    /// only once the new one exists. `None` if the group has no such payload.
+    pub fn plan_rebuild(
+        index: &dyn IndexRead,
+        group: &GroupKey,
+        record: &GroupRecord,
+        topology: &Topology,
+    ) -> Result<Option<Self>> {
+        if record.placement.tier != DurableTier::Nvme || record.usage.warm_bytes == 0 {
+            return Ok(None);
+        }
+        let job = Self::new(group, record, Purpose::Promotion);
+        job.estimate_bytes(index, |_, payload| topology.needs_rebuild(payload))
+    }
+
+    /// Sets `estimated_bytes` from a sample of the rows; `None` if no payload `is_affected`.
+    fn estimate_bytes(
+        mut self,
+        index: &dyn IndexRead,
+        is_affected: impl Fn(&Self, &PayloadRecord) -> bool,
+    ) -> Result<Option<Self>> {
+        let start = Slot { version: *self.versions.start(), ordinal: 0 };
+        let rows = list_rows(index, &self.group, start, *self.versions.end(), SAMPLE_ROW_COUNT)?;
+        let affected = rows.iter().filter(|(_, payload)| is_affected(&self, payload));
+        self.estimated_bytes = affected.map(|(_, payload)| u64::from(payload.size)).sum();
+        Ok((self.estimated_bytes > 0 || rows.len() == SAMPLE_ROW_COUNT).then_some(self))
     }
 
     /// Whether the job is expected to write to the archive.

@@ -17,6 +17,8 @@ pub struct Topology {
     pub eligible: BTreeSet<NodeId>,
     /// Nodes whose copies stay, even if they are restarting. It includes `eligible`.
     pub retained: BTreeSet<NodeId>,
+    /// Retained nodes that have not answered for so long that their warm copies are rebuilt.
+    pub silent: BTreeSet<NodeId>,
     /// Nodes whose copies are readable and must move. Copies on all other nodes are lost.
     pub draining: BTreeSet<NodeId>,
     /// The node that replaces each node that has left the shard. It takes over its copies, or else
@@ -39,6 +41,15 @@ impl Topology {
     pub fn is_backed(&self, payload: &PayloadRecord) -> bool {
         let is_intact = |copy: &Location| !self.damaged.contains(&copy.file);
         payload.locations.iter().any(|copy| copy.pack().is_some() && is_intact(copy))
+    }
+
+    /// Whether reads of `payload` go to the archive, because its only local copies are on silent
+    /// nodes.
+    pub fn needs_rebuild(&self, payload: &PayloadRecord) -> bool {
+        let mut holders = payload.locations.iter().filter_map(Location::holder).peekable();
+        holders.peek().is_some()
+            && holders.all(|node| self.silent.contains(&node))
+            && self.is_backed(payload)
     }
 }
 
@@ -98,12 +109,15 @@ fn list_local_copies(
     goal: &Goal<'_>,
     topology: &Topology,
 ) -> Vec<(Condition, NodeId, Location)> {
+    let is_rebuilt = goal.restore && topology.needs_rebuild(payload);
     let describe_copy = |copy: &Location| {
         let node = copy.holder()?;
         let is_retained = topology.retained.contains(&node);
         let condition = match () {
             () if topology.damaged.contains(&copy.file) => Condition::Lost,
-            () if is_retained && !goal.evacuated.contains(&copy.file) => Condition::Intact,
+            () if is_retained && !is_rebuilt && !goal.evacuated.contains(&copy.file) => {
+                Condition::Intact
+            }
             () if is_retained || topology.draining.contains(&node) => Condition::Leaving,
             () => Condition::Lost,
         };

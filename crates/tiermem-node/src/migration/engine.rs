@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::attempt::Claims;
 use super::dram_targets::LoadedVersions;
 use super::queue::GroupQueue;
+use super::rebuild::SilenceTimes;
 use super::touches::Touches;
 use crate::node::Node;
 use crate::raft_host::Shard;
@@ -94,6 +95,7 @@ pub(super) struct Engine {
     pub dram_targets: tokio::sync::Mutex<LoadedVersions>,
     /// When the archive is listed next, to find packs without a row.
     pub sweep_time: Mutex<Instant>,
+    silence_times: SilenceTimes,
     /// The damaged files, and when they were listed.
     damaged_files: Mutex<(BTreeSet<FileId>, Instant)>,
 }
@@ -119,6 +121,7 @@ impl Engine {
             repaired_groups: Mutex::default(),
             dram_targets: tokio::sync::Mutex::default(),
             sweep_time: Mutex::new(Instant::now() + super::packs::ORPHAN_SWEEP_DELAY),
+            silence_times: SilenceTimes::default(),
             damaged_files: Mutex::new((BTreeSet::new(), Instant::now())),
         }
     }
@@ -160,6 +163,10 @@ impl Engine {
             }
         }
         self.add_departures(&mut topology, &map, &snapshot);
+        let is_unresponsive = |id: &NodeId| !node.get_peer_health(*id).is_responsive;
+        let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
+        topology.silent =
+            self.silence_times.update_nodes(unresponsive, node.config.cluster.failure_timeout);
         Ok(View {
             rows: snapshot.rows,
             policy: self.policy.lock().clone(),

@@ -16,6 +16,7 @@
 //! | `dram_targets` | The index of DRAM targets | Keeps those groups in DRAM |
 //! | `expiry` | The expiry index | Deletes groups whose TTL has ended |
 //! | `repair` | The file table, holders | Repair, drain, segment compaction and space relief |
+//! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
 //!
@@ -37,6 +38,7 @@ mod pins;
 mod prefetch;
 mod promotion;
 mod queue;
+mod rebuild;
 mod repair;
 mod resources;
 mod touches;
@@ -104,6 +106,7 @@ impl Leadership {
         tasks.spawn(engine.clone().run_nvme_promotions());
         tasks.spawn(engine.clone().run_dram_promotions());
         tasks.spawn(engine.clone().run_repairs());
+        tasks.spawn(engine.clone().run_warm_rebuilds());
         tasks.spawn(engine.clone().run_segment_compaction());
         tasks.spawn(engine.clone().run_space_relief());
         tasks.spawn(engine.clone().run_pack_loop());

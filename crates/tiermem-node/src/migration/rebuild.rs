@@ -1,0 +1,92 @@
+//! Rebuilds the warm copies of a silent node from the archive, long before the node counts as down.
+//!
+//! Such a copy exists only for latency, and reads miss their target until it is replaced. A node
+//! that was only restarting costs some GETs and loses no redundancy: the old copy is dropped after
+//! the new one is durable, and the work stops when the node answers again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_placement::planner::Topology;
+use tiermem_placement::space::Pressure;
+use tiermem_placement::{Job, PACK_BYTES};
+use tiermem_proto::{NodeId, Result};
+use tokio::time::Instant;
+
+use super::engine::{Engine, RETRY_DELAY};
+
+/// `cluster.failure_timeout` over the silence after which the rebuild starts.
+const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
+const CONCURRENCY: usize = 3;
+/// A pass runs the jobs that it has collected when they reach one of these limits.
+const COLLECTED_BYTES: u64 = 6 * PACK_BYTES;
+const COLLECTED_JOB_COUNT: usize = 2048;
+
+/// The time at which each unresponsive holder was first found so.
+#[derive(Default)]
+pub(super) struct SilenceTimes(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl SilenceTimes {
+    /// Records which nodes are `unresponsive` now, and returns those that count as silent.
+    pub fn update_nodes(
+        &self,
+        unresponsive: BTreeSet<NodeId>,
+        failure_timeout: Duration,
+    ) -> BTreeSet<NodeId> {
+        let (mut times, delay) = (self.0.lock(), failure_timeout / FAILURE_TIMEOUT_DIVISOR);
+        times.retain(|node, _| unresponsive.contains(node));
+        let is_silent =
+            |node: &NodeId| times.entry(*node).or_insert_with(Instant::now).elapsed() >= delay;
+        unresponsive.into_iter().filter(is_silent).collect()
+    }
+}
+
+impl Engine {
+    pub(super) async fn run_warm_rebuilds(self: Arc<Self>) {
+        let mut rebuilt_nodes = BTreeSet::new();
+        loop {
+            tokio::time::sleep(RETRY_DELAY).await;
+            let Ok(Topology { silent, .. }) = self.take_view().map(|view| view.topology) else {
+                continue;
+            };
+            rebuilt_nodes.retain(|node| silent.contains(node));
+            if silent != rebuilt_nodes {
+                match self.rebuild_warm_copies().await {
+                    Ok(true) => rebuilt_nodes = silent,
+                    result => self.pause_after("warm rebuild", result).await,
+                }
+            }
+        }
+    }
+
+    /// Scans the groups, as a repair does. Returns whether all jobs have completed.
+    async fn rebuild_warm_copies(&self) -> Result<bool> {
+        let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
+        loop {
+            let view = self.take_view()?;
+            if view.topology.silent.is_empty() || view.get_pressure() >= Pressure::High {
+                return Ok(false);
+            }
+            for (group, record) in self.read_group_page(&view, &mut cursor)? {
+                let job = Job::plan_rebuild(&view.rows, &group, &record, &view.topology);
+                jobs.extend(self.node.check_index(job)?);
+            }
+            drop(view);
+            let collected_bytes: u64 = jobs.iter().map(|job| job.estimated_bytes).sum();
+            if cursor.is_none()
+                || collected_bytes >= COLLECTED_BYTES
+                || jobs.len() >= COLLECTED_JOB_COUNT
+            {
+                is_complete &=
+                    self.run_jobs(std::mem::take(&mut jobs), CONCURRENCY).await.is_empty();
+            }
+            if cursor.is_none() {
+                return Ok(is_complete);
+            }
+            self.node.segments.scheduler().acquire_cpu_step().await;
+            tokio::task::yield_now().await;
+        }
+    }
+}
