@@ -59,6 +59,11 @@ impl ClusterArguments {
         self.run_with_config(config, timeout, benchmark)
     }
 
+    /// Whether the benchmark uses a running cluster.
+    pub fn has_endpoints(&self) -> bool {
+        self.endpoints.is_some()
+    }
+
     /// Loads `--config` for a command that configures the servers itself.
     pub fn load_local_config(&self) -> Result<Config> {
         ensure!(self.endpoints.is_none(), "this command starts its own cluster; omit --endpoints");

@@ -2,6 +2,7 @@
 //!
 //! The servers run the default policy on a stopped aging clock. One step of the clock takes the
 //! cohort past the upload delay, so that it is uploaded and loses two of its three local copies.
+//! With `--endpoints`, they must be empty and use the configuration from `--print-config`.
 
 pub(crate) mod dataset;
 mod monitor;
@@ -18,8 +19,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustix::process::{Pid, Signal, kill_process};
-use tiermem_config::SchedulerMode;
-use tiermem_launcher::LocalCluster;
+use tiermem_config::{Config, SchedulerMode};
 use tiermem_proto::api::SetTimeScaleRequest;
 use tokio_util::sync::CancellationToken;
 
@@ -74,7 +74,7 @@ pub struct WaveArguments {
     /// The limit for reaching the cost gate after the last upload
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     reclamation_timeout: Duration,
-    /// Kill one node when half of the wave has been uploaded
+    /// Kill one node when half of the wave has been uploaded; with --endpoints, ask for it then
     #[arg(long)]
     kill_node: bool,
     /// Overrides `cluster.failure_timeout`
@@ -86,6 +86,9 @@ pub struct WaveArguments {
     /// The limit for one operation, retries included
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_positive_duration)]
     timeout: Duration,
+    /// Print the configuration that the servers behind --endpoints need, and exit
+    #[arg(long)]
+    print_config: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -115,12 +118,21 @@ impl WaveArguments {
 pub fn run_benchmark(arguments: &WaveArguments, output: &mut dyn Write) -> Result<()> {
     // 53 bits survive JSON parsers that use floating point.
     let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
-    let mut config = arguments.cluster.load_local_config()?;
+    let mut config = match arguments.cluster.has_endpoints() {
+        true => Config::default(),
+        false => arguments.cluster.load_local_config()?,
+    };
     plan::adjust_config(arguments, &mut config)?;
-    let report =
-        arguments.cluster.run_with_config(Some(config), arguments.timeout, async |cluster| {
-            run_until_signal(Run::new(arguments, cluster, seed)?.measure_wave()).await
-        })?;
+    if arguments.print_config {
+        return Ok(output.write_all(config.to_toml().as_bytes())?);
+    }
+    let report = arguments.cluster.run_with_config(
+        Some(config.clone()),
+        arguments.timeout,
+        async |cluster| {
+            run_until_signal(Run::new(arguments, cluster, &config, seed)?.measure_wave()).await
+        },
+    )?;
     crate::write_report(output, &report, arguments.json)?;
     ensure!(report.wrong_answers == 0, "{} answers were wrong", report.wrong_answers);
     Ok(())
@@ -138,7 +150,7 @@ struct Milestones {
 struct Run<'a> {
     arguments: &'a WaveArguments,
     cluster: &'a Cluster,
-    local: &'a LocalCluster,
+    config: &'a Config,
     seed: u64,
     plan: Plan,
     workload: Arc<Workload<TiermemStore>>,
@@ -146,12 +158,17 @@ struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    fn new(arguments: &'a WaveArguments, cluster: &'a Cluster, seed: u64) -> Result<Self> {
+    fn new(
+        arguments: &'a WaveArguments,
+        cluster: &'a Cluster,
+        config: &'a Config,
+        seed: u64,
+    ) -> Result<Self> {
         let (client, group_count) = (&cluster.client, arguments.groups.get());
         Ok(Self {
             arguments,
             cluster,
-            local: cluster.local.as_ref().context("`wave` requires a local cluster")?,
+            config,
             seed,
             plan: Plan::new(arguments, client, seed, &mut SmallRng::seed_from_u64(!seed)),
             workload: Workload::new(TiermemStore::new(client, group_count), seed, group_count)?,
@@ -204,8 +221,10 @@ impl<'a> Run<'a> {
 
     /// Returns the state of the cluster with only the history, after its placement has converged.
     async fn load_data(&self) -> Result<Sample> {
-        let (ideal, prices) = (self.plan.ideal_before_wave, &self.local.config().prices);
+        let (ideal, prices) = (self.plan.ideal_before_wave, &self.config.prices);
         let mut monitor = self.create_monitor();
+        let stored_bytes = monitor.take_sample().await?.count_payload_bytes();
+        ensure!(stored_bytes == 0, "the cluster holds {stored_bytes} bytes, but must be empty");
         self.print_progress(format_args!("importing a year of history; seed {}", self.seed));
         import_groups(&self.plan.history).await?;
         self.print_progress("waiting for the placement of the history");
@@ -252,7 +271,7 @@ impl<'a> Run<'a> {
             let is_at_peak =
                 |s: &Sample| s.count_uploaded_bytes() + cohort_bytes / 2 >= final_bytes;
             monitor.wait_until("half of the wave", timeout, is_at_peak).await?;
-            kill_time = Some(self.kill_node()?);
+            kill_time = Some(self.kill_node(monitor).await?);
         }
         let is_uploaded = |sample: &Sample| sample.count_uploaded_bytes() >= final_bytes;
         let wave_end = monitor.wait_until("the end of the wave", timeout, is_uploaded).await?;
@@ -261,7 +280,7 @@ impl<'a> Run<'a> {
         if let Some(kill_time) = kill_time {
             monitor.sample_until(kill_time + RECOVERY_DURATION, |_| false).await?;
         }
-        let prices = &self.local.config().prices;
+        let prices = &self.config.prices;
         let is_reclaimed = |s: &Sample| s.compute_cost_ratio(ideal, prices) <= GATE_COST_RATIO;
         let deadline = wave_end.time + arguments.reclamation_timeout;
         let reclamation_end = monitor.sample_until(deadline, is_reclaimed).await?;
@@ -269,7 +288,7 @@ impl<'a> Run<'a> {
     }
 
     async fn advance_clock(&self) -> Result<()> {
-        let step = plan::compute_clock_step(&self.local.config().policy);
+        let step = plan::compute_clock_step(&self.config.policy);
         let time_scale = 1.05 * step.div_duration_f64(CLOCK_STEP_DURATION);
         self.cluster.client.set_time_scale(SetTimeScaleRequest { time_scale }).await?;
         tokio::time::sleep(CLOCK_STEP_DURATION).await;
@@ -277,8 +296,16 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn kill_node(&self) -> Result<Instant> {
-        let node = self.local.node(self.seed as usize % self.local.nodes().len());
+    /// Returns the time of the kill, or for a running cluster that of the last sample before it.
+    async fn kill_node(&self, monitor: &mut Monitor<'_>) -> Result<Instant> {
+        let Some(local) = &self.cluster.local else {
+            self.print_progress("kill one node now");
+            let is_killed = |sample: &Sample| sample.reachable_count < sample.node_count;
+            monitor.wait_until("an unreachable node", SETUP_TIMEOUT, is_killed).await?;
+            let sample = monitor.samples.iter().rfind(|sample| !is_killed(sample));
+            return Ok(sample.context("a node was unreachable from the start")?.time);
+        };
+        let node = local.node(self.seed as usize % local.nodes().len());
         self.print_progress(format_args!("killing {}", node.name()));
         let pid = node.pid().and_then(|pid| Pid::from_raw(pid.cast_signed()));
         kill_process(
@@ -308,7 +335,7 @@ impl<'a> Run<'a> {
     ) -> WaveReport {
         let Milestones { quiet_start, wave_start, kill_time, wave_end, reclamation_end } =
             milestones;
-        let (plan, config) = (&self.plan, self.local.config());
+        let (plan, config) = (&self.plan, self.config);
         let quiet = history.describe_period(quiet_start, wave_start);
         let wave = history.describe_period(wave_start, wave_end);
         let window_p99s = history.list_window_p99s(wave_start.time..reclamation_end.time);
@@ -318,6 +345,7 @@ impl<'a> Run<'a> {
         let demotion_bytes_per_second = wave_bytes as f64 / wave.duration_s;
         let demotion_objects_per_second = wave_file_count as f64 / wave.duration_s;
         let cost_ratio = reclamation_end.compute_cost_ratio(plan.ideal_after_wave, &config.prices);
+        let disk_count = if self.cluster.local.is_some() { 1 } else { wave_start.node_count };
         WaveReport {
             seed: self.seed,
             scheduler: config.scheduler.mode,
@@ -329,8 +357,8 @@ impl<'a> Run<'a> {
             cost_ratio,
             three_copy_cost_ratio: reclamation_end.compute_three_copy_ratio(&config.prices),
             history_three_copy_cost_ratio: history_sample.compute_three_copy_ratio(&config.prices),
-            gates_passed: demotion_bytes_per_second >= GATE_BYTES_PER_SECOND
-                && demotion_objects_per_second >= GATE_OBJECTS_PER_SECOND
+            gates_passed: demotion_bytes_per_second >= GATE_BYTES_PER_SECOND * disk_count as f64
+                && demotion_objects_per_second >= GATE_OBJECTS_PER_SECOND * disk_count as f64
                 && cost_ratio <= GATE_COST_RATIO,
             errors: self.workload.errors.get_count(),
             wrong_answers: self.workload.wrong_answers.get_count(),

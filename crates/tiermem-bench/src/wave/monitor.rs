@@ -20,6 +20,8 @@ pub struct Sample {
     /// The recalls of turns so far, and those whose group was not in DRAM.
     #[serde(skip)]
     pub recall_counts: (u64, u64),
+    pub node_count: usize,
+    pub reachable_count: usize,
     /// Payload bytes by state, without further copies.
     pub fresh_bytes: u64,
     pub warm_bytes: u64,
@@ -79,12 +81,14 @@ impl<'a> Monitor<'a> {
         Self { client, store, samples: Vec::new() }
     }
 
-    async fn take_sample(&mut self) -> Result<Sample> {
+    pub async fn take_sample(&mut self) -> Result<Sample> {
         let status = self.client.get_status().await?;
         let get_bytes = |tier: Option<TierStatus>| tier.map_or(0, |tier| tier.physical_bytes);
         let sample = Sample {
             time: Instant::now(),
             recall_counts: self.store.get_recall_counts(),
+            node_count: status.nodes.len(),
+            reachable_count: status.nodes.iter().filter(|node| node.reachable).count(),
             fresh_bytes: status.fresh_bytes,
             warm_bytes: status.warm_bytes,
             cold_bytes: status.cold_bytes,
@@ -145,6 +149,8 @@ mod tests {
             let sample = Sample {
                 time: Instant::now(),
                 recall_counts: (0, 0),
+                node_count: 5,
+                reachable_count: 5,
                 fresh_bytes,
                 warm_bytes,
                 cold_bytes: 200,
