@@ -163,7 +163,7 @@ impl Engine {
             }
         }
         self.add_departures(&mut topology, &map, &snapshot);
-        let is_unresponsive = |id: &NodeId| !node.get_peer_health(*id).is_responsive;
+        let is_unresponsive = |id: &_| !node.get_peer_health(*id).is_responsive;
         let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
         topology.silent =
             self.silence_times.update_nodes(unresponsive, node.config.cluster.failure_timeout);
