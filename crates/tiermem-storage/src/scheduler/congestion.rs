@@ -25,6 +25,7 @@ const RECOVERY_FACTOR: f64 = 2.0;
 pub(super) struct Window {
     pub seconds: f64,
     pub background_bytes: f64,
+    pub permitted_rate: f64,
     /// Foreground operations stalled while background work was running.
     pub has_stalls: bool,
 }
@@ -81,7 +82,9 @@ impl CongestionLimit {
         let (bytes, seconds) = windows.fold((0.0, 0.0), |(bytes, seconds), window| {
             (bytes + window.background_bytes, seconds + window.seconds)
         });
-        let congested_rate = (bytes / seconds).min(self.get_rate()).max(min_rate);
+        // A stall with another cause also stops background work, so its traffic may be far too low.
+        let congested_rate =
+            (bytes / seconds).max(window.permitted_rate * DECREASE_FACTOR).min(self.get_rate());
         let growth = (self.limit.as_ref())
             .map_or(INITIAL_GROWTH, |limit| (limit.growth / GROWTH_BACKOFF).max(MIN_GROWTH));
         let rate = (congested_rate * DECREASE_FACTOR).max(min_rate);

@@ -35,8 +35,9 @@ const GAIN: f64 = 0.05;
 const MIN_RATE_FACTOR: f64 = 0.75;
 /// The rate of one disk under any congestion.
 const MIN_FLOOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
-/// An operation has stalled if it takes this multiple of the threshold for p90.
+/// A disk request has stalled if it takes this multiple of the threshold for p90, and `MIN_STALL`.
 const STALL_FACTOR: u32 = 10;
+const MIN_STALL: Duration = Duration::from_millis(20);
 /// A window has stalls if this fraction of the operations of one class have stalled.
 const STALL_FRACTION: f64 = 0.05;
 /// A window is quiet if recent background traffic is below this fraction of the floor, and
@@ -64,7 +65,7 @@ impl LatencyClass {
     /// The permitted ratio of a quantile to its baseline.
     fn get_tolerance(self) -> f64 {
         match self {
-            Self::Request => 1.1,
+            Self::Request => 1.15,
             // A disk read is a small part of a request, and a chunk ahead of it doubles it.
             Self::Read => 1.5,
             Self::Write => 2.0,
@@ -212,7 +213,9 @@ impl RateController {
         {
             *count += usize::from(latency > *threshold);
         }
-        let has_stalled = state.thresholds.is_some_and(|[p90, _]| latency > p90 * STALL_FACTOR);
+        let has_stalled = class != LatencyClass::Request
+            && latency >= MIN_STALL
+            && state.thresholds.is_some_and(|[p90, _]| latency > p90 * STALL_FACTOR);
         state.stall_count += usize::from(has_stalled);
     }
 
@@ -234,6 +237,7 @@ impl RateController {
         self.update_limits(Window {
             seconds,
             background_bytes: self.window_bytes as f64,
+            permitted_rate: self.get_rate(),
             has_stalls,
         });
 
@@ -270,7 +274,7 @@ impl RateController {
     fn update_limits(&mut self, window: Window) {
         let floor = self.get_floor();
         let has_stalls = window.has_stalls && window.background_bytes > floor * window.seconds;
-        let has_stalls = has_stalls && self.get_rate() > floor;
+        let has_stalls = has_stalls && window.permitted_rate > floor;
         self.surplus_limit.record_window(Window { has_stalls, ..window }, floor);
         self.floor_limit.record_window(window, MIN_FLOOR_BYTES_PER_SECOND / self.node_count);
         if self.get_floor() < floor {

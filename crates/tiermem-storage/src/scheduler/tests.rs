@@ -39,6 +39,7 @@ fn run_controller(
         let quiet_latency = 0.001 * (1.0 - random.random::<f64>().ln() / 2.0);
         let latency = Duration::from_secs_f64(quiet_latency * get_slowdown(rate / MIB));
         controller.record_latency(LatencyClass::Request, latency, *now);
+        controller.record_latency(LatencyClass::Read, latency / 2, *now);
     }
     total_mib / f64::from(seconds)
 }
@@ -47,8 +48,8 @@ fn run_controller(
 fn rate_follows_the_interference_of_the_device() {
     type Slowdown = fn(f64) -> f64;
     let cases: [(&str, Slowdown, std::ops::Range<f64>); 4] = [
-        ("20% slower at 100 MiB/s", |rate| 1.0 + rate / 500.0, 20.0..100.0),
-        ("20% slower at 1,000 MiB/s", |rate| 1.0 + rate / 5000.0, 200.0..1000.0),
+        ("20% slower at 100 MiB/s", |rate| 1.0 + rate / 500.0, 40.0..100.0),
+        ("20% slower at 1,000 MiB/s", |rate| 1.0 + rate / 5000.0, 400.0..1000.0),
         ("no interference", |_| 1.0, 1500.0..2000.0),
         ("any rate interferes", |rate| if rate > 0.0 { 10.0 } else { 1.0 }, 13.0..20.0),
     ];
