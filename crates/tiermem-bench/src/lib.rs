@@ -37,6 +37,8 @@ pub enum Command {
     Scale(scale::ScaleArguments),
     /// Add up the results of the generators of one `scale` run
     ScaleMerge(scale::MergeArguments),
+    /// Measure the storage cost while groups of all ages are overwritten and deleted
+    Churn(wave::churn::ChurnArguments),
     /// Measure first reads by tier and size, and the archive requests of cold groups
     Recall(recall::RecallArguments),
     /// Count the moves of groups whose access periods straddle the placement thresholds
@@ -56,6 +58,7 @@ impl Command {
             Self::Wave(arguments) => wave::run_benchmark(&arguments, output),
             Self::Scale(arguments) => scale::run_benchmark(&arguments, output),
             Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
+            Self::Churn(arguments) => wave::churn::run_benchmark(&arguments, output),
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Exec(arguments) => turn::run_program(&arguments),

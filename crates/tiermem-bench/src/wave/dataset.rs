@@ -67,6 +67,11 @@ impl FileGroup {
         Ok(())
     }
 
+    pub async fn delete_group(&self) -> Result<()> {
+        let result = self.group.delete().await;
+        result.with_context(|| format!("cannot delete {}", self.group.namespace()))
+    }
+
     /// Reads and verifies one file, and returns the time at which the answer arrived.
     pub async fn read_file(
         &self,

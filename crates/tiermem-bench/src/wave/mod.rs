@@ -4,6 +4,7 @@
 //! cohort past the upload delay, so that it is uploaded and loses two of its three local copies.
 //! With `--endpoints`, they must be empty and use the configuration from `--print-config`.
 
+pub(crate) mod churn;
 pub(crate) mod dataset;
 mod monitor;
 mod plan;
@@ -228,8 +229,7 @@ impl<'a> Run<'a> {
         self.print_progress(format_args!("importing a year of history; seed {}", self.seed));
         import_groups(&self.plan.history).await?;
         self.print_progress("waiting for the placement of the history");
-        let is_placed =
-            |s: &Sample| (s.warm_bytes, s.cold_bytes) == (ideal.warm_bytes, ideal.cold_bytes);
+        let is_placed = |sample: &Sample| sample.has_placement(ideal);
         monitor.wait_until("the upload of the history", SETUP_TIMEOUT, is_placed).await?;
         let is_reclaimed = |s: &Sample| s.compute_cost_ratio(ideal, prices) <= GATE_COST_RATIO;
         let deadline = Instant::now() + self.arguments.reclamation_timeout;

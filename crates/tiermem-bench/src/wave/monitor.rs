@@ -1,13 +1,15 @@
 //! Samples the placement of the data, and compares its cost with the ideal placement's.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
 use tiermem_client::Client;
-use tiermem_config::Prices;
+use tiermem_config::{PolicyConfig, Prices};
 use tiermem_proto::api::TierStatus;
 
+use super::dataset::{FileGroup, count_bytes};
 use crate::turn::TiermemStore;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,7 +44,19 @@ pub struct IdealPlacement {
     pub cold_bytes: u64,
 }
 
+impl IdealPlacement {
+    /// `groups` have all been idle for longer than the upload delay.
+    pub fn for_aged_groups(groups: &[Arc<FileGroup>], policy: &PolicyConfig) -> Self {
+        let cold_bytes = count_bytes(groups.iter().filter(|g| g.idle_time > policy.recall_window));
+        Self { warm_bytes: count_bytes(groups) - cold_bytes, cold_bytes }
+    }
+}
+
 impl Sample {
+    pub fn has_placement(&self, ideal: IdealPlacement) -> bool {
+        (self.warm_bytes, self.cold_bytes) == (ideal.warm_bytes, ideal.cold_bytes)
+    }
+
     pub fn count_uploaded_bytes(&self) -> u64 {
         self.warm_bytes + self.cold_bytes
     }

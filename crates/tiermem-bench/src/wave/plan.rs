@@ -20,7 +20,7 @@ const MONTH_OLD_IDLE_TIMES: std::ops::Range<Duration> =
 const MAX_MONTH_OLD_FILE_BYTES: usize = 1 << 20;
 /// Recalls of the cohort read files up to the size of the blob of a turn.
 const MAX_COHORT_READ_BYTES: usize = 128 << 10;
-const GROUP_FILE_COUNT: usize = 10;
+pub const GROUP_FILE_COUNT: usize = 10;
 /// What the preload stores in each turn group.
 const TURN_GROUP_BYTES: u64 = 150 << 10;
 const TURN_GROUP_OBJECT_COUNT: u64 = 4;
@@ -35,23 +35,27 @@ pub fn compute_clock_step(policy: &PolicyConfig) -> Duration {
 
 /// Makes DRAM so small that recalls need the disk, and all other limits so large that none binds.
 pub fn adjust_config(arguments: &WaveArguments, config: &mut Config) -> Result<()> {
+    let group_count = arguments.groups.get() as u64;
+    config.dram.capacity = ByteSize(group_count * DRAM_BYTES_PER_GROUP);
+    config.scheduler.mode = arguments.scheduler.unwrap_or(config.scheduler.mode);
+    config.cluster.failure_timeout =
+        arguments.failure_timeout.unwrap_or(config.cluster.failure_timeout);
+    size_tiers(arguments.compute_stored_bytes() + group_count * TURN_GROUP_BYTES, config)
+}
+
+/// Makes the durable tiers large enough for `stored_bytes`, and stops the aging clock.
+pub fn size_tiers(stored_bytes: u64, config: &mut Config) -> Result<()> {
     let PolicyConfig { recall_window, upload_delay, .. } = config.policy;
     let expected = PolicyConfig::default();
     ensure!(
         (recall_window, upload_delay) == (expected.recall_window, expected.upload_delay),
         "policy.recall_window is {recall_window:?} and policy.upload_delay is {upload_delay:?}, \
-         but `wave` requires their defaults"
+         but the benchmark requires their defaults"
     );
-    let group_count = arguments.groups.get() as u64;
-    let stored_bytes = arguments.compute_stored_bytes() + group_count * TURN_GROUP_BYTES;
-    config.dram.capacity = ByteSize(group_count * DRAM_BYTES_PER_GROUP);
     config.nvme.capacity = ByteSize(stored_bytes) + ByteSize::gib(8);
     config.archive.emulator.capacity = ByteSize(2 * stored_bytes) + ByteSize::gib(1);
     config.archive.emulator.bandwidth = ByteSize::gb(10);
     config.policy.time_scale = 0.0;
-    config.scheduler.mode = arguments.scheduler.unwrap_or(config.scheduler.mode);
-    config.cluster.failure_timeout =
-        arguments.failure_timeout.unwrap_or(config.cluster.failure_timeout);
     Ok(())
 }
 
@@ -92,14 +96,14 @@ impl Plan {
         let mean_bytes = (history_bytes / file_count).clamp(MEAN_FILE_BYTES, 3 * MEAN_FILE_BYTES);
         let history = create_history(client, seed, &draw_sizes(history_bytes, mean_bytes, rng));
 
-        let cold_bytes = count_bytes(history.iter().filter(|g| g.idle_time > policy.recall_window));
-        let warm_bytes = count_bytes(&history) - cold_bytes;
+        let ideal_before_wave = IdealPlacement::for_aged_groups(&history, &policy);
+        let warm_bytes = ideal_before_wave.warm_bytes + cohort_bytes;
         Self {
             object_count: count_files(&cohort) + count_files(&history) + turn_object_count,
             cohort,
             history,
-            ideal_before_wave: IdealPlacement { warm_bytes, cold_bytes },
-            ideal_after_wave: IdealPlacement { warm_bytes: warm_bytes + cohort_bytes, cold_bytes },
+            ideal_before_wave,
+            ideal_after_wave: IdealPlacement { warm_bytes, ..ideal_before_wave },
         }
     }
 
@@ -122,13 +126,18 @@ fn list_files(group: &Arc<FileGroup>, max_bytes: usize) -> impl Iterator<Item = 
     indexes.map(|index| (group.clone(), index))
 }
 
+/// The idle time of item `index` of `count` that are evenly aged over a year. It is the middle of a
+/// day, so that no group crosses a threshold during the run.
+pub fn compute_idle_time(index: usize, count: usize) -> Duration {
+    DAY * (index * 365 / count) as u32 + DAY / 2
+}
+
 /// Returns the oldest group first. Each month-old file has its own group, so that no earlier read
 /// has promoted it.
 fn create_history(client: &Client, seed: u64, sizes: &[usize]) -> Vec<Arc<FileGroup>> {
     let (mut groups, mut remaining) = (Vec::new(), sizes);
     while !remaining.is_empty() {
-        // The middle of a day, so that no group crosses a threshold during the run.
-        let idle_time = DAY * ((remaining.len() - 1) * 365 / sizes.len()) as u32 + DAY / 2;
+        let idle_time = compute_idle_time(remaining.len() - 1, sizes.len());
         let is_month_old = MONTH_OLD_IDLE_TIMES.contains(&idle_time);
         let file_count = if is_month_old { 1 } else { GROUP_FILE_COUNT.min(remaining.len()) };
         let namespace = format!("history-{}", groups.len());
