@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
 use crate::StorageError;
@@ -11,15 +12,54 @@ use crate::StorageError;
 pub struct Tasks {
     token: CancellationToken,
     failure: Arc<OnceLock<StorageError>>,
+    /// Without them, every task runs on the runtime of its caller.
+    runtimes: Option<Arc<Runtimes>>,
     /// The wakers of the tasks that wait for the end of a simulated pause, during one.
     #[cfg(debug_assertions)]
     pause: Arc<parking_lot::Mutex<Option<Vec<std::task::Waker>>>>,
 }
 
+#[derive(Debug)]
+struct Runtimes {
+    foreground: Handle,
+    background: Handle,
+}
+
 impl Tasks {
-    /// Runs `future` on the current runtime until it completes or the node stops.
+    /// Starts a thread for [`Self::spawn_background`], which ends when the tasks stop. All other
+    /// tasks run on the current runtime.
+    pub fn with_background_thread() -> Result<Self, StorageError> {
+        let mut tasks = Self::default();
+        let token = tasks.token.clone();
+        let start_thread = || {
+            let runtime =
+                Builder::new_current_thread().enable_all().thread_name("background-io").build()?;
+            let handle = runtime.handle().clone();
+            let thread = std::thread::Builder::new().name("background".into());
+            thread.spawn(move || runtime.block_on(token.cancelled())).map(|_| handle)
+        };
+        let background = start_thread().map_err(|error: std::io::Error| {
+            StorageError::Fatal(format!("cannot start the background thread: {error}"))
+        })?;
+        tasks.runtimes = Some(Arc::new(Runtimes { foreground: Handle::current(), background }));
+        Ok(tasks)
+    }
+
+    /// Runs `future` until it completes or the node stops.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.bind(future));
+        match &self.runtimes {
+            Some(runtimes) => runtimes.foreground.spawn(self.bind(future)),
+            None => tokio::spawn(self.bind(future)),
+        };
+    }
+
+    /// As [`Self::spawn`], for work that no client waits for. On a foreground worker, each of its
+    /// polls would also keep that worker from polling the sockets. See `journal/wave.md`.
+    pub fn spawn_background(&self, future: impl Future<Output = ()> + Send + 'static) {
+        match &self.runtimes {
+            Some(runtimes) => drop(runtimes.background.spawn(self.bind(future))),
+            None => self.spawn(future),
+        }
     }
 
     /// Wraps `future` so that it is not polled again after the node stops.
@@ -86,5 +126,29 @@ impl Tasks {
     pub async fn wait_until_stopped(&self) -> Option<StorageError> {
         self.token.cancelled().await;
         self.failure.get().cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_background_tasks_run_on_the_background_thread() {
+        let tasks = Tasks::with_background_thread().unwrap();
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let report_thread = move || sender.send(std::thread::current().id()).unwrap();
+        let child = tasks.create_child();
+        tasks.spawn_background(async move {
+            report_thread();
+            child.spawn(async move { report_thread() });
+            std::future::pending().await
+        });
+        let foreground_thread = std::thread::current().id();
+        assert_ne!(receiver.recv().await.unwrap(), foreground_thread);
+        assert_eq!(receiver.recv().await.unwrap(), foreground_thread);
+        tasks.stop();
     }
 }

@@ -96,7 +96,7 @@ impl Host {
     }
 
     async fn open_boot(&self) -> Result<Boot, StorageError> {
-        let tasks = Tasks::default();
+        let tasks = Tasks::with_background_thread()?;
         let (directory, index_tasks) = (self.directory.clone(), tasks.clone());
         let (metadata, disk) = run_blocking(move || {
             let index = Arc::new(LsmIndex::open(directory.get_index_path(), &index_tasks)?);
@@ -104,7 +104,8 @@ impl Host {
             let metadata = Arc::new(Metadata { index, log, tasks: index_tasks });
             DirectDisk::open(&directory.get_segments_path()).map(|disk| (metadata, disk))
         })
-        .await?;
+        .await
+        .inspect_err(|_| tasks.stop())?;
 
         let name = &self.options.info.name;
         let mut options = NodeOptions { boot: BootId(rand::random()), ..self.options.clone() };
