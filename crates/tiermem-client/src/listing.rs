@@ -1,8 +1,9 @@
 //! Listings of groups and namespaces.
 
+use std::collections::BTreeSet;
+
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tiermem_proto::GroupKey;
 
 use crate::api::{ListGroupsRequest, ListNamespacesRequest, NamePage};
 use crate::retry::{RetryState, Semantics};
@@ -42,8 +43,7 @@ impl Client {
         limits::validate_bound("group", &request.prefix)?;
         limits::validate_bound("group", &request.cursor)?;
         limits::resolve_page_length(request.limit)?;
-        let start = (&request.prefix).max(&request.cursor);
-        let key = GroupKey::encode_prefix(self.get_tenant(), &request.namespace, start);
+        let key = limits::encode_listing_start(self.get_tenant(), &request);
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         self.call_unary(Target::Key(&key), state, |attempt| async move {
             attempt.create_memory_stub().list_groups(attempt.wrap_message(request.clone())).await
@@ -56,19 +56,26 @@ impl Client {
         limits::validate_bound("namespace", &request.prefix)?;
         limits::validate_bound("namespace", &request.cursor)?;
         let page_length = limits::resolve_page_length(request.limit)?;
-        // A cached map would omit the shards that were split off since.
         self.get_routing().await?;
         let mut shard_ids = self.router.list_shard_ids();
         if let Some(shard_id) = request.shard_id {
             if !shard_ids.contains(&shard_id) {
                 return Err(Error::invalid_argument(format!("shard_id {shard_id} does not exist")));
             }
-            shard_ids = vec![shard_id];
+            return self.list_shard_namespaces(shard_id, &request).await;
         }
-        let pages = stream::iter(shard_ids)
-            .map(|shard_id| self.list_shard_namespaces(shard_id, &request))
-            .buffer_unordered(SHARD_CONCURRENCY);
-        Ok(merge_pages(pages.try_collect().await?, page_length))
+        // Each page names the next shard, which reveals those that were split off in the meantime.
+        let (mut queried_ids, mut pages) = (BTreeSet::new(), Vec::<NamePage>::new());
+        while !shard_ids.is_empty() {
+            queried_ids.extend(shard_ids.iter().copied());
+            let round = stream::iter(shard_ids)
+                .map(|shard_id| self.list_shard_namespaces(shard_id, &request))
+                .buffer_unordered(SHARD_CONCURRENCY);
+            pages.extend(round.try_collect::<Vec<_>>().await?);
+            let next_ids = pages.iter().filter_map(|page| page.next_shard_id);
+            shard_ids = next_ids.filter(|id| !queried_ids.contains(id)).collect();
+        }
+        Ok(merge_pages(pages, page_length))
     }
 
     async fn list_shard_namespaces(
@@ -97,7 +104,7 @@ fn merge_pages(pages: Vec<NamePage>, page_length: usize) -> NamePage {
         names.truncate(page_length);
         next_cursor.clone_from(&names[page_length - 1]);
     }
-    NamePage { names, next_cursor }
+    NamePage { names, next_cursor, next_shard_id: None }
 }
 
 fn stream_pages<F>(fetch_page: impl Fn(String) -> F + Send + 'static) -> NameStream
@@ -108,7 +115,7 @@ where
         let page = cursor.map(&fetch_page);
         async move {
             let Some(page) = page else { return Ok::<_, Error>(None) };
-            let NamePage { names, next_cursor } = page.await?;
+            let NamePage { names, next_cursor, .. } = page.await?;
             let next_cursor = Some(next_cursor).filter(|cursor| !cursor.is_empty());
             Ok(Some((stream::iter(names).map(Ok), next_cursor)))
         }
@@ -125,6 +132,7 @@ mod tests {
         NamePage {
             names: names.chars().map(String::from).collect(),
             next_cursor: next_cursor.into(),
+            next_shard_id: None,
         }
     }
 

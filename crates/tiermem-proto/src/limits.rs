@@ -215,3 +215,10 @@ pub fn validate_read(request: &ReadRequest) -> Result<()> {
     }
     Ok(())
 }
+
+/// Encodes the lowest key that a page of groups may have. Its owner serves the page.
+pub fn encode_listing_start(tenant: &str, request: &crate::api::ListGroupsRequest) -> Vec<u8> {
+    let after_cursor = (!request.cursor.is_empty()).then(|| format!("{}\0", request.cursor));
+    let start = after_cursor.unwrap_or_default().max(request.prefix.clone());
+    GroupKey::encode_prefix(tenant, &request.namespace, &start)
+}

@@ -88,6 +88,21 @@ pub enum Command {
         /// The new floor; a lower value leaves the floor unchanged.
         request_floor_us: u64,
     },
+    /// Hands the keys from `key` on to a new shard, if [`crate::can_split`] holds. The host then
+    /// applies [`Command::KeepHalf`] to two copies of the rows. Otherwise it has no effect.
+    Split {
+        /// The ID that the control group has reserved.
+        child: tiermem_proto::ShardId,
+        /// The first key of the child.
+        key: Bytes,
+    },
+    /// Narrows the range to one side of a [`Command::Split`]. It is never in a log.
+    KeepHalf {
+        /// The side.
+        half: crate::Half,
+        /// The key of the split.
+        key: Bytes,
+    },
     /// Changes the target or TTL of a namespace, a group or an object. Yields [`Outcome::Write`].
     SetOverrides(OverrideChange),
     /// Replaces the targets of the object kinds, and queues all groups for a refresh.

@@ -6,7 +6,6 @@
 
 use bytes::Bytes;
 use tiermem_proto::{Error, GroupKey, codec, limits};
-use tiermem_storage::index::compute_prefix_end;
 use tiermem_storage::{Result, StorageError};
 
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
@@ -119,10 +118,7 @@ impl Writer<'_> {
             return Ok(WriteOutcome::Refused(error));
         }
         let prefix = GroupKey::encode_prefix(tenant, namespace, "");
-        let range = &self.shard.range;
-        if compute_prefix_end(&prefix) <= range.start
-            || (!range.end.is_empty() && prefix >= range.end)
-        {
+        if !self.shard.range.overlaps_prefix(&prefix) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
         self.execute_once(request, |writer| {
@@ -180,17 +176,27 @@ impl Writer<'_> {
                 GarbageKind::StaleOverrides { time } => {
                     self.refresh_group(&KeyReader::new(&key).read_group()?, *time)?;
                 }
+                GarbageKind::ForeignGroups => {
+                    self.trim_group(&KeyReader::new(&key).read_group()?, &codec::decode(&value)?)?;
+                }
+                GarbageKind::ForeignNamespaces => self.trim_namespace(&key)?,
                 GarbageKind::Namespace => {
                     let group = KeyReader::new(&key).read_group()?;
                     let record: GroupRecord = codec::decode(&value)?;
-                    if self.collector.is_hidden(&self.rows, &group, record.created_version)? {
+                    if crate::rows::is_namespace_deleted(
+                        &self.rows,
+                        &group,
+                        record.created_version,
+                    )? {
                         self.discard_group(&group, &record)?;
                     }
                 }
             }
         }
-        if garbage.kind == GarbageKind::Namespace {
-            self.collector.deleted_namespace_count -= 1;
+        match garbage.kind {
+            GarbageKind::Namespace => self.collector.deleted_namespace_count -= 1,
+            GarbageKind::ForeignNamespaces => self.collector.trimmed_range = None,
+            _ => {}
         }
         Ok(true)
     }

@@ -129,6 +129,11 @@ impl RowRange {
         }
     }
 
+    /// Excludes the keys outside `other`.
+    pub fn intersect(self, other: Self) -> Self {
+        self.starting_at(other.start).ending_before(other.end)
+    }
+
     /// Excludes `end` and the keys above it.
     pub fn ending_before(self, end: Key) -> Self {
         Self { start: self.start, end: self.end.min(end) }
@@ -236,6 +241,13 @@ pub(crate) fn encode_namespace(group_key: &[u8]) -> Key {
     let names = group_key.get(HASH_LENGTH..).unwrap_or_default();
     let names = names.split_inclusive(|byte| *byte == 0).take(2);
     names.fold(Key::new(Table::Namespaces), Key::with_bytes)
+}
+
+/// Decodes the tenant and the name in the key of a namespace row.
+pub(crate) fn decode_namespace(key: &[u8]) -> Option<[String; 2]> {
+    let group = Bytes::from([&[0; HASH_LENGTH], key.get(1..)?, &[0]].concat());
+    let [tenant, namespace, _] = GroupKey::split_from(&group)?.0.decode_names();
+    Some([tenant, namespace])
 }
 
 /// The namespace rows of `tenant` whose name starts with `prefix`.

@@ -33,6 +33,7 @@ mod request;
 mod request_results;
 mod requirement;
 mod rows;
+mod split;
 mod verify;
 mod writer;
 
@@ -43,6 +44,7 @@ pub use files::is_pack_released;
 pub use range_deletion::RangeDeletion;
 pub use record::*;
 pub use requirement::*;
+pub use split::{Half, Lineage, can_split, encode_key_after, is_trimming};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
 pub use verify::{Audit, list_live_payloads, verify_invariants};
@@ -150,6 +152,8 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::Expire { groups, time } => writer.expire_groups(&groups, time)?,
         Command::SetExcludedHolders(nodes) => writer.shard.excluded_holders = nodes,
         Command::SetPolicyFingerprint(fingerprint) => writer.shard.policy_fingerprint = fingerprint,
+        Command::Split { .. } => {}
+        Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,
     }
     Ok(Outcome::Done)

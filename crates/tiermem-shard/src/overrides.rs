@@ -61,7 +61,7 @@ impl Writer<'_> {
             return Ok(WriteOutcome::Refused(error));
         }
         let prefix = change.address.encode_prefix();
-        if !self.shard.range.contains(&prefix) {
+        if !self.shard.range.overlaps_prefix(&prefix) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
         self.execute_once(change.request, |writer| {

@@ -8,6 +8,7 @@ use crate::keys::{self, Key, KeyReader, RowRange, Table};
 pub use crate::read::{ReadPlan, Slice, plan_read};
 use crate::request_results::RequestBucket;
 use crate::rows::{self, Collector, NamespaceRow, get_row, get_shard_row};
+use crate::split;
 use crate::{
     FileRecord, GroupRecord, OverrideAddress, Overrides, PayloadRecord, RequestKey, SegmentFence,
     ShardRecord, Slot, WriteOutcome,
@@ -94,10 +95,11 @@ pub fn list_groups_with_prefix(
     after: Option<&GroupKey>,
     limit: usize,
 ) -> Result<Vec<(GroupKey, GroupRecord)>> {
-    let collector = get_shard_row(index)?.collector;
+    let rows::ShardRow { record, collector, .. } = get_shard_row(index)?;
     let after = after.map(|group| keys::encode_group(Table::Groups, group));
     let range = Key::new(Table::Groups).with_bytes(prefix).into_prefix_range();
-    let rows = range.starting_after(after).scan(index);
+    let rows =
+        range.intersect(split::select_groups(&record.range)).starting_after(after).scan(index);
     let groups = rows.map(|row| {
         let (key, value) = row?;
         let group = KeyReader::new(&key).read_group()?;
@@ -226,7 +228,8 @@ pub fn has_garbage(index: &dyn IndexRead, request_floor_us: u64) -> Result<bool>
 }
 
 /// Lists the group names of a namespace that have `prefix` and are above `cursor`. Only an
-/// empty `next_cursor` ends the listing: a page may be short while a deletion is being collected.
+/// empty `next_cursor` ends the listing: a page may be short while a deletion is being collected,
+/// and at the end of the shard.
 pub fn list_groups(
     index: &dyn IndexRead,
     tenant: &str,
@@ -236,14 +239,18 @@ pub fn list_groups(
     limit: usize,
 ) -> Result<api::NamePage> {
     let prefix = GroupKey::encode_prefix(tenant, namespace, prefix);
+    let owned = get_shard(index)?.range;
+    let next_cursor = split::find_next_shard_cursor(&owned, &prefix);
     let Some(row) = get_row::<NamespaceRow>(index, &keys::encode_namespace(&prefix))? else {
-        return Ok(api::NamePage::default());
+        return Ok(api::NamePage { next_cursor, ..Default::default() });
     };
     let cursor = keys::encode_group(Table::Groups, &GroupKey::new(tenant, namespace, cursor));
     let range = Key::new(Table::Groups).with_bytes(&prefix).into_prefix_range();
-    collect_names(range.starting_after(Some(cursor)).scan(index), limit, |value| {
+    let range = range.intersect(split::select_groups(&owned)).starting_after(Some(cursor));
+    let page = collect_names(range.scan(index), limit, |value| {
         Ok(codec::decode::<GroupRecord>(value)?.created_version >= row.created_version)
-    })
+    })?;
+    Ok(if page.next_cursor.is_empty() { api::NamePage { next_cursor, ..page } } else { page })
 }
 
 /// Lists the namespaces with a group in this shard that have `prefix` and are above `cursor`.
@@ -256,9 +263,10 @@ pub fn list_namespaces(
 ) -> Result<api::NamePage> {
     let cursor = keys::encode_namespace(&GroupKey::encode_prefix(tenant, cursor, ""));
     let range = keys::select_namespaces(tenant, prefix).starting_after(Some(cursor));
-    collect_names(range.scan(index), limit, |value| {
+    let page = collect_names(range.scan(index), limit, |value| {
         Ok(codec::decode::<NamespaceRow>(value)?.group_count > 0)
-    })
+    })?;
+    split::retain_owned_namespaces(index, tenant, page)
 }
 
 /// Builds a page of the names of those `rows` whose value passes `is_live`.
@@ -271,7 +279,7 @@ fn collect_names(
     for row in rows {
         let (key, value) = row?;
         if names.len() == limit || skipped_count == MAX_SKIPPED_GROUP_COUNT {
-            return Ok(api::NamePage { names, next_cursor: last_name });
+            return Ok(api::NamePage { names, next_cursor: last_name, ..Default::default() });
         }
         last_name = keys::decode_last_name(&key);
         if is_live(&value)? {
@@ -280,5 +288,5 @@ fn collect_names(
             skipped_count += 1;
         }
     }
-    Ok(api::NamePage { names, next_cursor: String::new() })
+    Ok(api::NamePage { names, ..Default::default() })
 }

@@ -177,6 +177,8 @@ pub struct SegmentFence {
 pub struct ShardRecord {
     /// The group keys that the shard owns.
     pub range: KeyRange,
+    /// Present once the shard has split, or if a split created it.
+    pub lineage: Option<crate::Lineage>,
     /// The latest version or epoch.
     pub counter: u64,
     /// Request IDs with a lower issue time are refused.

@@ -29,6 +29,8 @@ pub(crate) struct Collector {
     pub queue_tail: u64,
     /// The number of queued namespaces. While it is 0, every group row is live.
     pub deleted_namespace_count: u64,
+    /// The range of the shard, while it has rows of groups that it lost in a split.
+    pub trimmed_range: Option<tiermem_proto::KeyRange>,
     /// No request result has a lower issue time.
     pub request_cursor_us: u64,
     /// No entry of the due-time index has a lower time.
@@ -204,6 +206,10 @@ pub(crate) enum GarbageKind {
     Namespace,
     /// The objects in a range that the commit `version` deleted at `time`, mixed with newer ones.
     Objects { group: GroupKey, version: u64, time: AgingTime },
+    /// The group rows of the other half of a split.
+    ForeignGroups,
+    /// The namespace rows after a split. It follows `ForeignGroups`, and ends the trimming.
+    ForeignNamespaces,
     /// Live group rows that must adopt changed overrides, and then become due at `time`.
     StaleOverrides { time: AgingTime },
 }
@@ -242,13 +248,17 @@ pub(crate) fn get_referenced_payload(index: &dyn IndexRead, key: &Key) -> Result
 }
 
 impl Collector {
-    /// Whether the stored group with `created_version` belongs to a deleted namespace.
+    /// Whether the stored group with `created_version` belongs to a deleted namespace, or to the
+    /// other half of a split.
     pub fn is_hidden(
         &self,
         index: &dyn IndexRead,
         group: &GroupKey,
         created_version: u64,
     ) -> Result<bool> {
+        if self.trimmed_range.as_ref().is_some_and(|range| !range.contains(group.as_bytes())) {
+            return Ok(true);
+        }
         if self.deleted_namespace_count == 0 {
             return Ok(false);
         }

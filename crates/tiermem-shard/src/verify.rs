@@ -218,7 +218,20 @@ fn verify_group_indexes(
     shard: &ShardRecord,
     groups: &[(GroupKey, GroupRecord)],
 ) -> Result<()> {
-    check_equal("group_count", shard.group_count, groups.len() as u64)?;
+    // The groups that a split has hidden count until they are trimmed.
+    let mut counted = Vec::new();
+    for row in RowRange::of_table(Table::Groups).scan(index) {
+        let (key, value) = row?;
+        let (group, record) =
+            (KeyReader::new(&key).read_group()?, codec::decode::<GroupRecord>(&value)?);
+        if !rows::is_namespace_deleted(index, &group, record.created_version)? {
+            counted.push(group);
+        }
+    }
+    check_equal("group_count", shard.group_count, counted.len() as u64)?;
+    if !crate::is_trimming(index)? {
+        check_equal("the number of owned groups", groups.len(), counted.len())?;
+    }
     let (mut stored_counts, mut group_counts) = (BTreeMap::new(), BTreeMap::new());
     for row in RowRange::of_table(Table::Namespaces).scan(index) {
         let (key, value) = row?;
@@ -227,7 +240,7 @@ fn verify_group_indexes(
             stored_counts.insert(Key::from(&key), row.group_count);
         }
     }
-    for (group, _) in groups {
+    for group in counted {
         *group_counts.entry(keys::encode_namespace(group.as_bytes())).or_default() += 1;
     }
     check_equal("the namespace table", stored_counts, group_counts)?;

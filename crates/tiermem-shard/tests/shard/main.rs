@@ -9,3 +9,4 @@ mod model;
 mod overrides;
 mod random_commands;
 mod range_deletions;
+mod splits;
