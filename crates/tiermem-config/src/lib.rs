@@ -3,6 +3,7 @@
 mod damping;
 mod file;
 mod scheduler;
+mod scrub;
 mod target;
 mod validation;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use damping::DampingConfig;
 pub use file::ConfigError;
 pub use scheduler::{SchedulerConfig, SchedulerMode};
+pub use scrub::ScrubConfig;
 pub use target::{KindTargets, PlacementTarget};
 
 /// The whole file.
@@ -32,6 +34,8 @@ pub struct Config {
     pub damping: DampingConfig,
     /// The pacing of background work.
     pub scheduler: SchedulerConfig,
+    /// The search for damage in index files, log files and packs.
+    pub scrub: ScrubConfig,
     /// Prices in US dollars.
     pub prices: Prices,
     /// Replication and failure handling.

@@ -83,7 +83,8 @@ fn check_archive(archive: &ArchiveConfig) -> Check {
 impl Config {
     /// Checks the range of every value. `load` and `parse` call it.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        let Self { dram, nvme, archive, policy, damping: _, scheduler, prices, cluster } = self;
+        let Self { dram, nvme, archive, policy, damping: _, scheduler, scrub, prices, cluster } =
+            self;
         let second = Duration::from_secs(1);
         check_size("dram.capacity", dram.capacity, ByteSize(0))?;
         check_size("nvme.capacity", nvme.capacity, ByteSize::mib(1))?;
@@ -94,6 +95,9 @@ impl Config {
         check_duration("policy.upload_delay", policy.upload_delay, Duration::ZERO)?;
         check_number("policy.time_scale", policy.time_scale)?;
         check_size("scheduler.rate", scheduler.rate, ByteSize::mb(1))?;
+        check_duration("scrub.metadata_interval", scrub.metadata_interval, second)?;
+        check_duration("scrub.pack_interval", scrub.pack_interval, second)?;
+        check_size("scrub.archive_bytes_per_day", scrub.archive_bytes_per_day, ByteSize::mib(1))?;
         check_number("prices.dram", prices.dram)?;
         check_number("prices.nvme", prices.nvme)?;
         check_number("prices.archive", prices.archive)?;

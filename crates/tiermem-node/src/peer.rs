@@ -78,6 +78,8 @@ pub(crate) enum MemberRequest {
     CopyPayloads { payloads: Vec<(GroupKey, PayloadRecord)>, priority: Priority },
     /// Yields `Payloads`.
     ReadPayloads { reads: Vec<(SegmentId, Vec<Extent>)>, priority: Priority },
+    /// For a shard leader. Yields `Count`.
+    CountActiveVoters(ShardId),
     /// Delays the collection of segments. Yields `Done`.
     Hold(Vec<SegmentId>),
     /// Without `cursor`, opens `session` on the current state. Yields `SnapshotChunk`.
@@ -91,6 +93,7 @@ pub(crate) enum Response {
     Map(ClusterMap),
     Heartbeat(HeartbeatReply),
     Usage(crate::quota::TenantBytes),
+    Count(usize),
     Outcome(Outcome),
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),
@@ -148,6 +151,7 @@ define_conversions!(
     Map(ClusterMap),
     Heartbeat(HeartbeatReply),
     Usage(crate::quota::TenantBytes),
+    Count(usize),
     Outcome(Outcome),
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),

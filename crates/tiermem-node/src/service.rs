@@ -298,6 +298,9 @@ impl Node {
                         .map(|(segment, extents)| self.segments.read(*segment, extents, priority));
                     Response::Payloads(futures::future::join_all(reads).await)
                 }
+                MemberRequest::CountActiveVoters(shard) => {
+                    Response::Count(self.get_led_shard(shard)?.get_view().active_voter_count)
+                }
                 MemberRequest::Hold(segments) => {
                     self.segments.hold(&segments);
                     Response::Done

@@ -5,7 +5,7 @@ use clap::Args;
 use serde_json::{Value, json};
 use tiermem_client::api::{
     ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
-    TierStatus,
+    ScrubCounters, ScrubStatus, TierStatus,
 };
 
 use crate::connection::Connection;
@@ -86,6 +86,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
         ("groups", status.group_count.to_string()),
         ("payloads", format!("{fresh} fresh, {warm} warm, {cold} cold")),
         ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
+        ("scrub", format_scrub(status)),
         ("time scale", status.time_scale.to_string()),
     ];
     print_table(rows.map(|(name, value)| [name.into(), value]))?;
@@ -94,6 +95,33 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     }
     print_line("")?;
     print_costs(status)
+}
+
+fn list_scrub_counters(scrub: &ScrubStatus) -> [(&'static str, ScrubCounters); 4] {
+    [
+        ("segments", scrub.segments),
+        ("index", scrub.index),
+        ("log", scrub.log),
+        ("packs", scrub.packs),
+    ]
+    .map(|(name, counters)| (name, counters.unwrap_or_default()))
+}
+
+fn format_scrub(status: &ClusterStatus) -> String {
+    let scrubs = status.nodes.iter().filter_map(|node| node.scrub.as_ref());
+    let counters: Vec<_> = scrubs.flat_map(list_scrub_counters).map(|(_, c)| c).collect();
+    let verified = format_bytes(counters.iter().map(|counters| counters.verified_bytes).sum());
+    let damaged_count: u64 = counters.iter().map(|counters| counters.damaged_file_count).sum();
+    format!("{verified} verified, {damaged_count} damaged files found")
+}
+
+fn describe_scrub(scrub: ScrubStatus) -> Value {
+    let mut description = describe_fields!(scrub; archive_request_count, problems);
+    for (name, counters) in list_scrub_counters(&scrub) {
+        description[name] =
+            describe_fields!(counters; pass_count, verified_bytes, damaged_file_count);
+    }
+    description
 }
 
 fn format_node(node: &NodeStatus) -> [String; 8] {
@@ -134,6 +162,7 @@ fn describe_node(node: &NodeStatus) -> Value {
         dram_capacity_bytes, nvme_bytes, nvme_capacity_bytes, index_bytes, log_bytes, cpu_time_us;
         "migrations": describe_migrations(node.migrations.clone().unwrap_or_default()),
         "archive_traffic": describe_traffic(node.archive_traffic.unwrap_or_default()),
+        "scrub": describe_scrub(node.scrub.clone().unwrap_or_default()),
         "replicas": Value::from_iter(node.replicas.iter().map(describe_replica))
     )
 }

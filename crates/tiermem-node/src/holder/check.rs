@@ -1,9 +1,10 @@
 //! Finds missing and corrupt segments, and reports them so that the shard leaders repair them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiermem_proto::api::ScrubCounters;
 use tiermem_proto::{FileId, Result, SegmentId};
 use tiermem_shard::{Command, query};
 use tiermem_storage::scheduler::Priority;
@@ -13,7 +14,7 @@ use super::{list_data_shards, list_references, propose};
 use crate::node::Node;
 use crate::raft_host::Shard;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 
 /// Compares the references of each shard with the disk, once this boot has rejoined it. From then
@@ -21,12 +22,19 @@ const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 pub(super) async fn run_restart_check(node: Arc<Node>) {
     let mut valid_lengths = BTreeMap::new();
     loop {
+        let mut is_complete = true;
         for shard in list_data_shards(&node) {
             if let Err(error) = check_shard(&node, &shard, &mut valid_lengths).await {
                 tracing::debug!(shard = %shard.id, %error, "cannot finish the segment check");
+                is_complete = false;
             }
         }
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        if is_complete {
+            valid_lengths.clear();
+            node.holder.check_request.notified().await;
+        } else {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
     }
 }
 
@@ -95,7 +103,10 @@ pub(super) async fn run_scrub(node: Arc<Node>) {
         for segment in segments {
             tokio::time::sleep(pause.min(MAX_SCRUB_PAUSE * 60)).await;
             let valid_length = match node.segments.verify(segment.id, Priority::Scrub).await {
-                Ok(entries) => find_end_offset(&entries),
+                Ok(entries) => {
+                    update_counters(&node, |c| c.verified_bytes += segment.physical_bytes);
+                    find_end_offset(&entries)
+                }
                 Err(error @ StorageError::Corrupt(_)) => {
                     tracing::warn!(%error, "the scrub found a corrupt segment");
                     0
@@ -109,11 +120,17 @@ pub(super) async fn run_scrub(node: Arc<Node>) {
                 valid_lengths.clear();
             }
         }
+        update_counters(&node, |counters| counters.pass_count += 1);
     }
+}
+
+fn update_counters(node: &Node, update: impl FnOnce(&mut ScrubCounters)) {
+    node.holder.scrub.update_counters(|status| &mut status.segments, update);
 }
 
 /// Marks the files to which a shard refers beyond their valid length.
 async fn report_damage(node: &Arc<Node>, valid_lengths: &BTreeMap<FileId, u64>) -> Result<()> {
+    let mut damaged = BTreeSet::new();
     for shard in list_data_shards(node) {
         let mut referenced = Vec::new();
         for (file, valid_length) in valid_lengths {
@@ -124,8 +141,10 @@ async fn report_damage(node: &Arc<Node>, valid_lengths: &BTreeMap<FileId, u64>) 
         }
         if !referenced.is_empty() {
             tracing::warn!(shard = %shard.id, files = ?referenced, "segments have lost payloads");
+            damaged.extend(referenced.iter().copied());
             propose(node, shard.id, Command::MarkDamaged(referenced)).await?;
         }
     }
+    update_counters(node, |counters| counters.damaged_file_count += damaged.len() as u64);
     Ok(())
 }

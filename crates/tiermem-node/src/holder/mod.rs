@@ -1,14 +1,17 @@
-//! The care of this node's segments: the check after a restart, the scrub, and reclamation.
+//! The care of this node's files: the check after a restart, the scrubs, and reclamation.
 
 mod check;
 mod compaction;
 mod reclaim;
+mod scrub;
 
 use std::sync::Arc;
 
+pub(crate) use scrub::{MAX_START_DELAY, get_scrub_status};
 use tiermem_consensus::Standing;
 use tiermem_proto::{BootId, FileId, NodeId, Result, SegmentId, ShardId};
 use tiermem_shard::{Command, FileRecord, Outcome, query};
+use tokio::sync::Notify;
 
 use crate::node::Node;
 use crate::peer::MemberRequest;
@@ -16,9 +19,24 @@ use crate::raft_host::{Shard, ShardSnapshot};
 
 const FILE_PAGE_LENGTH: usize = 256;
 
+/// What the tasks that care for files share with the rest of the node.
+#[derive(Default)]
+pub(crate) struct State {
+    pub scrub: scrub::ScrubState,
+    check_request: Notify,
+}
+
+impl State {
+    /// Wakes the segment check, because a replica is new or its members have changed.
+    pub fn request_check(&self) {
+        self.check_request.notify_one();
+    }
+}
+
 pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(check::run_restart_check(node.clone()));
     node.tasks.spawn(check::run_scrub(node.clone()));
+    node.tasks.spawn(scrub::run_metadata_scrub(node.clone()));
     node.tasks.spawn(reclaim::run(node.clone()));
 }
 

@@ -18,6 +18,7 @@
 //! | `repair` | The file table, holders | Repair, drain, segment compaction and space relief |
 //! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
+//! | `pack_scrub` | A timer | Finds missing and corrupt packs |
 //! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
 //!
 //! Invariants:
@@ -33,6 +34,7 @@ mod expiry;
 mod explain;
 mod housekeeping;
 mod moves;
+mod pack_scrub;
 mod packs;
 mod pins;
 mod prefetch;
@@ -110,6 +112,8 @@ impl Leadership {
         tasks.spawn(engine.clone().run_segment_compaction());
         tasks.spawn(engine.clone().run_space_relief());
         tasks.spawn(engine.clone().run_pack_loop());
+        tasks.spawn(engine.clone().run_pack_listing());
+        tasks.spawn(engine.clone().run_pack_scrub());
         tasks.spawn(engine.clone().run_latency_probes());
         tasks.spawn(engine.clone().run_dram_targets());
         tasks.spawn(engine.clone().run_expiry());

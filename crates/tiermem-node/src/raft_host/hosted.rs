@@ -70,6 +70,7 @@ impl HostedReplica {
         });
         node.shards.write().insert(id, shard.clone());
         node.served_shards.lock().insert(id);
+        node.holder.request_check();
         Self {
             replica,
             shard,
@@ -221,6 +222,9 @@ impl HostedReplica {
 
     fn publish(&mut self, node: &Arc<Node>) {
         let mut view = self.shard.view.write();
+        if view.applied.membership != self.row.applied.membership {
+            node.holder.request_check();
+        }
         *view = create_view(&self.replica, &self.row, view.leadership.take());
         let needs_engine = view.leadership.is_none()
             && self.shard.id != ShardId::CONTROL

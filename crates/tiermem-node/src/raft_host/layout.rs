@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `00 'c'` | The identity of the node and the cluster map |
 //! | `00 'r' shard` | A [`ReplicaRow`] |
+//! | `00 's' shard` | The progress of the pack scrub |
 //! | `01 keyspace key` | A row of the state machine that uses `keyspace` |
 //!
 //! A snapshot is downloaded into a new keyspace, so one write of the replica row installs it.

@@ -51,6 +51,8 @@ pub(super) fn summarize_cluster(
         .iter()
         .map(|(problem, shard_ids)| format!("{}: {problem}", format_shards(shard_ids)))
         .collect();
+    let scrubs = nodes.iter().filter_map(|node| node.scrub.as_ref());
+    status.problems.extend(scrubs.flat_map(|scrub| scrub.problems.clone()));
     if shards.is_empty() {
         status.problems = vec![
             "this node belongs to no cluster yet: run `tiermem init` to create one, or wait until \

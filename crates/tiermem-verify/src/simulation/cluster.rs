@@ -237,6 +237,10 @@ impl Cluster {
                 Some(StorageError::Fatal(message)) if message.contains("injected") => {
                     cluster.power_off(index)
                 }
+                Some(StorageError::Corrupt(message)) if message.contains("injected") => {
+                    cluster.wipe_metadata(index);
+                    cluster.power_on(index);
+                }
                 Some(error) => cluster.fail(format!("machine {index} stopped: {error}")),
                 None => {}
             }

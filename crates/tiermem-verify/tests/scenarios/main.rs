@@ -17,3 +17,4 @@ mod overrides;
 mod placement;
 mod planted_bugs;
 mod promotions;
+mod scrubs;

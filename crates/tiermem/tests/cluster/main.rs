@@ -11,6 +11,7 @@ mod grpc;
 mod membership;
 mod migration;
 mod placement;
+mod scrub;
 mod servers;
 mod support;
 mod up;

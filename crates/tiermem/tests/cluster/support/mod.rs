@@ -1,6 +1,7 @@
 //! Clusters, data and waits for the tests.
 
 pub mod command;
+pub mod files;
 pub mod workload;
 
 use std::fmt::Debug;
