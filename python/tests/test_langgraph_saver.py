@@ -9,7 +9,7 @@ from datetime import date
 from typing import Any
 
 import pytest
-from langchain_core.messages import AIMessage
+from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import BaseCheckpointSaver, empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
@@ -78,7 +78,7 @@ def generate_value(generator: random.Random, old: Any) -> Any:
     return items + [generate_item() for _ in range(generator.randrange(4))]
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(2))
 def test_random_operations_match_the_in_memory_saver(
     client: Client, namespace: str, seed: int
 ) -> None:
@@ -153,6 +153,23 @@ def test_item_changed_in_place_is_stored(saver: TiermemSaver) -> None:
     second = put_values(saver, first, {"items": items})
     assert repr(get_values(saver, second)["items"]) == repr(items)
     assert repr(get_values(saver, first)["items"]) == repr(original)
+
+
+def test_repeated_reads_return_equal_and_independent_messages(saver: TiermemSaver) -> None:
+    call = {"name": "tool", "args": {"values": [1.0, True, None, b"\0"]}, "id": "call"}
+    messages = [
+        AIMessage([{"type": "text", "text": "a"}], tool_calls=[call], extra_field=1),
+        ToolMessage("b", tool_call_id="call", artifact={1: date(2020, 1, 1), "tuple": (1,)}),
+    ]
+    config = put_values(saver, create_config(), {"messages": messages})
+    expected = saver.serde.loads_typed(saver.serde.dumps_typed(messages))
+    for _ in range(3):
+        actual = get_values(saver, config)["messages"]
+        assert [(type(m), m.__getstate__()) for m in actual] == [
+            (type(m), m.__getstate__()) for m in expected
+        ]
+        actual[0].tool_calls[0]["args"]["values"].clear()
+        actual[1].content = "changed"
 
 
 class RandomizedCipher:

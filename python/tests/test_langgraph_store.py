@@ -1,6 +1,7 @@
 """`TiermemStore` against `InMemoryStore`, and its TTL."""
 
 import asyncio
+import functools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,8 +28,14 @@ FILTERS: list[Any] = [
 ]
 
 
+@functools.cache
+def embed_text(text: str) -> list[float]:
+    generator = random.Random(text)
+    return [generator.uniform(-1, 1) for _ in range(8)]
+
+
 def embed_texts(texts: Any) -> list[list[float]]:
-    return [[random.Random(f"{i}{text}").uniform(-1, 1) for i in range(8)] for text in texts]
+    return list(map(embed_text, texts))
 
 
 INDEX: Any = {"dims": 8, "embed": embed_texts, "fields": ["text", "notes[*]"]}

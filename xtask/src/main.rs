@@ -60,7 +60,8 @@ fn test_python(pytest_arguments: &[String]) -> Result<()> {
 
 fn bench_langgraph(script_arguments: &[String]) -> Result<()> {
     install_package(&["benchmark", "langgraph"], "release")?;
-    run_command(create_cargo_command().args(["build", "--release", "--bin", "tiermem"]))?;
+    let binaries = ["--bin", "tiermem", "--bin", "tiermem-bench"];
+    run_command(create_cargo_command().args(["build", "--release"]).args(binaries))?;
     run_command(
         create_cargo_command()
             .args(["run", "--release", "--bin", "tiermem-bench", "--", "exec", "--"])

@@ -14,7 +14,7 @@ from ._layout import Record
 from ._lists import Log
 
 _OVERHEAD_BYTES_PER_CHANNEL = 1024
-_OVERHEAD_BYTES_PER_ITEM = 300
+_OVERHEAD_BYTES_PER_ITEM = 500
 
 
 class Head(NamedTuple):

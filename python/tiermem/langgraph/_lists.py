@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
 import ormsgpack
-from langchain_core.messages import AIMessage, HumanMessage, SystemMessage, ToolMessage
+from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, SystemMessage, ToolMessage
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .._types import Object
@@ -19,7 +19,9 @@ from ._layout import Serialized, create_random_id, decode_fields
 _Fingerprint: TypeAlias = bytes | Serialized
 
 _MAX_RUN_COUNT = 64
-_MESSAGE_TYPES = frozenset([AIMessage, HumanMessage, SystemMessage, ToolMessage])
+_MESSAGE_TYPES: dict[str, type[BaseMessage]] = {
+    cls.__name__: cls for cls in (AIMessage, HumanMessage, SystemMessage, ToolMessage)
+}
 # With these options `packb` fails for every value that it would not represent exactly.
 _EXACT_TYPES_ONLY = (
     ormsgpack.OPT_PASSTHROUGH_DATACLASS
@@ -33,16 +35,25 @@ _EXACT_TYPES_ONLY = (
 
 @dataclass(frozen=True, slots=True)
 class Log:
-    """A prefix of a stored log. Only `fingerprints` changes: it gains entries by item index."""
+    """A prefix of a stored log. Only its dicts change: they gain entries by item index.
+
+    Attributes:
+        message_fields: `model_fields_set` of each message that can be restored from its
+            fingerprint, because that is the fingerprint of a result of the serializer.
+    """
 
     log_id: str
     items: Sequence[Serialized] = ()
     byte_count: int = 0
     fingerprints: dict[int, _Fingerprint] = field(default_factory=dict)
+    message_fields: dict[int, tuple[str, ...]] = field(default_factory=dict)
 
     def add_items(self, items: Sequence[Serialized]) -> Log:
         byte_count = self.byte_count + count_bytes(items)
-        return Log(self.log_id, [*self.items, *items], byte_count, self.fingerprints.copy())
+        # Another thread may be decoding, which sets a fingerprint before its `message_fields`.
+        message_fields = self.message_fields.copy()
+        fingerprints = self.fingerprints.copy()
+        return Log(self.log_id, [*self.items, *items], byte_count, fingerprints, message_fields)
 
     def add_chunks(self, chunks: Iterable[Object]) -> Log:
         return self.add_items([tuple(item) for chunk in chunks for item in decode_fields(chunk)])
@@ -76,9 +87,14 @@ def merge_indexes(indexes: Iterable[int]) -> list[list[int]]:
     return runs
 
 
+def _is_builtin_message(item: object) -> bool:
+    """Exclude subclasses, which may have state outside their fields."""
+    return _MESSAGE_TYPES.get(type(item).__name__) is type(item)
+
+
 def _compute_fingerprint(serde: SerializerProtocol, item: Any) -> _Fingerprint:
     """Return a value that is equal only for equal items, if possible without the slower `serde`."""
-    if type(item) in _MESSAGE_TYPES:
+    if _is_builtin_message(item):
         fields = [type(item).__name__, item.__dict__, item.__pydantic_extra__]
     else:
         fields = [item]
@@ -89,16 +105,33 @@ def _compute_fingerprint(serde: SerializerProtocol, item: Any) -> _Fingerprint:
 
 
 def decode_list(serde: SerializerProtocol, log: Log, indexes: Sequence[int]) -> list[Any]:
-    return [serde.loads_typed(log.items[index]) for index in indexes]
+    """Return new objects. A message goes through `serde` and its validation only once."""
+    items = []
+    for index in indexes:
+        if (field_names := log.message_fields.get(index)) is not None:
+            items.append(_restore_message(log.fingerprints[index], field_names))
+            continue
+        item = serde.loads_typed(log.items[index])
+        fingerprint = log.fingerprints[index] = _compute_fingerprint(serde, item)
+        if _is_builtin_message(item) and isinstance(fingerprint, bytes):
+            log.message_fields[index] = tuple(item.model_fields_set)
+        items.append(item)
+    return items
 
 
-def add_fingerprints(
-    serde: SerializerProtocol, log: Log, indexes: Sequence[int], items: Sequence[Any]
-) -> None:
-    """Record the fingerprints of the result of `decode_list` before a node can change it."""
-    for index, item in zip(indexes, items, strict=True):
-        if index not in log.fingerprints:
-            log.fingerprints[index] = _compute_fingerprint(serde, item)
+def _restore_message(fingerprint: Any, field_names: Iterable[str]) -> BaseMessage:
+    """Recreate a message from its fingerprint in the way that `pickle` would."""
+    type_name, fields, extra_fields = ormsgpack.unpackb(fingerprint)
+    message = object.__new__(_MESSAGE_TYPES[type_name])
+    message.__setstate__(
+        {
+            "__dict__": fields,
+            "__pydantic_extra__": extra_fields,
+            "__pydantic_fields_set__": set(field_names),
+            "__pydantic_private__": None,
+        }
+    )
+    return message
 
 
 def encode_list(

@@ -34,7 +34,6 @@ from ._cache import Head, HeadCache
 from ._encoding import CheckpointEncoder
 from ._layout import Write
 from ._listing import Listing
-from ._lists import add_fingerprints
 from ._reads import Reader, create_config
 
 
@@ -57,12 +56,8 @@ def _read_head(
     if result is None:
         return None
     record, checkpoint = result
-    head = Head(record, {})
-    for name, channel in record.channels.items():
-        if channel.log_id:
-            log = head.logs[channel.log_id] = reader.logs[channel.log_id]
-            items = checkpoint.checkpoint["channel_values"][name]
-            add_fingerprints(saver.serde, log, channel.list_indexes(), items)
+    log_ids = [channel.log_id for channel in record.channels.values() if channel.log_id]
+    head = Head(record, {log_id: reader.logs[log_id] for log_id in log_ids})
     saver._cache.set_head(group.name, head)
     return head, checkpoint
 
