@@ -51,23 +51,66 @@ struct UsageState {
 
 #[derive(Default)]
 struct LocalCounts {
-    /// Until the first scan ends, the previous leader's count of the shard is part of `remote`.
     is_scanned: bool,
-    bytes: BTreeMap<Arc<str>, i64>,
+    bytes: SignedBytes,
+    /// Until this node has reported the shard, `remote` includes the count of the previous leader.
+    is_reported: bool,
+    /// The changes until then.
+    unreported_change: SignedBytes,
+}
+
+type SignedBytes = BTreeMap<Arc<str>, i64>;
+
+impl LocalCounts {
+    /// What the shard adds to `remote`.
+    fn get_contribution(&self) -> &SignedBytes {
+        if self.is_reported { &self.bytes } else { &self.unreported_change }
+    }
 }
 
 impl UsageState {
     fn get_count(&mut self, shard: ShardId, tenant: &Arc<str>) -> &mut i64 {
         self.local.entry(shard).or_default().bytes.entry(tenant.clone()).or_default()
     }
+
+    fn add_change(&mut self, shard: ShardId, tenant: &Arc<str>, change: i64) {
+        *self.get_count(shard, tenant) += change;
+        if let Some(counts) = self.local.get_mut(&shard).filter(|counts| !counts.is_reported) {
+            *counts.unreported_change.entry(tenant.clone()).or_default() += change;
+        }
+    }
+
+    fn sum_bytes(&self, tenant: &str) -> u64 {
+        let local = self.local.values().filter_map(|counts| counts.get_contribution().get(tenant));
+        self.remote.get(tenant).copied().unwrap_or(0).saturating_add_signed(local.sum())
+    }
+
+    /// Also moves the counts of shards that this node no longer leads to `remote`.
+    fn create_report(&mut self, is_led: impl Fn(ShardId) -> bool) -> UsageReport {
+        for (_, counts) in self.local.extract_if(.., |id, _| !is_led(*id)) {
+            for (tenant, bytes) in counts.get_contribution() {
+                let total = self.remote.entry(tenant.clone()).or_default();
+                *total = total.saturating_add_signed(*bytes);
+            }
+        }
+        let convert = |(tenant, bytes): (&Arc<str>, &i64)| (tenant.clone(), (*bytes).max(0) as u64);
+        let scanned = self.local.iter().filter(|(_, counts)| counts.is_scanned);
+        scanned.map(|(id, counts)| (*id, counts.bytes.iter().map(convert).collect())).collect()
+    }
+
+    /// Adopts the answer to a report of `reported_shards`.
+    fn adopt_answer(&mut self, reported_shards: &[ShardId], remote: TenantBytes) {
+        self.remote = remote;
+        for (_, counts) in self.local.iter_mut().filter(|(id, _)| reported_shards.contains(id)) {
+            (counts.is_reported, counts.unreported_change) = (true, SignedBytes::new());
+        }
+    }
 }
 
 impl TenantUsage {
     /// The logical bytes of `tenant` in the whole cluster.
     pub fn get_stored_bytes(&self, tenant: &str) -> u64 {
-        let state = self.state.lock();
-        let local: i64 = state.local.values().filter_map(|counts| counts.bytes.get(tenant)).sum();
-        state.remote.get(tenant).copied().unwrap_or(0).saturating_add_signed(local)
+        self.state.lock().sum_bytes(tenant)
     }
 }
 
@@ -116,7 +159,7 @@ impl CommitQuota {
         // Concurrent commits to the group can distort the change, until the next scan.
         if let Ok(bytes) = measure_group() {
             let change = (bytes - previous_bytes).min(commit_bytes as i64);
-            *node.tenant_usage.state.lock().get_count(shard.id, &self.tenant) += change;
+            node.tenant_usage.state.lock().add_change(shard.id, &self.tenant, change);
         }
         Ok(response)
     }
@@ -169,7 +212,7 @@ async fn scan_shard(node: &Node, id: ShardId, tenants: &[Arc<str>]) -> Result<()
 
 /// `row_count` is the number of rows that have been read since the latest pause.
 async fn sum_tenant_bytes(
-    rows: &(impl IndexRead + Sync),
+    rows: &impl IndexRead,
     tenant: &str,
     row_count: &mut usize,
 ) -> tiermem_storage::Result<u64> {
@@ -210,27 +253,15 @@ async fn run_exchanges(node: Arc<Node>) {
         if list_measured_tenants(&node).is_empty() {
             continue;
         }
-        let report = create_report(&node);
+        let usage = &node.tenant_usage.state;
+        let report = usage.lock().create_report(|id| node.get_led_shard(id).is_ok());
+        let reported_shards: Vec<_> = report.keys().copied().collect();
         let request = MemberRequest::ExchangeUsage(report);
         match node.call_leader(ShardId::CONTROL, request).await {
-            Ok(remote) => node.tenant_usage.state.lock().remote = remote,
+            Ok(remote) => usage.lock().adopt_answer(&reported_shards, remote),
             Err(error) => tracing::debug!(%error, "cannot exchange the stored bytes of tenants"),
         }
     }
-}
-
-/// Also moves the counts of shards that this node no longer leads to `remote`.
-fn create_report(node: &Node) -> UsageReport {
-    let UsageState { local, remote, .. } = &mut *node.tenant_usage.state.lock();
-    for (_, counts) in local.extract_if(.., |id, _| node.get_led_shard(*id).is_err()) {
-        for (tenant, bytes) in counts.bytes {
-            let total = remote.entry(tenant).or_default();
-            *total = total.saturating_add_signed(bytes);
-        }
-    }
-    let convert = |(tenant, bytes): (&Arc<str>, &i64)| (tenant.clone(), (*bytes).max(0) as u64);
-    let scanned = local.iter().filter(|(_, counts)| counts.is_scanned);
-    scanned.map(|(id, counts)| (*id, counts.bytes.iter().map(convert).collect())).collect()
 }
 
 /// On the control leader: stores `report`, and returns the sum of all other shards.
@@ -244,4 +275,28 @@ pub(crate) fn answer_exchange(node: &Node, report: UsageReport) -> Result<Tenant
     }
     reports.extend(report);
     Ok(sum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shard_counts_once_while_its_leader_changes() {
+        let (shard, tenant) = (ShardId(1), Arc::<str>::from("a"));
+        let create_sum = |bytes| TenantBytes::from([(tenant.clone(), bytes)]);
+        // Another node leads the shard, which has 100 bytes. All other shards have 1,000.
+        let mut state = UsageState { remote: create_sum(1100), ..UsageState::default() };
+        state.add_change(shard, &tenant, 5);
+        assert!(state.create_report(|_| true).is_empty());
+        *state.get_count(shard, &tenant) += 100;
+        state.local.get_mut(&shard).unwrap().is_scanned = true;
+        assert_eq!(state.sum_bytes("a"), 1105);
+
+        assert_eq!(state.create_report(|_| true), [(shard, create_sum(105))].into());
+        state.adopt_answer(&[shard], create_sum(1000));
+        assert_eq!(state.sum_bytes("a"), 1105);
+        assert!(state.create_report(|_| false).is_empty());
+        assert_eq!(state.sum_bytes("a"), 1105);
+    }
 }

@@ -19,4 +19,4 @@ pub use client::{ClientCredentials, DIRECTORY_VARIABLE};
 pub use credentials::{Credentials, check_listen_address};
 pub use error::SecurityError;
 pub use tls::{Acceptor, Connector, Identity, SERVER_NAME, Stream};
-pub use token::{Secret, SecretHash, Token, TokenParts};
+pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256};

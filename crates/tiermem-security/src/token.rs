@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ring::digest::{SHA256, digest};
+use ring::digest::{Context, SHA256};
 use ring::rand::SystemRandom;
 use tiermem_proto::limits::validate_tenant;
 
@@ -36,7 +36,7 @@ impl Secret {
 
     /// The hash that is stored instead of the text.
     pub fn compute_hash(&self) -> SecretHash {
-        compute_hash(&self.0)
+        compute_sha256(&[self.0.as_bytes()])
     }
 }
 
@@ -52,8 +52,11 @@ impl fmt::Debug for Secret {
     }
 }
 
-fn compute_hash(text: &str) -> SecretHash {
-    digest(&SHA256, text.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
+/// The SHA-256 of the concatenation of `parts`.
+pub fn compute_sha256(parts: &[&[u8]]) -> [u8; 32] {
+    let mut context = Context::new(&SHA256);
+    parts.iter().for_each(|part| context.update(part));
+    context.finish().as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
 /// What a token claims. Only a comparison of `secret_hash` with a stored one proves it.
@@ -78,7 +81,7 @@ impl<'a> TokenParts<'a> {
             && secret.len() == 2 * SECRET_BYTES
             && secret.bytes().fold(true, |is_hex, byte| is_hex & byte.is_ascii_hexdigit());
         let id = id.parse().ok().filter(|_| is_valid)?;
-        Some(Self { tenant, id, secret_hash: compute_hash(secret) })
+        Some(Self { tenant, id, secret_hash: compute_sha256(&[secret.as_bytes()]) })
     }
 }
 

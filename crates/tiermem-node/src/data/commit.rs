@@ -48,11 +48,12 @@ pub(super) fn resolve_request_id(node: &Node, id: Option<api::RequestId>) -> api
 }
 
 /// An ID counts for the encoded key `target` alone. Reused for another group, it would otherwise
-/// acknowledge a write that was never applied.
+/// acknowledge a write that was never applied. The hash is cryptographic, so that no tenant can
+/// choose an ID that collides with one of another tenant.
 pub(super) fn convert_request_id(id: api::RequestId, target: &[u8]) -> RequestKey {
     let nonce = (u128::from(id.nonce_high) << 64) | u128::from(id.nonce_low);
-    let nonce = nonce ^ xxhash_rust::xxh3::xxh3_128(target);
-    RequestKey { issue_time_us: id.issue_time_us, nonce: nonce.to_be_bytes() }
+    let hash = tiermem_security::compute_sha256(&[&nonce.to_be_bytes(), target]);
+    RequestKey { issue_time_us: id.issue_time_us, nonce: std::array::from_fn(|index| hash[index]) }
 }
 
 fn convert_receipt(receipt: Receipt) -> api::CommitResponse {

@@ -13,7 +13,7 @@ use tiermem_proto::{
 };
 use tiermem_security::{Credentials, SecretHash, TokenParts};
 use tonic::codegen::http::HeaderMap;
-use tonic::codegen::http::header::{AUTHORIZATION, ORIGIN};
+use tonic::codegen::http::header::AUTHORIZATION;
 
 use super::rate_limit::RateLimiter;
 use crate::NodeService;
@@ -38,6 +38,17 @@ impl Principal {
     /// The tenant whose data the caller addresses.
     pub fn get_tenant(&self) -> &str {
         self.tenant.as_deref().unwrap_or(DEFAULT_TENANT)
+    }
+
+    /// Passes only an admin, which includes a caller without a token if the node has no credentials.
+    pub fn require_admin(&self) -> Result<()> {
+        match self.role {
+            Role::Admin => Ok(()),
+            Role::Tenant => Err(create_denial(format!(
+                "the call requires an admin token, but the token belongs to tenant {:?}",
+                self.get_tenant()
+            ))),
+        }
     }
 
     /// Removes the names of other tenants from the shard boundaries, unless the caller is an admin.
@@ -73,7 +84,7 @@ pub(super) struct AccessControl {
     rate_limiter: RateLimiter,
 }
 
-fn create_denial(message: impl Into<String>) -> Error {
+pub(super) fn create_denial(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::PermissionDenied, message)
 }
 
@@ -93,7 +104,7 @@ impl AccessControl {
         Self { file_tokens, rate_limiter: RateLimiter::default() }
     }
 
-    /// Identifies the caller of a gRPC call, whose `headers` are `request.metadata().as_ref()`.
+    /// Identifies the caller of a gRPC call or of an HTTP request, by its `headers`.
     pub fn authenticate(&self, service: &NodeService, headers: &HeaderMap) -> Result<Principal> {
         let mut principal = self.verify_token(service, extract_bearer_token(headers)?)?;
         if let Some(selection) = headers.get(TENANT_METADATA_KEY) {
@@ -108,19 +119,6 @@ impl AccessControl {
             principal.tenant = Some(selection.into());
         }
         Ok(principal)
-    }
-
-    /// Passes only an admin, or any local caller without a token if the node has no credentials.
-    /// It is the check for every operator interface.
-    pub fn require_admin(&self, service: &NodeService, token: Option<&str>) -> Result<()> {
-        let principal = self.verify_token(service, token)?;
-        match principal.role {
-            Role::Admin => Ok(()),
-            Role::Tenant => Err(create_denial(format!(
-                "the call requires an admin token, but the token belongs to tenant {:?}",
-                principal.get_tenant()
-            ))),
-        }
     }
 
     /// Admits one request of `principal` for the data of its tenant.
@@ -167,11 +165,7 @@ impl AccessControl {
     }
 }
 
-/// The token of a gRPC call. Browsers mark their requests with `Origin`, and have no use for gRPC.
-pub(super) fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
-    if headers.contains_key(ORIGIN) {
-        return Err(create_denial("the gRPC API accepts no request with an Origin header"));
-    }
+fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
     let Some(value) = headers.get(AUTHORIZATION) else { return Ok(None) };
     let token = value.to_str().ok().and_then(|value| value.strip_prefix("Bearer "));
     token.map(Some).ok_or_else(|| create_denial("the authorization entry is not `Bearer TOKEN`"))

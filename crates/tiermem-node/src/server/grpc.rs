@@ -19,10 +19,12 @@ use tonic::codegen::http;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Server, ServerTlsConfig};
 use tonic::{Code, Request, Status};
+use tower::layer::layer_fn;
 use tower::util::MapResponseLayer;
 
 use super::ServerError;
-use super::access::{AccessControl, Metering, Principal, extract_bearer_token};
+use super::access::{AccessControl, Metering, Principal};
+use super::authentication::Authentication;
 use super::security::Security;
 use crate::NodeService;
 
@@ -73,7 +75,7 @@ impl Gateway {
         self.forwarder.with_tenant(tenant)
     }
 
-    /// Authenticates and admits a call. A stream admits each further request of its principal with
+    /// Admits an authenticated call. A stream admits each further request of its principal with
     /// [`AccessControl::admit`].
     pub fn authorize<T>(
         &self,
@@ -81,16 +83,15 @@ impl Gateway {
         metering: Metering,
     ) -> Result<(Arc<NodeService>, Principal)> {
         let service = self.get_service()?;
-        let principal = self.access.authenticate(&service, request.metadata().as_ref())?;
+        let principal = get_principal(request)?.clone();
         self.access.admit(&service, &principal, metering)?;
         Ok((service, principal))
     }
 
     /// The current boot, if the caller is an admin.
     pub fn authorize_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
-        let service = self.get_service()?;
-        self.access.require_admin(&service, extract_bearer_token(request.metadata().as_ref())?)?;
-        Ok(service)
+        get_principal(request)?.require_admin()?;
+        self.get_service()
     }
 
     pub fn replace_service(&self, service: Arc<NodeService>) {
@@ -105,6 +106,10 @@ impl Gateway {
             false => Ok(service),
         }
     }
+}
+
+fn get_principal<T>(request: &Request<T>) -> Result<&Principal> {
+    request.extensions().get().ok_or_else(|| Error::internal("the call was not authenticated"))
 }
 
 /// Awaits `call`, unless `service` stops first.
@@ -137,6 +142,9 @@ pub(super) async fn serve(
     let pipeline =
         PipelineServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    let layer_gateway = gateway.clone();
+    let authentication =
+        layer_fn(move |inner| Authentication { gateway: layer_gateway.clone(), inner });
     let mut server = Server::builder();
     if let Some(Identity { certificate, key, .. }) = identity {
         let identity = tonic::transport::Identity::from_pem(certificate, key.expose());
@@ -150,6 +158,7 @@ pub(super) async fn serve(
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .http2_max_pending_accept_reset_streams(Some(MAX_PENDING_RESET_STREAMS))
         .layer(MapResponseLayer::new(add_error_detail))
+        .layer(authentication)
         .add_service(memory)
         .add_service(AccessServer::from_arc(gateway.clone()))
         .add_service(pipeline)

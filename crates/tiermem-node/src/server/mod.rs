@@ -7,6 +7,7 @@
 mod access;
 mod access_service;
 mod admin_service;
+mod authentication;
 mod boot;
 mod directory;
 mod error;

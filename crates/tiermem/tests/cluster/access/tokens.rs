@@ -84,6 +84,10 @@ async fn every_method_checks_the_token_and_its_role() {
         );
     }
 
+    // The refusal precedes the decoder, which would report the size of this message.
+    let oversized = api::CommitRequest { namespace: "n".repeat(80 << 20), ..Default::default() };
+    expect_denials!(MemoryClient::new(channel), None, oversized, [commit]);
+
     let admin = &secure.cluster.client;
     let request = api::CreateTokenRequest { admin: true, ..Default::default() };
     let token = admin.create_token(request).await.unwrap();
