@@ -122,7 +122,8 @@ impl Client {
     pub async fn get_routing(&self) -> Result<Routing> {
         let state = RetryState::new(Semantics::Read, None);
         self.call_unary(Target::AnyNode, state, |attempt| async move {
-            let response = attempt.create_memory_stub().get_routing(GetRoutingRequest {}).await?;
+            let response =
+                attempt.create_memory_stub().get_routing(GetRoutingRequest::default()).await?;
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
             Ok(response)
         })

@@ -153,7 +153,7 @@ impl Peer {
 
 impl Probe {
     /// Asks the peer for its routing, and updates its reachability.
-    pub async fn fetch_routing(&self) -> Option<Routing> {
+    pub async fn fetch_routing(&self, known_map_version: u64) -> Option<Routing> {
         let peer = &self.0;
         let start = Instant::now();
         let (channel, timeout) = match &*peer.state.lock() {
@@ -166,7 +166,7 @@ impl Probe {
             MemoryClient::new(channel.clone()).max_decoding_message_size(limits::MAX_MESSAGE_BYTES);
         let result = tokio::select! {
             biased;
-            result = stub.get_routing(GetRoutingRequest {}) => result,
+            result = stub.get_routing(GetRoutingRequest { known_map_version }) => result,
             () = peer.wait_for_silence(start, timeout) => Err(Status::unavailable("no reply")),
         };
         let mut state = peer.state.lock();

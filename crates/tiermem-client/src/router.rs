@@ -230,7 +230,8 @@ impl Router {
         let Some(probe) = peer.begin_probe(interval) else { return };
         let router = self.clone();
         tokio::spawn(async move {
-            if let Some(routing) = probe.fetch_routing().await {
+            let known_version = router.state.read().map.get_known_version(Instant::now());
+            if let Some(routing) = probe.fetch_routing(known_version).await {
                 router.merge_routing(&probe.0, &routing);
             }
             drop(probe);

@@ -62,18 +62,46 @@ impl Shard {
 pub(crate) struct ShardMap {
     version: u64,
     confirmation_time: Option<Instant>,
+    /// A partial answer has not matched `shards`.
+    is_contradicted: bool,
     /// In key order.
     pub shards: Vec<Shard>,
 }
 
 impl ShardMap {
+    /// The version for which a probe may get a partial answer, whose size does not depend on the
+    /// size of the cluster. It is 0 while the whole map has to be confirmed.
+    pub fn get_known_version(&self, now: Instant) -> u64 {
+        let is_recent = self.confirmation_time.is_some_and(|time| now - time < MAP_LIFETIME / 2);
+        if is_recent && !self.is_contradicted { self.version } else { 0 }
+    }
+
+    /// Records the leaders that a replica reports. A node may know of a split before the map does.
+    fn merge_partial_routing(&mut self, address: &Arc<str>, routing: &Routing, now: Instant) {
+        for route in &routing.shards {
+            let shard = self.shards.iter_mut().find(|s| s.route.shard_id == route.shard_id);
+            match shard.filter(|shard| shard.route.replica_ids == route.replica_ids) {
+                Some(shard) => {
+                    let (reporter, leader_id) = (address.clone(), route.leader_id);
+                    shard.record_report(LeaderReport { reporter, leader_id, time: now });
+                }
+                None => self.is_contradicted = true,
+            }
+        }
+    }
+
     /// Merges the reply of the peer at `address`. Returns false if the reply is outdated.
     pub fn merge_routing(&mut self, address: &Arc<str>, routing: &Routing, now: Instant) -> bool {
+        if routing.is_partial {
+            self.merge_partial_routing(address, routing, now);
+            return true;
+        }
         let is_confirmed = self.confirmation_time.is_some_and(|time| now - time < MAP_LIFETIME);
         if routing.shards.is_empty() || (routing.map_version < self.version && is_confirmed) {
             return false;
         }
         (self.version, self.confirmation_time) = (routing.map_version, Some(now));
+        self.is_contradicted = false;
         let node_id = routing.nodes.iter().find(|n| n.endpoint == **address).map(|n| n.node_id);
         let mut previous: BTreeMap<u32, Shard> =
             self.shards.drain(..).map(|shard| (shard.route.shard_id, shard)).collect();
@@ -161,6 +189,22 @@ mod tests {
             let leader_id = map.find_shard(Target::Key(b"key")).unwrap().leader_id;
             assert_eq!(leader_id, expected, "case: {case_name}");
         }
+    }
+
+    #[test]
+    fn partial_answers_update_leaders_until_one_has_an_unknown_shard() {
+        let (mut map, now) = (ShardMap::default(), Instant::now());
+        assert_eq!(map.get_known_version(now), 0);
+        map.merge_routing(&"1".into(), &create_routing(9, 1), now);
+        let mut partial = Routing { is_partial: true, nodes: Vec::new(), ..create_routing(9, 3) };
+        for reporter in ["2", "3"] {
+            map.merge_routing(&reporter.into(), &partial, now);
+        }
+        assert_eq!(map.find_shard(Target::Shard(1)).unwrap().leader_id, 3);
+        assert_eq!([now, now + MAP_LIFETIME].map(|time| map.get_known_version(time)), [9, 0]);
+        partial.shards[0].shard_id = 2;
+        map.merge_routing(&"2".into(), &partial, now);
+        assert_eq!(map.get_known_version(now), 0);
     }
 
     #[test]

@@ -22,7 +22,9 @@ mod replica;
 mod state;
 
 pub use message::{Envelope, Standing};
-pub use replica::{CommittedCommand, LogUpdate, Output, Replica, ReplicaOptions, TICK_INTERVAL};
+pub use replica::{
+    CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, Output, Replica, ReplicaOptions, TICK_INTERVAL,
+};
 pub use state::{AppliedState, Tombstone};
 
 /// The number of voters of every Raft group.

@@ -26,10 +26,16 @@ pub struct Envelope {
     pub(crate) to_instance: u64,
     pub(crate) standing: Standing,
     pub(crate) configuration_index: u64,
+    pub(crate) is_idle: bool,
     pub(crate) body: Body,
 }
 
 impl Envelope {
+    /// Whether the sender is idle, so that its next message may take ten times as long.
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
     /// Whether a node without a replica of the group creates an empty one for this message.
     pub fn creates_replica(&self) -> bool {
         matches!(&self.body, Body::Raft(message) if !message.kind.is_response())

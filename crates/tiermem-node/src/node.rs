@@ -59,6 +59,7 @@ pub(crate) struct Node {
     /// The process is about to exit, so its replicas give up their leaderships.
     pub is_stopping: AtomicBool,
     pub tenant_usage: crate::quota::TenantUsage,
+    pub activity: cluster::Activity,
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
@@ -106,6 +107,7 @@ impl Node {
             snapshot_sessions: SnapshotSessions::default(),
             is_stopping: AtomicBool::new(false),
             tenant_usage: Default::default(),
+            activity: cluster::Activity::default(),
             inbox,
             shards: RwLock::default(),
             served_shards: Mutex::default(),
@@ -156,7 +158,11 @@ impl Node {
         let shard = self.get_shard(id).ok_or_else(|| Error::not_leader(None))?;
         match shard.get_leader() {
             Some(leader) if leader == self.id => Ok(shard),
-            leader => Err(Error::not_leader(leader)),
+            leader => {
+                // The caller may have come here because the leader does not answer.
+                self.activity.record_demand();
+                Err(Error::not_leader(leader))
+            }
         }
     }
 
@@ -174,8 +180,11 @@ impl Node {
         })
     }
 
-    pub fn record_contact(&self, peer: NodeId, available_bytes: u64) {
-        self.peer_contacts.lock().insert(peer, (Instant::now(), available_bytes));
+    /// A peer whose replicas are idle may be silent for longer.
+    pub fn record_contact(&self, peer: NodeId, available_bytes: u64, is_idle: bool) {
+        let divisor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
+        let deadline = Instant::now() + SILENCE_LIMIT * divisor;
+        self.peer_contacts.lock().insert(peer, (deadline, available_bytes));
     }
 
     pub fn get_peer_health(&self, peer: NodeId) -> PeerHealth {
@@ -185,7 +194,7 @@ impl Node {
         }
         let contact = self.peer_contacts.lock().get(&peer).copied();
         PeerHealth {
-            is_responsive: contact.is_some_and(|(time, _)| time.elapsed() <= SILENCE_LIMIT),
+            is_responsive: contact.is_some_and(|(deadline, _)| Instant::now() <= deadline),
             available_bytes: contact.map_or(self.config.nvme.capacity.as_u64(), |(_, bytes)| bytes),
         }
     }

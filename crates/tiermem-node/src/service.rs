@@ -182,7 +182,12 @@ impl NodeService {
 
     /// Serves `Memory.GetRouting`.
     pub fn get_routing(&self) -> Result<api::Routing> {
-        Ok(status::describe_routing(self.get_node()?))
+        self.get_routing_since(0)
+    }
+
+    /// Serves `Memory.GetRouting` for a caller that has the map of `known_map_version`.
+    pub fn get_routing_since(&self, known_map_version: u64) -> Result<api::Routing> {
+        Ok(status::describe_routing(self.get_node()?, known_map_version))
     }
 
     /// Serves `Admin.GetNodeStatus`, except for `cpu_time_us`.
@@ -210,7 +215,8 @@ impl NodeService {
         if let Some(node) = self.node.get()
             && (batch.cluster_id, batch.to) == (node.cluster.cluster_id, node.id)
         {
-            node.record_contact(batch.from, batch.available_bytes);
+            let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
+            node.record_contact(batch.from, batch.available_bytes, is_idle);
             let _ = node.inbox.send(Input::Messages(batch.from, batch.messages));
         }
     }

@@ -23,14 +23,18 @@ fn convert_ids(nodes: impl IntoIterator<Item = NodeId>) -> Vec<u32> {
     nodes.into_iter().map(|node| node.0).collect()
 }
 
-pub(crate) fn describe_routing(node: &Node) -> api::Routing {
+pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Routing {
+    node.activity.record_demand();
     let map = node.get_map();
-    let nodes = map.nodes.iter().map(|(id, record)| api::routing::Node {
-        node_id: id.0,
-        name: record.info.name.clone(),
-        endpoint: record.info.endpoint.clone(),
-    });
-    let shards = map.data_shards().map(|(id, shard)| api::routing::Shard {
+    let is_partial = map.version == known_map_version;
+    let nodes =
+        map.nodes.iter().take_while(|_| !is_partial).map(|(id, record)| api::routing::Node {
+            node_id: id.0,
+            name: record.info.name.clone(),
+            endpoint: record.info.endpoint.clone(),
+        });
+    let shards = map.data_shards().filter(|(_, s)| !is_partial || s.replicas.contains(&node.id));
+    let shards = shards.map(|(id, shard)| api::routing::Shard {
         shard_id: id.0,
         start_key: shard.range.start.clone(),
         end_key: shard.range.end.clone(),
@@ -44,6 +48,7 @@ pub(crate) fn describe_routing(node: &Node) -> api::Routing {
         cluster_time_us: node.get_unix_time_us(),
         nodes: nodes.collect(),
         shards,
+        is_partial,
     }
 }
 
@@ -63,6 +68,7 @@ pub(crate) fn describe_node(service: &NodeService) -> api::NodeStatus {
         ..api::NodeStatus::default()
     };
     let Some(node) = service.node.get() else { return status };
+    node.activity.record_demand();
     let mut migrations = node.migration_counters.get_status(node);
     for shard in node.list_shards() {
         if let Ok(leadership) = shard.get_leadership() {

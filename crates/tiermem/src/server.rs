@@ -74,9 +74,11 @@ pub struct NodeArguments {
     /// Endpoints through which a node with an empty directory joins or rejoins a cluster
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     join: Vec<String>,
-    /// Address of the bundled archive service, unless archive.url is set [default: 127.0.0.1:7403]
-    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
-    archive: Option<SocketAddr>,
+    /// Addresses of all bundled archive services of the cluster, unless archive.url is set; packs
+    /// are spread over them [default: 127.0.0.1:7403]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(value_parser = resolve_address)]
+    archive: Vec<SocketAddr>,
     /// Failure domain, such as a rack; replicas are spread over zones
     #[arg(long)]
     zone: Option<String>,
@@ -91,7 +93,7 @@ impl NodeArguments {
     /// Runs the node until SIGINT or SIGTERM.
     pub async fn run(self) -> Result<()> {
         let (mut config, credentials) = self.server.prepare_process(self.listen)?;
-        let archive_address = self.select_archive(&mut config.archive)?;
+        let archive_addresses = self.select_archive(&mut config.archive)?;
         let node = NodeServer::bind(ServerOptions {
             name: self.name,
             zone: self.zone.unwrap_or_default(),
@@ -101,25 +103,27 @@ impl NodeArguments {
             advertise_peer_address: self.advertise_peer_address,
             seed_endpoints: self.join,
             config,
-            archive_address,
+            archive_addresses,
             credentials,
         })
         .await?;
         Ok(node.serve(announce_readiness(self.listen)?).await?)
     }
 
-    /// Points `config` at the bundled service and returns its address, unless it names a bucket.
-    fn select_archive(&self, config: &mut ArchiveConfig) -> Result<Option<SocketAddr>> {
-        let address = match (&config.url, &config.endpoint, self.archive) {
-            (Some(_), _, None) => return Ok(None),
+    /// Points `config` at the bundled service and returns its addresses, unless it names a bucket.
+    fn select_archive(&self, config: &mut ArchiveConfig) -> Result<Vec<SocketAddr>> {
+        let addresses = match (&config.url, &config.endpoint, self.archive.first()) {
+            (Some(_), _, None) => return Ok(Vec::new()),
             (Some(url), _, Some(address)) => {
                 bail!("--archive is {address}, but archive.url is {url:?}; set only one of them")
             }
             (None, Some(endpoint), _) => {
                 bail!("archive.endpoint is {endpoint:?}, but archive.url is not set")
             }
-            (None, None, Some(address)) => address,
-            (None, None, None) if is_loopback(self.listen) => DEFAULT_ARCHIVE_ADDRESS.parse()?,
+            (None, None, Some(_)) => self.archive.clone(),
+            (None, None, None) if is_loopback(self.listen) => {
+                vec![DEFAULT_ARCHIVE_ADDRESS.parse()?]
+            }
             (None, None, None) => bail!(
                 "--listen is {}, so pass --archive or set archive.url: all nodes must share one \
                  archive",
@@ -127,7 +131,7 @@ impl NodeArguments {
             ),
         };
         config.url = Some(format!("s3://{DEFAULT_BUCKET}"));
-        Ok(Some(address))
+        Ok(addresses)
     }
 }
 

@@ -209,3 +209,30 @@ async fn wave_uploads_the_cohort_under_verified_turns() {
     assert!(report["final_bytes"]["warm_bytes"].as_u64().unwrap() >= wave_bytes, "{report}");
     assert!(report["quiet"]["recall"]["p99_ms"].as_f64().unwrap() > 0.0, "{report}");
 }
+
+#[tokio::test]
+async fn scale_merges_the_results_of_two_generators() {
+    let (cluster, endpoints, _) = start_cluster().await;
+    let start_time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs().to_string();
+    let run_slice = async |slice: &str, name: &str| {
+        let target =
+            ["scale", "--endpoints", &endpoints, "--slice", slice, "--start-at", &start_time];
+        let load = ["--groups", "20", "--rate", "40", "--duration", "12s", "--window", "4s"];
+        let wave = ["--wave-size", "2MB", "--wave-after", "4s"];
+        let (report, error) = run_command(&[&target, &load, &wave]).await;
+        assert_eq!(error, None);
+        let path = cluster.data_directory().join(name);
+        fs::write(&path, report.to_string()).unwrap();
+        (
+            path.to_str().unwrap().to_owned(),
+            report["stages"][0]["turns_per_second"].as_f64().unwrap(),
+        )
+    };
+    let (first, second) = tokio::join!(run_slice("0/2", "0.json"), run_slice("1/2", "1.json"));
+    let (merged, error) = run_command(&[&["scale-merge", &first.0, &second.0]]).await;
+    assert_eq!((error, &merged["results"]["verified_slices"]), (None, &json!([0, 1])));
+    let rate = merged["stages"][0]["turns_per_second"].as_f64().unwrap();
+    assert!((rate - first.1 - second.1).abs() < 1e-6, "{rate} from {first:?} and {second:?}");
+    let (_, error) = run_command(&[&["scale-merge", &first.0]]).await;
+    assert_eq!(error.as_deref(), Some("the files hold 1 of 2 slices"));
+}

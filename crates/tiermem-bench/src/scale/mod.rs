@@ -2,7 +2,8 @@
 //!
 //! The generators do not communicate. Each owns a slice of the groups, so it can verify every
 //! answer alone, and all follow one schedule from a common start time. `scale-merge` adds up their
-//! results. The files of the wave are imported with an age that makes them due together.
+//! results. The files of the wave are imported just short of the upload delay, and slice 0 advances the
+//! aging clock past it.
 
 mod popularity;
 mod report;
@@ -22,6 +23,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::Exp;
 use rustix::time::{ClockId, clock_gettime};
 use tiermem_client::Client;
+use tiermem_proto::api::SetTimeScaleRequest;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -36,6 +38,8 @@ use results::{Plan, Results, Sample, Sampler, Window};
 
 /// Bounds the memory of an overloaded generator. Further turns count as unsent.
 const MAX_IN_FLIGHT_COUNT: u32 = 8192;
+/// The wall-clock time that the step of the aging clock takes.
+const CLOCK_STEP_DURATION: Duration = Duration::from_secs(3);
 const FILES_PER_GROUP: usize = 6;
 const FILE_CONCURRENCY: usize = 32;
 
@@ -93,6 +97,13 @@ pub struct MergeArguments {
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
+}
+
+impl ScaleArguments {
+    /// It exceeds the 64th of the upload delay to which the servers round due times down.
+    fn get_clock_step(&self) -> Duration {
+        self.upload_delay / 60
+    }
 }
 
 fn parse_window(text: &str) -> Result<Duration> {
@@ -187,11 +198,14 @@ async fn run_generator(
     });
     tokio::time::sleep_until(start_time.into()).await;
     let cpu_start = read_cpu_time();
-    let (turns, samples) = tokio::join!(
+    let admin = Some(client).filter(|_| arguments.slice.index == 0);
+    let (turns, wave, samples) = tokio::join!(
         timeline.clone().generate_turns(workload.clone(), stages, rng),
-        timeline.sample_status(Some(client).filter(|_| arguments.slice.index == 0))
+        start_wave(arguments, admin, start_time),
+        timeline.sample_status(admin)
     );
     turns?;
+    wave.context("cannot advance the aging clock; check `time_scale` in the status")?;
     let generator_cpu_s = (read_cpu_time() - cpu_start).as_secs_f64();
 
     eprintln!("reading everything that was acknowledged");
@@ -219,7 +233,7 @@ async fn run_generator(
     })
 }
 
-/// Stores the files of this slice so that they reach the upload delay at `wave_time`.
+/// Stores the files of this slice so that they are one clock step short of due at `wave_time`.
 async fn import_cohort(
     arguments: &ScaleArguments,
     client: &Client,
@@ -232,13 +246,29 @@ async fn import_cohort(
     let imports = sizes.chunks(FILES_PER_GROUP).map(|sizes| {
         let remaining = wave_time.duration_since(SystemTime::now()).unwrap_or_default();
         let namespace = format!("bench-{run_id:016x}-files-{}", cohort.len());
-        let idle_time = arguments.upload_delay.saturating_sub(remaining);
+        let idle_time =
+            arguments.upload_delay.saturating_sub(arguments.get_clock_step() + remaining);
         let group = FileGroup::new(client, seed, namespace, sizes.to_vec(), idle_time);
         cohort.push(group.clone());
         async move { import_groups(&[group]).await }
     });
     run_concurrently(FILE_CONCURRENCY, imports).await?;
     Ok(cohort)
+}
+
+/// Advances the aging clock by one step at `--wave-after`, if this generator is the `admin`.
+async fn start_wave(
+    arguments: &ScaleArguments,
+    admin: Option<&Client>,
+    start_time: Instant,
+) -> Result<()> {
+    let Some(client) = admin.filter(|_| arguments.wave_size.as_u64() > 0) else { return Ok(()) };
+    tokio::time::sleep_until((start_time + arguments.wave_after).into()).await;
+    let time_scale = arguments.get_clock_step().div_duration_f64(CLOCK_STEP_DURATION);
+    client.set_time_scale(SetTimeScaleRequest { time_scale }).await?;
+    tokio::time::sleep(CLOCK_STEP_DURATION).await;
+    client.set_time_scale(SetTimeScaleRequest { time_scale: 1.0 }).await?;
+    Ok(())
 }
 
 async fn verify_data(

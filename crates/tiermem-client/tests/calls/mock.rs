@@ -187,6 +187,7 @@ impl Memory for MockNode {
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
         let nodes = nodes.collect();
         Ok(Response::new(Routing {
+            is_partial: false,
             map_version: 1,
             cluster_time_us: CLUSTER_TIME_US,
             nodes,

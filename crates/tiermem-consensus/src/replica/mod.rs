@@ -1,5 +1,6 @@
 //! The replica: its inputs from the driver, and its queries.
 
+mod idle;
 mod output;
 mod receive;
 
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use idle::IDLE_TICK_DIVISOR;
 pub use output::{CommittedCommand, LogUpdate, Output};
 use protobuf::Message as _;
 use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot};
@@ -83,6 +85,7 @@ pub struct Replica {
     tick_count: u64,
     election_timeout: usize,
     next_transfer_tick: u64,
+    idleness: idle::Idleness,
     reads: ReadRounds,
     pending_updates: VecDeque<PendingUpdate>,
     must_clear_stored_entries: bool,
@@ -130,6 +133,7 @@ impl Replica {
             peers: BTreeMap::new(),
             tick_count: 0,
             next_transfer_tick: 0,
+            idleness: idle::Idleness::default(),
             reads: ReadRounds::default(),
             pending_updates: VecDeque::new(),
             must_clear_stored_entries,
@@ -242,6 +246,9 @@ impl Replica {
     /// Advances time by [`TICK_INTERVAL`]. A leader also moves the members toward
     /// `desired_voters`, whose first element is the preferred leader.
     pub fn tick(&mut self, desired_voters: &[NodeId]) {
+        if !self.admit_tick(desired_voters) {
+            return;
+        }
         self.tick_count += 1;
         if self.is_leader() {
             // A quorum of all remaining voters can be a minority, which raft-rs would depose.
@@ -293,6 +300,7 @@ impl Replica {
         if !self.is_leader() || entries.is_empty() {
             return None;
         }
+        self.wake_replica();
         let first_index = self.raw.raft.raft_log.last_index() + 1;
         let message = Message {
             msg_type: MessageType::MsgPropose,
@@ -307,6 +315,7 @@ impl Replica {
     /// The read may use the state machine once [`Replica::completed_read_round`] reaches the round
     /// within the same term.
     pub fn request_read(&mut self) -> Option<u64> {
+        self.wake_group();
         self.is_leader().then(|| {
             self.reads.requested = self.reads.started + 1;
             self.reads.requested
@@ -358,6 +367,7 @@ impl Replica {
         let role = (self.term(), self.raw.raft.state);
         if role != self.observed_role {
             self.observed_role = role;
+            self.wake_replica();
             self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
             self.peers.values_mut().for_each(Peer::reset_reports);
             self.reads.indexes.clear();

@@ -223,6 +223,7 @@ impl Replica {
             to_instance: self.peers.get(&to).map_or(0, |peer| peer.instance),
             standing: self.standing(),
             configuration_index: self.applied.membership.configuration_index,
+            is_idle: self.idleness.is_idle,
             body,
         };
         (to, envelope)

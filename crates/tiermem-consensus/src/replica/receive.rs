@@ -14,10 +14,17 @@ use crate::{Envelope, Standing, Tombstone};
 impl Replica {
     /// Handles a message of the replica on `from`.
     pub fn receive(&mut self, from: NodeId, envelope: Envelope) {
-        let Envelope { from_instance, to_instance, standing, configuration_index, body } = envelope;
-        if from == self.options.node || self.lost.contains_key(&from) {
-            return;
+        if from != self.options.node && !self.lost.contains_key(&from) {
+            let kind = if let Body::Raft(raft) = &envelope.body { Some(raft.kind) } else { None };
+            let is_idle = envelope.is_idle;
+            self.handle_envelope(from, envelope);
+            self.observe_idleness(from, kind, is_idle);
         }
+    }
+
+    fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
+        let Envelope { from_instance, to_instance, standing, configuration_index, body, .. } =
+            envelope;
         self.observe_peer(from, from_instance, standing);
         let own_configuration = Tombstone::from_membership(&self.applied.membership);
         let is_member = self.applied.membership.members.contains_key(&from);

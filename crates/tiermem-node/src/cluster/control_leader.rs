@@ -48,10 +48,11 @@ struct ControlLeader {
 pub(super) async fn run(node: Arc<Node>) {
     let mut state = None;
     loop {
-        tokio::time::sleep(ROUND_INTERVAL).await;
+        node.activity.sleep_until_tick(ROUND_INTERVAL).await;
         let senders = std::mem::take(&mut *node.failure_detector.senders.lock());
         let reports = std::mem::take(&mut *node.failure_detector.reports.lock());
-        let Ok(control) = node.get_led_shard(ShardId::CONTROL) else {
+        let control = node.get_shard(ShardId::CONTROL);
+        let Some(control) = control.filter(|shard| shard.get_leader() == Some(node.id)) else {
             state = None;
             continue;
         };

@@ -173,7 +173,7 @@ fn list_next_nodes(map: &ClusterMap, id: NodeId) -> BTreeSet<NodeId> {
 /// silent, so that a node with an empty directory learns of a member.
 async fn run_rotating_heartbeats(node: Arc<Node>) {
     for round in 0.. {
-        tokio::time::sleep(ROTATION_INTERVAL).await;
+        node.activity.sleep_until_tick(ROTATION_INTERVAL).await;
         let mut targets = list_next_nodes(&node.get_map(), node.id);
         for shard in node.list_shards().iter().filter(|s| s.get_leader() == Some(node.id)) {
             let membership = shard.get_membership();

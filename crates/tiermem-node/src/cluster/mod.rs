@@ -1,5 +1,6 @@
 //! Membership of this node in its cluster.
 
+mod activity;
 mod admin;
 mod admission;
 mod control_leader;
@@ -7,6 +8,7 @@ mod heartbeat;
 mod shutdown;
 mod view;
 
+pub(crate) use activity::Activity;
 pub(crate) use admin::{declare_lost, drain, set_time_scale, submit, submit_and_broadcast};
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use heartbeat::{answer_heartbeat, start};

@@ -260,6 +260,9 @@ impl Engine {
         if let Err(error) = &is_complete {
             tracing::debug!(shard = %self.shard.id, pass_name, %error, "a migration pass failed");
         }
-        tokio::time::sleep(if is_complete == Ok(true) { TICK } else { RETRY_DELAY }).await;
+        match is_complete {
+            Ok(true) => self.node.activity.sleep_until_tick(TICK).await,
+            _ => tokio::time::sleep(RETRY_DELAY).await,
+        }
     }
 }

@@ -93,6 +93,9 @@ impl HostedReplica {
         if node.is_stopping.load(Ordering::Relaxed) {
             self.replica.resign(desired_voters);
         }
+        if self.shard.id == ShardId::CONTROL || node.activity.has_demand() {
+            self.replica.wake_group();
+        }
         self.replica.tick(desired_voters);
         let oldest_tick = self.tick_count.saturating_sub(MAX_WAIT_TICKS);
         while self.proposals.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}

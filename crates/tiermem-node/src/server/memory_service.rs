@@ -271,7 +271,8 @@ impl Memory for Gateway {
 
     async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
         let (service, principal) = self.authorize(&request, Metering::Exempt)?;
-        Ok(Response::new(principal.redact_routing(service.get_routing()?)))
+        let routing = service.get_routing_since(request.get_ref().known_map_version)?;
+        Ok(Response::new(principal.redact_routing(routing)))
     }
 }
 

@@ -33,8 +33,8 @@ pub struct ServerOptions {
     pub advertise_peer_address: Option<String>,
     /// The gRPC endpoints through which a node without state finds its cluster.
     pub seed_endpoints: Vec<String>,
-    /// The address of the bundled archive service, which must have the same `credentials`.
-    pub archive_address: Option<SocketAddr>,
+    /// The addresses of the bundled archive services, which must have the same `credentials`.
+    pub archive_addresses: Vec<SocketAddr>,
     /// The configuration. `archive.url` must be set.
     pub config: Config,
     /// They turn on TLS and token checks. A `listen_address` beyond loopback requires them.
@@ -88,7 +88,7 @@ impl ServerOptions {
         let url = archive.url.as_deref();
         let url =
             url.ok_or_else(|| ServerError::InvalidOptions("archive.url is not set".into()))?;
-        let store = match (self.archive_address, &self.credentials) {
+        let connect = |address: Option<&SocketAddr>| match (address.copied(), &self.credentials) {
             (Some(address), Some(credentials)) => {
                 let (key_id, secret) = credentials.derive_archive_keys();
                 let service = PrivateService {
@@ -102,6 +102,13 @@ impl ServerOptions {
             }
             (Some(address), None) => pack::connect(url, Some(&format!("http://{address}"))),
             (None, _) => pack::connect(url, archive.endpoint.as_deref()),
+        };
+        let store = match &self.archive_addresses[..] {
+            [] => connect(None),
+            addresses => {
+                let stores = addresses.iter().map(Some).map(connect);
+                stores.collect::<Result<_, _>>().map(pack::stripe_stores)
+            }
         };
         store.map_err(|error| ServerError::InvalidOptions(error.to_string()))
     }

@@ -34,7 +34,7 @@ impl TestNode {
             advertise_host: None,
             advertise_peer_address: None,
             seed_endpoints: Vec::new(),
-            archive_address: Some(archive_address),
+            archive_addresses: vec![archive_address],
             config: Default::default(),
             credentials: None,
         };

@@ -11,6 +11,7 @@ mod latency;
 mod pacing;
 mod retry;
 mod single_flight;
+mod striped;
 #[cfg(test)]
 mod tests;
 
@@ -36,6 +37,7 @@ use self::single_flight::SingleFlight;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
 use crate::scheduler::{Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Result, StorageError};
+pub use striped::stripe_stores;
 
 pub(crate) const GET_LIMITS: RangeLimits = RangeLimits {
     // At 100 MB/s the gap takes 10 ms, a tenth of a GET's latency.

@@ -17,6 +17,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tiermem_archive::Faults;
+use tiermem_client::api::DrainRequest;
 use tiermem_client::{Client, ErrorKind};
 
 use super::budget::Budget;
@@ -30,6 +31,8 @@ const FILLER_BYTES: usize = 1 << 20;
 const FILL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The timeout of the calls that must succeed because the cluster is healthy.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Joins and drains stop at this many processes.
+const MAX_NODE_COUNT: usize = 10;
 const HEAL_PROBABILITY: f64 = 0.45;
 const RECOVER_PROBABILITY: f64 = 0.1;
 
@@ -58,6 +61,14 @@ pub enum Fault {
     RollbackWithinBoot,
     /// A node is erased for good, and a new one joins.
     Destroy,
+    /// A node joins, and the balancer moves replicas to it.
+    Join,
+    /// A node joins, and another one is drained. It keeps running.
+    Drain,
+    /// SIGTERM to one node, which then restarts.
+    PlannedRestart,
+    /// SIGKILL to the control leader and up to two other control replicas.
+    KillControl,
     /// A bit flips in a segment.
     SegmentBitFlip,
     /// A segment loses its end.
@@ -222,6 +233,22 @@ impl Nemesis {
                 // Unlike the clients of the traffic, it makes too few calls to learn of new nodes.
                 self.client = self.testbed.cluster.create_client().with_timeout(CALL_TIMEOUT);
             }
+            Fault::Join | Fault::Drain if nodes.len() >= MAX_NODE_COUNT => return Ok(false),
+            Fault::Join => self.testbed.add_node().await?,
+            Fault::Drain => {
+                // The new node must have joined, or a destroyed one could leave fewer than five.
+                self.recover().await?;
+                self.testbed.add_node().await?;
+                self.recover().await?;
+                let request = DrainRequest { name: name_node(nodes[0]) };
+                return Ok(self.client.drain(request).await.is_ok());
+            }
+            Fault::PlannedRestart => {
+                ensure_running(cluster.node_mut(nodes[0])).await?;
+                cluster.node_mut(nodes[0]).terminate().await;
+                cluster.node_mut(nodes[0]).restart().await?;
+            }
+            Fault::KillControl => return self.kill_control_replicas(&nodes).await,
             Fault::SegmentBitFlip => return self.damage_file(&nodes, "segments", false).await,
             Fault::SegmentTruncation => return self.damage_file(&nodes, "segments", true).await,
             Fault::LogBitFlip => return self.damage_file(&nodes, "log", false).await,
@@ -252,6 +279,20 @@ impl Nemesis {
             Fault::KillArchive => self.testbed.get_archive().kill(),
         }
         Ok(true)
+    }
+
+    async fn kill_control_replicas(&mut self, nodes: &[usize]) -> Result<bool> {
+        let Ok(status) = self.testbed.cluster.get_status().await else { return Ok(false) };
+        let find_member = |index: &usize| {
+            let node = status.nodes.iter().find(|node| node.name == name_node(*index))?;
+            let replica = node.replicas.iter().find(|replica| replica.shard_id == 0)?;
+            Some((replica.leader_id != node.node_id, *index))
+        };
+        let mut members: Vec<_> = nodes.iter().filter_map(find_member).collect();
+        members.sort_by_key(|(is_follower, _)| *is_follower);
+        members.truncate(self.random.random_range(1..=3));
+        members.iter().for_each(|(_, index)| self.testbed.cluster.node_mut(*index).kill());
+        Ok(!members.is_empty())
     }
 
     /// Returns one of `candidates` that may lose data. It waits for health if the budget is spent.

@@ -68,6 +68,11 @@ impl Testbed {
     pub async fn replace_node(&mut self, index: usize) -> Result<()> {
         self.cluster.node_mut(index).erase()?;
         self.destroyed.insert(index);
+        self.add_node().await
+    }
+
+    /// Starts a new node, which joins the cluster.
+    pub async fn add_node(&mut self) -> Result<()> {
         let proxy = self.network.add_proxy(name_node(self.cluster.nodes().len())).await?;
         let new_index = self.cluster.add_node(create_node_options(&proxy)).await?;
         proxy.target.get_or_init(|| self.cluster.node(new_index).peer_address());

@@ -31,6 +31,12 @@ enum Fault {
     RollbackIntoMinority,
     Destroy,
     Drain,
+    /// A node joins, and the balancer moves replicas to it.
+    Join,
+    /// A node passes its leaderships on and restarts.
+    PlannedRestart,
+    /// The control leader and up to two other control replicas lose power.
+    ControlPowerLoss,
     BitFlip,
     FailedFsync,
     FullDisk,
@@ -41,7 +47,7 @@ enum Fault {
     Recover,
 }
 
-const FAULTS: [Fault; 19] = {
+const FAULTS: [Fault; 22] = {
     use Fault::*;
     [
         PowerLoss,
@@ -57,6 +63,9 @@ const FAULTS: [Fault; 19] = {
         RollbackIntoMinority,
         Destroy,
         Drain,
+        Join,
+        PlannedRestart,
+        ControlPowerLoss,
         BitFlip,
         FailedFsync,
         FullDisk,
@@ -206,6 +215,26 @@ impl Nemesis {
                 }
                 // A destroyed machine must not leave the cluster short of five.
                 cluster.add_machine();
+            }
+            Fault::Join if can_add_machine => drop(cluster.add_machine()),
+            Fault::PlannedRestart => {
+                if let Some(service) = machine.get_service() {
+                    service.transfer_leaderships().await;
+                }
+                cluster.power_off(index);
+                cluster.power_on(index);
+            }
+            Fault::ControlPowerLoss => {
+                let mut members = machines;
+                members.retain(|index| {
+                    let service = cluster.get_machine(*index).get_service();
+                    let replicas = service.map(|service| service.get_node_status().replicas);
+                    replicas.is_some_and(|replicas| replicas.iter().any(|r| r.shard_id == 0))
+                });
+                let leader = cluster.find_leader(0);
+                members.sort_by_key(|index| Some(*index) != leader);
+                let count = self.random.random_range(1..=3);
+                members.into_iter().take(count).for_each(|index| cluster.power_off(index));
             }
             Fault::BitFlip => self.flip_bit(),
             Fault::FailedFsync => machine.get_storage().disk.fail_next_sync(),

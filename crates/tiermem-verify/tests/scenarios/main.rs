@@ -10,6 +10,7 @@ mod breakpoint;
 mod commits;
 mod crashes;
 mod devices;
+mod elasticity;
 mod fixture;
 mod known_faults;
 mod membership;

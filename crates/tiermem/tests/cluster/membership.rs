@@ -1,9 +1,12 @@
 //! Adding, draining and replacing nodes.
 
+use tiermem_client::api::{ClusterStatus, NodeStatus};
 use tiermem_launcher::NodeOptions;
 
 use crate::support::command::CommandLine;
-use crate::support::workload::{commit_turns, create_agents, run_under_load, verify_all};
+use crate::support::workload::{
+    commit_turns, create_agents, run_under_load, verify_all, wait_for_progress,
+};
 use crate::support::{TestCluster, assert_contains, wait_until};
 
 #[tokio::test]
@@ -58,4 +61,46 @@ async fn declare_lost_resumes_shards_that_wait_for_lost_nodes() {
     cluster.node_mut(3).kill();
     cluster.node_mut(4).kill();
     verify_all(&agents).await;
+}
+
+#[tokio::test]
+async fn joined_nodes_take_replicas_leaders_and_payloads_under_load() {
+    let mut cluster = TestCluster::start_uncached().await;
+    let agents = create_agents(&cluster.client, 48).await;
+    run_under_load(&agents[..3], async {
+        for _ in 0..2 {
+            cluster.add_node(NodeOptions::default()).await.unwrap();
+        }
+        let has_share = |node: &NodeStatus| {
+            let replicas = node.replicas.iter().filter(|replica| replica.active);
+            replicas.clone().count() >= 6
+                && replicas.clone().any(|replica| replica.leader_id == node.node_id)
+                && node.nvme_bytes > 0
+        };
+        let is_balanced = |status: &ClusterStatus| {
+            status.healthy && status.nodes.iter().filter(|node| has_share(node)).count() == 7
+        };
+        let get_status = async || cluster.get_status().await.unwrap();
+        wait_until("each node has its share", get_status, is_balanced).await;
+    })
+    .await;
+    cluster.node_mut(0).erase().unwrap();
+    cluster.node_mut(1).erase().unwrap();
+    verify_all(&agents).await;
+}
+
+/// Any client error fails the load.
+#[tokio::test]
+async fn rolling_restart_causes_no_client_error() {
+    let mut cluster = TestCluster::start().await;
+    let agents = create_agents(&cluster.client, 12).await;
+    run_under_load(&agents[..6], async {
+        for index in 0..cluster.nodes().len() {
+            cluster.node_mut(index).terminate().await;
+            wait_for_progress(&agents[..6]).await;
+            cluster.node_mut(index).restart().await.unwrap();
+            cluster.wait_until_healthy().await.unwrap();
+        }
+    })
+    .await;
 }

@@ -2,21 +2,22 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec;
 use tiermem_security::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::MissedTickBehavior;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
+
+use super::liveness::{Liveness, Role, sleep_until_tick};
 
 /// Exceeds the largest Raft entry, which holds the names and metadata of one commit.
 pub(super) const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -24,9 +25,6 @@ pub(super) const MAX_FRAME_BYTES: usize = 256 << 20;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAGIC: [u8; 8] = *b"tiermem\n";
 const BUFFER_BYTES: usize = 256 << 10;
-const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// Silence is counted in timer ticks, so a pause of this process does not close its connections.
-const MAX_SILENT_TICKS: u32 = 6;
 
 /// Sends the magic, `version` and `local_name`, and returns the name of the peer. The layout of
 /// the handshake is the same in all versions.
@@ -111,6 +109,7 @@ fn split_stream(stream: &mut Stream) -> (impl AsyncRead + Unpin, impl AsyncWrite
 /// `first_item` and the items of `queue`, and passes each received frame to `handle_frame`.
 pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     mut stream: Stream,
+    role: Role<'_>,
     first_item: Option<Item>,
     queue: &mut mpsc::UnboundedReceiver<Item>,
     mut prepare_frame: impl FnMut(Item) -> Option<Bytes>,
@@ -118,10 +117,9 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
 ) -> io::Error {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let (reader, writer) = split_stream(&mut stream);
-    let (silent_ticks, ping_due) = (AtomicU32::new(0), Notify::new());
+    let (liveness, ping_due) = (Mutex::new(Liveness::default()), Notify::new());
 
-    // Any byte counts as activity, so a large frame on a slow link is not taken for silence.
-    let reader = InspectReader::new(reader, |_| silent_ticks.store(0, Ordering::Relaxed));
+    let reader = InspectReader::new(reader, |_| liveness.lock().record_receipt(role));
     let mut reader = FramedRead::with_capacity(reader, codec.clone(), BUFFER_BYTES);
     let read_frames = async {
         loop {
@@ -131,6 +129,8 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
                 handle_frame(codec::decode(&bytes).map_err(|error| {
                     make_protocol_error(format!("cannot decode a frame: {error}"))
                 })?);
+            } else if matches!(role, Role::Callee) {
+                ping_due.notify_one();
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -143,6 +143,7 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
         loop {
             while let Some(item) = next_item {
                 if let Some(frame) = prepare_frame(item) {
+                    liveness.lock().record_send(role);
                     writer.feed(frame).await?;
                 }
                 next_item = queue.try_recv().ok();
@@ -159,15 +160,12 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     };
 
     let detect_silence = async {
-        let mut ticks = tokio::time::interval(PING_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        ticks.tick().await;
-        while silent_ticks.fetch_add(1, Ordering::Relaxed) < MAX_SILENT_TICKS {
-            ticks.tick().await;
-            ping_due.notify_one();
+        loop {
+            sleep_until_tick().await;
+            if liveness.lock().advance_tick(role)? {
+                ping_due.notify_one();
+            }
         }
-        let message = format!("no data for {:?}", PING_INTERVAL * MAX_SILENT_TICKS);
-        Err(io::Error::new(io::ErrorKind::TimedOut, message))
     };
 
     let Err(error): io::Result<Infallible> = tokio::select! {

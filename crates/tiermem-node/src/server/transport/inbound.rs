@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use super::connection::{
     CallerFrame, HANDSHAKE_TIMEOUT, ResponseFrame, encode_frame, exchange_handshake, run_connection,
 };
+use super::liveness::Role;
 use super::{Handler, Protocol};
 
 /// The calls of one connection that are running or whose response is queued. More are refused.
@@ -91,8 +92,15 @@ async fn serve_connection<P: Protocol>(
             });
         }
     };
-    let error =
-        run_connection(stream, None, &mut queue, |(frame, _)| Some(frame), handle_frame).await;
+    let error = run_connection(
+        stream,
+        Role::Callee,
+        None,
+        &mut queue,
+        |(frame, _)| Some(frame),
+        handle_frame,
+    )
+    .await;
     io::Error::new(error.kind(), format!("node {peer_name}: {error}"))
 }
 

@@ -3,10 +3,11 @@
 //! - Each [`Lane`] to a peer has its own connection, so bulk data never delays a heartbeat.
 //! - A message or request is delivered at most once. One connection delivers them in order.
 //! - Queues are bounded in bytes: a message that does not fit is dropped, and a call waits.
-//! - Both ends ping every 250 ms, and close a connection that has been silent for 1.5 s.
+//! - A connection that is in use is closed after 1.5 s of silence, and an idle one after 12 s.
 
 mod connection;
 mod inbound;
+mod liveness;
 mod outbound;
 #[cfg(test)]
 mod tests;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::connection::{
     CallerFrame, HANDSHAKE_TIMEOUT, ResponseFrame, encode_frame, exchange_handshake, run_connection,
 };
+use super::liveness::Role;
 use super::{Lane, Protocol, TransportError};
 
 /// The unsent bytes of one connection. A larger frame is queued alone.
@@ -202,10 +203,11 @@ async fn run_calls<P: Protocol>(
             }
         }
     };
+    let role = Role::Caller(&|| !pending.lock().is_empty());
     let error = tokio::select! {
         biased;
         error = wait_until_idle => error,
-        error = run_connection(stream, Some(first), queue, prepare_frame, handle_frame) => error,
+        error = run_connection(stream, role, Some(first), queue, prepare_frame, handle_frame) => error,
     };
     for (_, reply) in pending.into_inner() {
         let _ = reply.send(Err(error.to_string()));

@@ -1,0 +1,110 @@
+//! Decides when a connection sends a ping, and when its other end counts as dead.
+//!
+//! The caller pings while it waits for something, and rarely otherwise, so an idle connection costs
+//! almost nothing. The callee answers each ping. It also pings while it keeps receiving, because the
+//! ping of the caller may be queued behind data. Silence is counted in ticks, so a pause of this
+//! process does not close its connections.
+
+use std::io;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_UNANSWERED_TICKS: u32 = 6;
+/// The silence after which a caller that waits for nothing pings.
+const IDLE_PING_TICKS: u32 = 40;
+const MAX_CALLEE_SILENT_TICKS: u32 = 2 * IDLE_PING_TICKS;
+
+/// The end of a connection.
+#[derive(Clone, Copy)]
+pub(super) enum Role<'a> {
+    /// It has connected. The function tells whether a call is pending.
+    Caller(&'a (dyn Fn() -> bool + Sync)),
+    /// It has accepted.
+    Callee,
+}
+
+/// The traffic of one connection.
+#[derive(Default)]
+pub(super) struct Liveness {
+    silent_ticks: u32,
+    unanswered_ticks: u32,
+    /// Whether the caller has sent, or the callee has received, in this tick and the previous one.
+    traffic: [bool; 2],
+}
+
+/// Sleeps until the next tick. All connections share it, so that they wake the process once.
+pub(super) async fn sleep_until_tick() {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let phase_ns = ORIGIN.elapsed().as_nanos() % TICK_INTERVAL.as_nanos();
+    sleep(TICK_INTERVAL - Duration::from_nanos(phase_ns as u64)).await;
+}
+
+impl Liveness {
+    /// Any byte counts, so a large frame on a slow link is not taken for silence.
+    pub fn record_receipt(&mut self, role: Role<'_>) {
+        (self.silent_ticks, self.unanswered_ticks) = (0, 0);
+        self.traffic[0] |= matches!(role, Role::Callee);
+    }
+
+    /// A frame other than a ping is being sent.
+    pub fn record_send(&mut self, role: Role<'_>) {
+        self.traffic[0] |= matches!(role, Role::Caller(_));
+    }
+
+    /// Returns whether to ping, or the error that closes the connection.
+    pub fn advance_tick(&mut self, role: Role<'_>) -> io::Result<bool> {
+        let is_busy = self.traffic == [true; 2];
+        self.traffic = [false, self.traffic[0]];
+        self.silent_ticks += 1;
+        let (must_ping, is_dead) = match role {
+            Role::Callee => (is_busy, self.silent_ticks > MAX_CALLEE_SILENT_TICKS),
+            Role::Caller(has_pending_call) => {
+                let is_waiting = self.unanswered_ticks > 0
+                    || is_busy
+                    || self.silent_ticks >= IDLE_PING_TICKS
+                    || has_pending_call();
+                self.unanswered_ticks += u32::from(is_waiting);
+                (self.unanswered_ticks > 1, self.unanswered_ticks > MAX_UNANSWERED_TICKS)
+            }
+        };
+        if is_dead {
+            let message = format!("no data for {:?}", TICK_INTERVAL * (self.silent_ticks - 1));
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
+        Ok(must_ping)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the ticks of the first ping and of the closure, if the other end sends nothing.
+    fn run_until_closed(role: Role<'_>, ticks_per_send: u32) -> (Option<u32>, u32) {
+        let (mut liveness, mut first_ping) = (Liveness::default(), None);
+        for tick in 1.. {
+            if tick % ticks_per_send == 0 {
+                liveness.record_send(role);
+            }
+            let Ok(must_ping) = liveness.advance_tick(role) else { return (first_ping, tick) };
+            first_ping = first_ping.or(must_ping.then_some(tick));
+        }
+        unreachable!("the range is unbounded")
+    }
+
+    #[test]
+    fn silence_is_noticed_quickly_only_while_it_matters() {
+        let cases = [
+            ("pending call", Role::Caller(&|| true), 100, (Some(2), 7)),
+            ("stream of messages", Role::Caller(&|| false), 1, (Some(3), 8)),
+            ("one message a second", Role::Caller(&|| false), 4, (Some(41), 46)),
+            ("callee", Role::Callee, 1, (None, 81)),
+        ];
+        for (case_name, role, ticks_per_send, expected) in cases {
+            assert_eq!(run_until_closed(role, ticks_per_send), expected, "case: {case_name}");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Balancing after joins and drains, and the failover of idle shards.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tiermem_proto::{Tier, api};
+use tiermem_verify::simulation::ClusterOptions;
+
+use crate::fixture::{
+    GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+};
+
+const SHARD_COUNT: u32 = 12;
+
+fn run_on_many_shards(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
+    let options = ClusterOptions { shard_count: SHARD_COUNT, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        for group in 0..GROUP_COUNT {
+            for _ in 0..4 {
+                scenario.commit(group, scenario.build_append()).await?;
+            }
+        }
+        script(scenario).await
+    })
+}
+
+/// The payload bytes on `machine`.
+fn count_held_bytes(scenario: &Scenario, machine: usize) -> u64 {
+    let is_held = |copy: &&tiermem_proto::Location| {
+        let holder = copy.holder().and_then(|node| scenario.cluster.find_machine(node));
+        holder.is_some_and(|holder| holder.index == machine)
+    };
+    let payloads = scenario.cluster.list_live_payloads().into_iter();
+    payloads
+        .map(|(_, p)| p.locations.iter().filter(is_held).count() as u64 * u64::from(p.size))
+        .sum()
+}
+
+/// The relocated bytes, and the bytes from and to the archive.
+fn count_moved_bytes(scenario: &Scenario) -> (u64, u64) {
+    let count_node = |node: api::NodeStatus| {
+        let migrations = node.migrations.unwrap_or_default();
+        let flows = migrations.flows.iter();
+        let archive_flows = flows.filter(|f| [f.source(), f.target()].contains(&Tier::Archive));
+        (migrations.relocated_bytes, archive_flows.map(|flow| flow.bytes).sum::<u64>())
+    };
+    let counts = scenario.cluster.collect_statuses().into_iter().map(count_node);
+    counts.fold((0, 0), |total, count| (total.0 + count.0, total.1 + count.1))
+}
+
+/// Waits until no move is open, and `machine` has the mean number of replicas and leads a shard.
+async fn wait_for_balance(scenario: &Scenario, machine: usize) -> Result<()> {
+    let is_balanced = async || {
+        let Ok(map) = scenario.get_service(machine).and_then(|service| Ok(service.get_map()?))
+        else {
+            return false;
+        };
+        let node = map.find_node(&scenario.cluster.get_machine(machine).name());
+        let is_member = |replicas: &[_]| node.is_some_and(|node| replicas.contains(&node));
+        let shards = || map.data_shards().map(|(_, shard)| shard);
+        shards().all(|shard| shard.moves.is_empty())
+            && shards().filter(|shard| is_member(&shard.replicas)).count()
+                >= shards().count() * 5 / map.list_up_nodes().count()
+            && shards().any(|shard| is_member(&shard.replicas[..1]))
+    };
+    wait_until("the new node has its share", 120, is_balanced).await
+}
+
+#[test]
+fn join_and_drain_move_only_the_necessary_bytes() -> Result<()> {
+    run_on_many_shards(async |scenario| {
+        for group in 0..GROUP_COUNT / 2 {
+            scenario.move_group(group, Tier::Archive).await?;
+            if group % 2 == 0 {
+                scenario.move_group(group, Tier::Nvme).await?;
+            }
+        }
+        let total_bytes: u64 = (0..5).map(|machine| count_held_bytes(scenario, machine)).sum();
+        let (packs, (_, archive_bytes)) =
+            (scenario.list_stored_packs(), count_moved_bytes(scenario));
+        let joined = scenario.cluster.add_machine().index;
+        wait_for_balance(scenario, joined).await?;
+        let (joined_bytes, (moved_bytes, _)) =
+            (count_held_bytes(scenario, joined), count_moved_bytes(scenario));
+        println!("join: moved {moved_bytes} of {total_bytes} bytes; the node has {joined_bytes}");
+        ensure!(moved_bytes == joined_bytes, "moved {moved_bytes}, arrived {joined_bytes}");
+        ensure!((total_bytes / 10..=total_bytes / 5).contains(&moved_bytes), "moved {moved_bytes}");
+
+        let (drained_bytes, service) = (count_held_bytes(scenario, 0), scenario.get_service(0)?);
+        service.drain(&scenario.cluster.get_machine(0).name()).await?;
+        let is_drained = async || service.get_node_status().state == "drained";
+        wait_until("the node is drained", 120, is_drained).await?;
+        let (expected, actual) =
+            ((moved_bytes + drained_bytes, archive_bytes), count_moved_bytes(scenario));
+        ensure!(actual == expected, "moved {actual:?} bytes, expected {expected:?}");
+        ensure!(scenario.list_stored_packs() == packs, "the packs have changed");
+        Ok(())
+    })
+}
+
+#[test]
+fn balancing_survives_the_loss_of_the_control_leader_and_of_a_target() -> Result<()> {
+    run_on_many_shards(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.spawn_load();
+        let [destroyed, joined] = [(); 2].map(|()| cluster.add_machine().index);
+        let has_replica = async || {
+            let service = scenario.get_service(destroyed);
+            service.is_ok_and(|service| !service.get_node_status().replicas.is_empty())
+        };
+        wait_until("a move has started", 60, has_replica).await?;
+        let control_leader = cluster.find_leader(0).context("no control leader")?;
+        cluster.destroy(destroyed);
+        cluster.power_off(control_leader);
+        sleep_seconds(2).await;
+        cluster.power_on(control_leader);
+        sleep_seconds(10).await;
+        wait_for_balance(scenario, joined).await
+    })
+}
+
+#[test]
+fn idle_shard_fails_over_within_a_second_of_the_first_request() -> Result<()> {
+    run_script(async |scenario| {
+        for _ in 0..5 {
+            scenario.write_turn(0).await?;
+            let leader = scenario.find_leader()?;
+            let follower = scenario.connect_directly(scenario.list_followers()?[0])?;
+            sleep_seconds(10).await;
+            scenario.cluster.power_off(leader);
+            // At the normal speed, the followers would have elected a leader in this time.
+            sleep_seconds(1).await;
+            let result = scenario.workload.read(&follower, 0, None, false).await;
+            let hint = result.err().and_then(|error| error.leader());
+            let hinted = hint.and_then(|node| scenario.cluster.find_machine(node));
+            ensure!(hinted.is_some_and(|m| m.index == leader), "the shard was not idle");
+            tokio::time::sleep(Duration::from_millis(900)).await;
+            scenario.find_leader()?;
+            scenario.wait_until_healthy().await?;
+            scenario.wait_for_preferred_leader().await?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn stopping_node_passes_its_leaderships_on() -> Result<()> {
+    run_on_many_shards(async |scenario| {
+        sleep_seconds(10).await;
+        scenario.get_service(0)?.transfer_leaderships().await;
+        scenario.cluster.power_off(0);
+        for shard in 0..=SHARD_COUNT {
+            scenario.cluster.find_leader(shard).with_context(|| format!("shard {shard}"))?;
+        }
+        Ok(())
+    })
+}
