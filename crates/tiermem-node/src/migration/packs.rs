@@ -128,7 +128,8 @@ impl Engine {
             return self.compact_packs(sparse, excess_bytes, state).await;
         }
         if is_settled {
-            state.settled_garbage_bytes = garbage_bytes;
+            // After a deletion, new garbage of the same size must not pass for the old.
+            state.settled_garbage_bytes = if released.is_empty() { garbage_bytes } else { 0 };
         }
         Ok(is_settled)
     }
