@@ -8,7 +8,7 @@ use crate::api::admin_client::AdminClient;
 use crate::api::{
     ClusterStatus, DeclareLostRequest, DeclareLostResponse, DrainRequest, DrainResponse,
     GetStatusRequest, InitRequest, InitResponse, NodeStatus, SetTimeScaleRequest,
-    SetTimeScaleResponse,
+    SetTimeScaleResponse, SplitShardRequest, SplitShardResponse,
 };
 use crate::channel::ChannelFactory;
 use crate::retry::{RetryState, Semantics};
@@ -93,6 +93,15 @@ impl Client {
         let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
         self.call_unary(Target::AnyNode, state, |attempt| async move {
             attempt.create_admin_stub().declare_lost(request.clone()).await
+        })
+        .await
+    }
+
+    /// Splits a shard in two. A retry by `shard_id` after a lost reply may split it again.
+    pub async fn split_shard(&self, request: SplitShardRequest) -> Result<SplitShardResponse> {
+        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
+        self.call_unary(Target::AnyNode, state, |attempt| async move {
+            attempt.create_admin_stub().split_shard(request.clone()).await
         })
         .await
     }

@@ -4,6 +4,7 @@ mod damping;
 mod file;
 mod scheduler;
 mod scrub;
+mod split;
 mod target;
 mod validation;
 
@@ -16,6 +17,7 @@ pub use damping::DampingConfig;
 pub use file::ConfigError;
 pub use scheduler::{SchedulerConfig, SchedulerMode};
 pub use scrub::ScrubConfig;
+pub use split::SplitConfig;
 pub use target::{KindTargets, PlacementTarget};
 
 /// The whole file.
@@ -40,6 +42,8 @@ pub struct Config {
     pub prices: Prices,
     /// Replication and failure handling.
     pub cluster: ClusterConfig,
+    /// The limits at which a shard splits.
+    pub split: SplitConfig,
 }
 
 /// `[dram]`

@@ -83,8 +83,18 @@ fn check_archive(archive: &ArchiveConfig) -> Check {
 impl Config {
     /// Checks the range of every value. `load` and `parse` call it.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        let Self { dram, nvme, archive, policy, damping: _, scheduler, scrub, prices, cluster } =
-            self;
+        let Self {
+            split,
+            dram,
+            nvme,
+            archive,
+            policy,
+            damping: _,
+            scheduler,
+            scrub,
+            prices,
+            cluster,
+        } = self;
         let second = Duration::from_secs(1);
         check_size("dram.capacity", dram.capacity, ByteSize(0))?;
         check_size("nvme.capacity", nvme.capacity, ByteSize::mib(1))?;
@@ -98,6 +108,12 @@ impl Config {
         check_duration("scrub.metadata_interval", scrub.metadata_interval, second)?;
         check_duration("scrub.pack_interval", scrub.pack_interval, second)?;
         check_size("scrub.archive_bytes_per_day", scrub.archive_bytes_per_day, ByteSize::mib(1))?;
+        check_size("split.size", split.size, ByteSize::kib(1))?;
+        if split.group_count < 2 {
+            return reject("split.group_count", split.group_count, "at least 2");
+        }
+        check_number("split.request_rate", split.request_rate)?;
+        check_duration("split.busy_duration", split.busy_duration, second)?;
         check_number("prices.dram", prices.dram)?;
         check_number("prices.nvme", prices.nvme)?;
         check_number("prices.archive", prices.archive)?;

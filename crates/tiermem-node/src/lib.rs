@@ -25,6 +25,7 @@ mod quota;
 mod raft_host;
 pub mod server;
 mod service;
+mod split;
 mod status;
 
 pub use data::{CommitUpload, DataStream};

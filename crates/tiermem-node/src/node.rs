@@ -1,6 +1,6 @@
 //! The state that all tasks of a cluster member share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -63,8 +63,7 @@ pub(crate) struct Node {
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
-    /// Every shard of which this boot has had a replica, or has stored a payload.
-    pub served_shards: Mutex<BTreeSet<ShardId>>,
+    pub served_ranges: crate::split::ServedRanges,
     peer_contacts: Mutex<BTreeMap<NodeId, (Instant, u64)>>,
     next_payload_sequence: AtomicU64,
     random: Mutex<StdRng>,
@@ -110,7 +109,7 @@ impl Node {
             activity: cluster::Activity::default(),
             inbox,
             shards: RwLock::default(),
-            served_shards: Mutex::default(),
+            served_ranges: Default::default(),
             peer_contacts: Mutex::default(),
             next_payload_sequence: AtomicU64::new(0),
             random: Mutex::new(StdRng::from_seed(seed)),
@@ -119,6 +118,7 @@ impl Node {
         cluster::start(&node);
         crate::quota::start(&node);
         holder::start(&node);
+        crate::split::start(&node);
         migration::start(&node);
         Ok(node)
     }
@@ -168,7 +168,12 @@ impl Node {
 
     /// As [`Node::get_led_shard`], for the shard that owns `group`.
     pub fn find_led_shard(&self, group: &GroupKey) -> Result<Arc<Shard>> {
-        self.get_led_shard(self.get_map().find_shard(group.as_bytes()))
+        self.find_key_leader(group.as_bytes()).inspect(|shard| shard.load.record_request(group))
+    }
+
+    /// As [`Node::get_led_shard`], for the shard that owns the encoded `key`.
+    pub fn find_key_leader(&self, key: &[u8]) -> Result<Arc<Shard>> {
+        self.get_led_shard(self.get_map().find_shard(key))
     }
 
     /// Passes on the result of an index read. An error stops the node, which then discards its
@@ -229,6 +234,16 @@ impl Node {
         shard: ShardId,
         request: MemberRequest,
     ) -> Result<T> {
+        self.call_leader_within(shard, request, CALL_TIMEOUT).await
+    }
+
+    /// As [`Node::call_leader`], with a `timeout` for each replica.
+    pub async fn call_leader_within<T: TryFrom<Response, Error: Into<Error>>>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: MemberRequest,
+        timeout: Duration,
+    ) -> Result<T> {
         let replicas = self.get_map().shards.get(&shard).map(|shard| shard.replicas.clone());
         let mut remaining = replicas.unwrap_or_default();
         let mut hint = self.get_shard(shard).and_then(|shard| shard.get_leader());
@@ -237,7 +252,7 @@ impl Node {
         while let Some(target) = hint.take().or(remaining.first().copied()) {
             remaining.retain(|node| *node != target);
             tried.push(target);
-            match self.call(target, request.clone(), CALL_TIMEOUT).await {
+            match self.call(target, request.clone(), timeout).await {
                 Err(error)
                     if matches!(error.kind(), ErrorKind::NotLeader | ErrorKind::Unavailable) =>
                 {

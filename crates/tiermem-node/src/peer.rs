@@ -70,6 +70,8 @@ pub(crate) enum MemberRequest {
     ExchangeUsage(crate::quota::UsageReport),
     /// For a shard leader. Yields `Outcome`.
     Propose(ShardId, Command),
+    /// For the leader of the shard that owns `key`. Yields `Owner`.
+    CallOwner { key: Bytes, call: crate::split::SplitCall },
     /// Asks a shard leader to move the payloads of `groups` out of `file`. Yields `Done`.
     Evacuate { shard: ShardId, file: FileId, groups: Vec<GroupKey> },
     /// Yields `Locations`.
@@ -95,6 +97,7 @@ pub(crate) enum Response {
     Usage(crate::quota::TenantBytes),
     Count(usize),
     Outcome(Outcome),
+    Owner(crate::split::SplitReply),
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),
     SnapshotChunk(SnapshotChunk),
@@ -153,6 +156,7 @@ define_conversions!(
     Usage(crate::quota::TenantBytes),
     Count(usize),
     Outcome(Outcome),
+    Owner(crate::split::SplitReply),
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),
     SnapshotChunk(SnapshotChunk)

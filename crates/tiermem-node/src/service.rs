@@ -210,6 +210,14 @@ impl NodeService {
         cluster::drain(self.get_node()?, name).await
     }
 
+    /// Serves `Admin.SplitShard`.
+    pub async fn split_shard(
+        &self,
+        request: &api::SplitShardRequest,
+    ) -> Result<api::SplitShardResponse> {
+        crate::split::split_shard(self.get_node()?, request).await
+    }
+
     /// Hands Raft messages to the replicas. It does not block.
     pub fn receive_raft(&self, batch: RaftBatch) {
         if let Some(node) = self.node.get()
@@ -284,6 +292,9 @@ impl Node {
                 }
                 MemberRequest::Propose(shard, command) => {
                     Response::Outcome(self.get_led_shard(shard)?.propose(&command).await?)
+                }
+                MemberRequest::CallOwner { key, call } => {
+                    Response::Owner(self.serve_split_call(&key, call).await?)
                 }
                 MemberRequest::Evacuate { shard, file, groups } => {
                     self.get_led_shard(shard)?.get_leadership()?.evacuate(file, groups);

@@ -9,6 +9,7 @@ mod data;
 mod demo;
 mod output;
 mod server;
+mod shard;
 mod signal;
 mod status;
 mod up;
@@ -50,6 +51,9 @@ enum Command {
     /// Manage tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
+    /// List and split shards
+    #[command(subcommand)]
+    Shard(shard::ShardCommand),
     /// Run the bundled archive service
     #[command(subcommand)]
     Archive(ArchiveCommand),
@@ -118,6 +122,7 @@ impl Command {
             Self::Archive(ArchiveCommand::Run(arguments)) => arguments.run().await,
             Self::Tenant(command) => command.run().await,
             Self::Token(command) => command.run().await,
+            Self::Shard(command) => command.run().await,
             Self::Status(arguments) => arguments.print_cluster().await,
             Self::Put(arguments) => arguments.run().await,
             Self::Get(arguments) => arguments.run().await,

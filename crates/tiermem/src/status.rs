@@ -83,6 +83,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
         ("cluster", status.cluster_id.clone()),
         ("health", if status.healthy { "healthy" } else { "not healthy" }.into()),
         ("nodes", format!("{reachable_count} of {} reachable", status.nodes.len())),
+        ("shards", format!("{} ({} splitting)", status.shard_count, status.pending_split_count)),
         ("groups", status.group_count.to_string()),
         ("payloads", format!("{fresh} fresh, {warm} warm, {cold} cold")),
         ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
@@ -147,7 +148,7 @@ fn describe_cluster(status: &ClusterStatus) -> Value {
         .map(|(name, tier)| (name, describe_fields!(tier; physical_bytes, monthly_cost)));
     describe_fields!(status;
         healthy, problems, cluster_id, group_count, fresh_bytes, warm_bytes, cold_bytes,
-        three_copy_monthly_cost, time_scale;
+        three_copy_monthly_cost, time_scale, shard_count, pending_split_count;
         "monthly_cost": sum_monthly_cost(status),
         "tiers": Value::from_iter(tiers),
         "migrations": describe_migrations(status.migrations.clone().unwrap_or_default()),

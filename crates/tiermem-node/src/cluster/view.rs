@@ -80,11 +80,21 @@ impl ClusterView {
     }
 
     /// Replaces the map if `map` is newer.
-    pub fn adopt_map(&self, map: ClusterMap) {
+    pub fn adopt_map(&self, mut map: ClusterMap) {
         let mut record = self.record.write();
         if map.cluster_id == self.cluster_id && map.version > record.map.version {
+            map.merge_shards(&record.map);
             record.map = Arc::new(map);
             record.add_lost_nodes([]);
+            self.index.write(vec![record.to_row()]);
+        }
+    }
+
+    /// Adds a shard that a committed split has created, which the control group may not know yet.
+    pub fn learn_shard(&self, id: tiermem_proto::ShardId, start_key: &Bytes) {
+        let mut record = self.record.write();
+        if !record.map.shards.contains_key(&id) {
+            Arc::make_mut(&mut record.map).insert_shard(id, start_key);
             self.index.write(vec![record.to_row()]);
         }
     }

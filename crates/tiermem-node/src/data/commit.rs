@@ -5,15 +5,12 @@ use std::time::Duration;
 
 use tiermem_proto::api::{commit_request::Imported, condition::Expected};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
-use tiermem_proto::{
-    AgingTime, Error, ErrorKind, GroupKey, KeyRange, Kind, Result, SegmentId, api, limits,
-};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Kind, Result, SegmentId, api, limits};
 use tiermem_shard::{
     Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
     RequestKey, WriteOutcome, query,
 };
 use tiermem_storage::Payload;
-use tiermem_storage::index::compute_prefix_end;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
@@ -79,12 +76,16 @@ pub(super) fn resolve_failure(
 }
 
 pub(super) async fn propose_write(
-    node: &Node,
+    node: &Arc<Node>,
     shard: &Shard,
     request: api::RequestId,
     command: &Command,
 ) -> Result<WriteOutcome> {
-    match shard.propose(command).await.map_err(|error| error.with_request_id(request))? {
+    match node
+        .propose_following_split(shard, command)
+        .await
+        .map_err(|error| error.with_request_id(request))?
+    {
         Outcome::Write(WriteOutcome::Refused(mut error)) => {
             if error.kind() == ErrorKind::RequestExpired {
                 error.detail.cluster_time_us =
@@ -236,7 +237,7 @@ pub(crate) async fn delete_namespace(
 ) -> Result<api::DeleteNamespaceResponse> {
     limits::validate_name("namespace", &request.namespace)?;
     let prefix = GroupKey::encode_prefix(tenant, &request.namespace, "");
-    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
+    let shard = node.find_key_leader(&prefix)?;
     let id = resolve_request_id(node, request.request_id);
     let command = Command::DeleteNamespace {
         request: convert_request_id(id, &prefix),
@@ -244,8 +245,9 @@ pub(crate) async fn delete_namespace(
         namespace: request.namespace.clone(),
     };
     if let WriteOutcome::Applied { .. } = propose_write(node, &shard, id, &command).await? {
-        let end = compute_prefix_end(&prefix).into();
-        node.dram.evict_range(&KeyRange { start: prefix.into(), end });
+        node.evict_namespace(&prefix);
     }
+    let result = node.write_to_later_shards(&shard, &prefix, &command).await;
+    result.map_err(|error| error.with_request_id(id))?;
     Ok(api::DeleteNamespaceResponse {})
 }

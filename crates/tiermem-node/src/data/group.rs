@@ -27,7 +27,7 @@ pub(crate) async fn stat(
 ) -> Result<api::StatResponse> {
     let group = resolve_group(tenant, &request.namespace, &request.group)?;
     let shard = node.find_led_shard(&group)?;
-    let snapshot = shard.take_linearizable_snapshot().await?;
+    let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
     let Some(record) = node.check_index(query::get_group(&snapshot.rows, &group))? else {
         return Ok(api::StatResponse::default());
     };
@@ -70,24 +70,29 @@ pub(crate) async fn explain(
     let group = resolve_group(tenant, &request.namespace, &request.group)?;
     let shard = node.find_led_shard(&group)?;
     shard.take_linearizable_snapshot().await?;
-    shard.get_leadership()?.explain_group(&group)
+    let explanation = shard.get_leadership()?.explain_group(&group);
+    shard.check_ownership(group.as_bytes()).and(explanation)
 }
 
 pub(crate) async fn prefetch(
-    node: &Node,
+    node: &Arc<Node>,
     tenant: &str,
     request: &api::PrefetchRequest,
 ) -> Result<api::PrefetchResponse> {
     let prefix = limits::encode_scope(tenant, &request.namespace, request.group.as_deref())?;
-    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
-    let rows = shard.take_linearizable_snapshot().await?.rows;
+    let shard = node.find_key_leader(&prefix)?;
+    let rows = shard.take_owning_snapshot(&prefix).await?.rows;
     if let Some(name) = &request.group {
         let group = resolve_group(tenant, &request.namespace, name)?;
         let record = node.check_index(query::get_group(&rows, &group))?;
         record.ok_or_else(|| create_absent_group_error(&group))?;
     }
     drop(rows);
-    shard.get_leadership()?.prefetch_groups(&prefix, request.max_bytes).await
+    let max_bytes =
+        request.max_bytes.unwrap_or(crate::migration::Leadership::DEFAULT_PREFETCH_BYTES);
+    let mut response = shard.get_leadership()?.prefetch_groups(&prefix, Some(max_bytes)).await?;
+    node.prefetch_from_later_shards(&shard, &prefix, max_bytes, &mut response).await?;
+    Ok(response)
 }
 
 pub(crate) async fn move_group(
@@ -103,7 +108,9 @@ pub(crate) async fn move_group(
     let shard = node.find_led_shard(&group)?;
     // A deposed leader must not answer from its old state.
     shard.take_linearizable_snapshot().await?;
-    shard.get_leadership()?.move_group(group, request.tier()).await?;
+    let result = shard.get_leadership()?.move_group(group.clone(), request.tier()).await;
+    // A split abandons the move, which the child then repeats.
+    shard.check_ownership(group.as_bytes()).and(result)?;
     Ok(api::MoveResponse {})
 }
 
@@ -117,9 +124,8 @@ pub(crate) async fn list_groups(
     limits::validate_bound("group", prefix)?;
     limits::validate_bound("group", cursor)?;
     let limit = limits::resolve_page_length(*limit)?;
-    let key = GroupKey::encode_prefix(tenant, namespace, "");
-    let shard = node.get_led_shard(node.get_map().find_shard(&key))?;
-    let rows = shard.take_linearizable_snapshot().await?.rows;
+    let key = limits::encode_listing_start(tenant, request);
+    let rows = node.find_key_leader(&key)?.take_owning_snapshot(&key).await?.rows;
     node.check_index(query::list_groups(&rows, tenant, namespace, prefix, cursor, limit))
 }
 
@@ -133,9 +139,15 @@ pub(crate) async fn list_namespaces(
     limits::validate_bound("namespace", prefix)?;
     limits::validate_bound("namespace", cursor)?;
     let limit = limits::resolve_page_length(*limit)?;
-    if node.get_map().data_shards().all(|(id, _)| id != shard) {
+    if shard == ShardId::CONTROL {
         return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
     }
     let rows = node.get_led_shard(shard)?.take_linearizable_snapshot().await?.rows;
-    node.check_index(query::list_namespaces(&rows, tenant, prefix, cursor, limit))
+    let (end, map) = (node.check_index(query::get_shard(&rows))?.range.end, node.get_map());
+    let next_shard = (!end.is_empty()).then(|| map.find_shard(&end));
+    if next_shard.is_some_and(|id| map.shards[&id].range.start != end) {
+        return Err(Error::unavailable(format!("the shard after shard {shard} is not known yet")));
+    }
+    let page = node.check_index(query::list_namespaces(&rows, tenant, prefix, cursor, limit))?;
+    Ok(api::NamePage { next_shard_id: next_shard.map(|id| id.0), ..page })
 }

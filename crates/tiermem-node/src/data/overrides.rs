@@ -1,5 +1,6 @@
 //! Requests that change or read targets and TTLs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
@@ -25,14 +26,14 @@ fn build_address(
 }
 
 pub(crate) async fn set_overrides(
-    node: &Node,
+    node: &Arc<Node>,
     tenant: &str,
     request: &api::SetOverridesRequest,
 ) -> Result<api::SetOverridesResponse> {
     let prefix = limits::validate_override_change(tenant, request)?;
-    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
+    let shard = node.find_key_leader(&prefix)?;
     // A deposed leader must not refuse a pin from its old state.
-    shard.take_linearizable_snapshot().await?;
+    shard.take_owning_snapshot(&prefix).await?;
     let id = resolve_request_id(node, request.request_id);
     let address = build_address(
         tenant,
@@ -41,20 +42,20 @@ pub(crate) async fn set_overrides(
         request.object.as_deref(),
     );
     let target = request.target.map(Target::from_message);
-    let propose = async {
-        let command = Command::SetOverrides(OverrideChange {
-            request: convert_request_id(id, &prefix),
-            address: address.clone(),
-            target,
-            ttl: request.ttl_us.map(|ttl_us| (ttl_us > 0).then(|| Duration::from_micros(ttl_us))),
-            time: node.get_aging_time(),
-        });
-        propose_write(node, &shard, id, &command).await.map(drop)
-    };
+    let command = Command::SetOverrides(OverrideChange {
+        request: convert_request_id(id, &prefix),
+        address: address.clone(),
+        target,
+        ttl: request.ttl_us.map(|ttl_us| (ttl_us > 0).then(|| Duration::from_micros(ttl_us))),
+        time: node.get_aging_time(),
+    });
+    let propose = async { propose_write(node, &shard, id, &command).await.map(drop) };
     let leadership = shard.get_leadership()?;
     if let Err(error) = leadership.admit_target(&address, target.flatten(), propose).await {
         resolve_failure(node, &shard, &prefix, id, error)?;
     }
+    let result = node.write_to_later_shards(&shard, &prefix, &command).await;
+    result.map_err(|error| error.with_request_id(id))?;
     Ok(api::SetOverridesResponse {})
 }
 
@@ -65,9 +66,9 @@ pub(crate) async fn get_overrides(
 ) -> Result<api::Overrides> {
     let (group, object) = (request.group.as_deref(), request.object.as_deref());
     let prefix = limits::encode_override_scope(tenant, &request.namespace, group, object)?;
-    let shard = node.get_led_shard(node.get_map().find_shard(&prefix))?;
+    let shard = node.find_key_leader(&prefix)?;
     let address = build_address(tenant, &request.namespace, group, object);
-    let rows = shard.take_linearizable_snapshot().await?.rows;
+    let rows = shard.take_owning_snapshot(&prefix).await?.rows;
     let overrides = node.check_index(query::get_overrides(&rows, &address))?;
     let overrides = overrides.ok_or_else(|| address.create_absent_error())?;
     Ok(api::Overrides {

@@ -87,7 +87,7 @@ async fn read(
     let touch_time = (!request.no_touch).then(|| node.get_aging_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time };
     for _ in 0..MAX_RESTARTS {
-        let snapshot = reader.shard.take_linearizable_snapshot().await?;
+        let snapshot = reader.shard.take_owning_snapshot(reader.group.as_bytes()).await?;
         let plan = node.check_index(query::plan_read(&snapshot.rows, &reader.group, request))??;
         drop(snapshot);
         let (mut response, mut slices) = (plan.response, plan.slices);

@@ -87,8 +87,7 @@ impl Node {
     ) -> Result<Vec<Location>> {
         let map = self.get_map();
         for run in writes.chunk_by(|left, right| left.group == right.group) {
-            let shard = map.find_shard(run[0].group.as_bytes());
-            self.served_shards.lock().insert(shard);
+            self.served_ranges.record_key(&map, run[0].group.as_bytes());
         }
         Ok(self.segments.write(writes, priority).await?)
     }

@@ -107,7 +107,7 @@ impl Compactor {
             self.request_times.insert(id, Instant::now());
             let groups: BTreeSet<GroupKey> = entries.into_iter().map(|entry| entry.group).collect();
             for shard in references[&id].keys().filter_map(|shard| node.get_shard(*shard)) {
-                let groups = groups.iter().filter(|group| shard.range.contains(group.as_bytes()));
+                let groups = groups.iter().filter(|group| shard.owns(group.as_bytes()));
                 let (shard, file, groups) =
                     (shard.id, FileId::Segment(id), groups.cloned().collect());
                 let request = MemberRequest::Evacuate { shard, file, groups };

@@ -75,11 +75,11 @@ async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates
         below_sequence: own_segments().map(|segment| segment.id.sequence + 1).max().unwrap_or(0),
         exceptions: own_segments().filter(|s| !is_settled(s)).map(|s| s.id.sequence).collect(),
     };
-    let served_shards = node.served_shards.lock().clone();
+    let map = node.get_map();
+    let served_shards = node.served_ranges.list_shards(&map);
     let is_required = |segment: &SegmentId, shard: ShardId| {
         segment.boot != node.boot || served_shards.contains(&shard)
     };
-    let map = node.get_map();
     let required: Vec<(ShardId, &KeyRange)> = (map.data_shards())
         .filter(|(id, _)| candidates.iter().any(|segment| is_required(segment, *id)))
         .map(|(id, shard)| (id, &shard.range))

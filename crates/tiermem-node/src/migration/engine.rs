@@ -127,7 +127,8 @@ impl Engine {
     }
 
     pub fn get_group(&self, rows: &Keyspace, group: &GroupKey) -> Result<Option<GroupRecord>> {
-        self.node.check_index(query::get_group(rows, group))
+        let record = self.node.check_index(query::get_group(rows, group))?;
+        Ok(record.filter(|_| self.shard.owns(group.as_bytes())))
     }
 
     pub fn take_view(&self) -> Result<View> {

@@ -1,6 +1,7 @@
 //! The life cycle of packs: deletion of released ones, compaction and the sweep for orphans.
 //!
-//! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state. That stays
+//! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state, and the
+//! shards that share it since a split have released it too. That stays
 //! true for ever, so a deposed leader or a late DELETE cannot remove live data.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -134,8 +135,9 @@ impl Engine {
         Ok(is_settled)
     }
 
-    /// `packs` must be released.
+    /// `packs` must be released. Those that another shard still needs are left to that shard.
     async fn delete_packs(&self, packs: Vec<PackId>) -> Result<()> {
+        let packs = self.node.select_deletable_packs(&self.shard, packs).await?;
         let deletions = stream::iter(packs).map(|pack| self.node.packs.delete(pack));
         let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
         Ok(results.into_iter().collect::<Result<(), StorageError>>()?)

@@ -16,7 +16,7 @@ use tokio::time::MissedTickBehavior;
 use super::hosted::{HostedReplica, Reply};
 use super::layout::{self, KeyspaceId, ReplicaRow};
 use super::log_writer::{LogBatch, run_index_flusher, run_log_writer};
-use super::{ShardSnapshot, snapshot};
+use super::{ShardSnapshot, snapshot, split};
 use crate::node::Node;
 use crate::peer::RaftBatch;
 
@@ -33,12 +33,16 @@ pub(crate) enum Input {
     /// The index files hold these applied indexes.
     Flushed(Vec<(ShardId, u64)>),
     Downloaded(ShardId, KeyspaceId, Result<AppliedState, Error>),
+    /// One step of the merge of the rows that a replica has inherited in a split.
+    MergeLayers(ShardId, tokio::sync::oneshot::Sender<()>),
 }
 
-struct EventLoop {
-    node: Arc<Node>,
-    replicas: BTreeMap<ShardId, HostedReplica>,
-    tombstones: BTreeMap<ShardId, Tombstone>,
+pub(super) struct EventLoop {
+    pub node: Arc<Node>,
+    pub replicas: BTreeMap<ShardId, HostedReplica>,
+    pub tombstones: BTreeMap<ShardId, Tombstone>,
+    /// The shards from this ID on were created after the index of this node.
+    pub first_younger_shard: ShardId,
     last_keyspace: KeyspaceId,
     /// The replicas that may have output.
     changed: BTreeSet<ShardId>,
@@ -57,6 +61,10 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
         node: node.clone(),
         replicas: BTreeMap::new(),
         tombstones: BTreeMap::new(),
+        first_younger_shard: layout::load_first_younger_shard(
+            &*node.environment.index,
+            node.get_map().get_next_shard_id(),
+        )?,
         last_keyspace: keyspaces.last().copied().unwrap_or_default(),
         changed: BTreeSet::new(),
         outgoing: BTreeMap::new(),
@@ -64,7 +72,7 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
         log_writer,
     };
     for keyspace in keyspaces {
-        if rows.values().all(|row| row.keyspace != keyspace) {
+        if rows.values().flat_map(|row| row.layers.list_keyspaces()).all(|used| used != keyspace) {
             event_loop.discard_keyspace(keyspace);
         }
     }
@@ -74,6 +82,7 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
         if row.applied.index > 0 {
             let mut hosted =
                 HostedReplica::open(node, id, row, logs.remove(&id).unwrap_or_default());
+            hosted.load_range(node)?;
             if map.shards.get(&id).is_some_and(|shard| shard.replicas[0] == node.id) {
                 hosted.replica.campaign();
             }
@@ -86,6 +95,7 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
     }
     spawn_essential(node, run_log_writer(node.clone(), batches));
     spawn_essential(node, run_index_flusher(node.clone()));
+    spawn_essential(node, split::run_layer_merges(node.clone()));
     spawn_essential(node, event_loop.run(inputs));
     Ok(())
 }
@@ -129,12 +139,12 @@ impl EventLoop {
         }
     }
 
-    fn get_replica(&mut self, id: ShardId) -> Option<&mut HostedReplica> {
+    pub fn get_replica(&mut self, id: ShardId) -> Option<&mut HostedReplica> {
         self.changed.insert(id);
         self.replicas.get_mut(&id)
     }
 
-    fn create_empty_replica(&mut self, id: ShardId, log: StoredLog) {
+    pub fn create_empty_replica(&mut self, id: ShardId, log: StoredLog) {
         let tombstone = self.tombstones.get(&id).copied().unwrap_or_default();
         let row = ReplicaRow { tombstone, ..ReplicaRow::default() };
         self.replicas.insert(id, HostedReplica::open(&self.node, id, row, log));
@@ -148,8 +158,12 @@ impl EventLoop {
                     if !self.replicas.contains_key(&id) && envelope.creates_replica() {
                         self.create_empty_replica(id, StoredLog::default());
                     }
+                    let is_request = envelope.creates_replica();
                     if let Some(hosted) = self.get_replica(id) {
                         hosted.replica.receive(from, envelope);
+                        if is_request && hosted.row.applied.index == 0 {
+                            self.download_skipped_child(id, from);
+                        }
                     }
                 }
             }
@@ -166,6 +180,7 @@ impl EventLoop {
                 for (id, token) in tokens {
                     if let Some(hosted) = self.get_replica(id) {
                         hosted.replica.confirm_update(token);
+                        hosted.claim_inherited_leadership(&node);
                     }
                 }
             }
@@ -186,18 +201,22 @@ impl EventLoop {
             Input::Downloaded(id, keyspace, result) => {
                 // Output that was produced before the snapshot refers to the old rows.
                 self.process_replica(id)?;
-                let mut unused_keyspace = keyspace;
+                let mut unused = keyspace.into();
                 if let Some(hosted) = self.get_replica(id) {
                     hosted.is_downloading = false;
                     match result {
                         Ok(state) => {
-                            unused_keyspace = hosted.install_snapshot(&node, keyspace, state)
+                            unused = hosted.install_snapshot(&node, keyspace.into(), state)?
                         }
                         Err(error) => tracing::debug!(shard = %id, %error, "cannot get a snapshot"),
                     }
                 }
-                self.discard_keyspace(unused_keyspace);
+                self.discard_layers(&unused);
                 self.process_replica(id)?;
+            }
+            Input::MergeLayers(id, reply) => {
+                self.merge_layers(id)?;
+                let _ = reply.send(());
             }
         }
         Ok(())
@@ -237,23 +256,36 @@ impl EventLoop {
     }
 
     fn complete_output(&mut self, id: ShardId, output: tiermem_consensus::Output) -> Result<()> {
-        let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
-        hosted.apply(&self.node, output.commands)?;
-        if hosted.replica.has_output() {
+        let mut commands = output.commands;
+        loop {
+            let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
+            let Some(split) = hosted.apply(&self.node, std::mem::take(&mut commands))? else {
+                break;
+            };
+            self.split_replica(id, split)?;
+        }
+        if self.replicas[&id].replica.has_output() {
             self.changed.insert(id);
         }
         if let Some(tombstone) = output.removal {
             self.remove_replica(id, tombstone);
-        } else if let Some(source) = output.snapshot_source.filter(|_| !hosted.is_downloading) {
-            hosted.is_downloading = true;
-            self.last_keyspace.0 += 1;
-            let (node, keyspace) = (self.node.clone(), self.last_keyspace);
+        } else if let Some(source) = output.snapshot_source.filter(|_| !self.is_awaiting_parent(id))
+        {
+            self.start_download(id, source);
+        }
+        Ok(())
+    }
+
+    /// Downloads a snapshot for the hosted replica `id`, unless a download is running.
+    pub fn start_download(&mut self, id: ShardId, source: NodeId) {
+        let hosted = self.replicas.get_mut(&id).expect("the replica is hosted");
+        if !std::mem::replace(&mut hosted.is_downloading, true) {
+            let (node, keyspace) = (self.node.clone(), self.allocate_keyspace());
             self.node.tasks.spawn(async move {
                 let result = snapshot::download(&node, id, source, keyspace).await;
                 let _ = node.inbox.send(Input::Downloaded(id, keyspace, result));
             });
         }
-        Ok(())
     }
 
     fn dispatch(&mut self) {
@@ -285,10 +317,15 @@ impl EventLoop {
         self.log_batch.needs_index_flush = true;
         self.log_batch.writes.push((id, LogWrite::Remove));
         hosted.shard.freeze();
-        self.discard_keyspace(hosted.row.keyspace);
+        self.discard_layers(&hosted.row.layers);
     }
 
-    fn discard_keyspace(&self, keyspace: KeyspaceId) {
+    pub fn allocate_keyspace(&mut self) -> KeyspaceId {
+        self.last_keyspace.0 += 1;
+        self.last_keyspace
+    }
+
+    pub fn discard_keyspace(&self, keyspace: KeyspaceId) {
         let index = self.node.environment.index.clone();
         spawn_essential(
             &self.node,

@@ -9,14 +9,16 @@ use parking_lot::RwLock;
 use tiermem_consensus::{AppliedState, CommittedCommand, Replica, ReplicaOptions};
 use tiermem_control::ClusterMap;
 use tiermem_proto::{Error, ShardId, codec};
-use tiermem_shard::Outcome;
+use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::log::StoredLog;
 use tiermem_storage::{Result, StorageError};
 use tokio::sync::oneshot;
 
-use super::layout::{KeyspaceId, MAP_KEY, ReplicaRow};
+use super::layers::Layers;
+use super::layout::{MAP_KEY, ReplicaRow};
 use super::shard::{Shard, ShardSnapshot, ShardView};
+use super::split::CommittedSplit;
 use crate::migration::Leadership;
 use crate::node::Node;
 
@@ -42,13 +44,17 @@ pub(super) struct HostedReplica {
     pub is_downloading: bool,
     /// The term in which the waiters were added.
     led_term: Option<u64>,
-    tick_count: u64,
+    pub tick_count: u64,
+    /// This node led the parent at the split, so it has the DRAM copies, and campaigns at once.
+    pub inherits_leadership: bool,
     /// Committed commands of a follower, which are applied together.
     deferred_commands: Vec<CommittedCommand>,
     /// The tick in which commands were last applied.
     applied_tick: u64,
     queued_proposals: Vec<(Bytes, Reply<Outcome>)>,
     proposals: VecDeque<Waiter<Outcome>>,
+    /// The outcomes of applied commands whose state has not been published yet.
+    replies: Vec<(Reply<Outcome>, Result<Outcome, Error>)>,
     reads: VecDeque<Waiter<ShardSnapshot>>,
 }
 
@@ -58,10 +64,10 @@ impl HostedReplica {
         let options = ReplicaOptions { node: node.id, boot: node.boot, seed, tombstone };
         let mut replica = Replica::new(options, row.applied.clone(), log.hard_state, log.entries);
         replica.set_lost_nodes(node.cluster.get_lost_nodes());
-        let range = node.get_map().shards.get(&id).map(|shard| shard.range.clone());
         let shard = Arc::new(Shard {
             id,
-            range: range.unwrap_or_default(),
+            range: RwLock::default(),
+            load: Default::default(),
             request_count: Default::default(),
             inbox: node.inbox.clone(),
             index: node.environment.index.clone(),
@@ -69,7 +75,6 @@ impl HostedReplica {
             final_snapshot: OnceLock::new(),
         });
         node.shards.write().insert(id, shard.clone());
-        node.served_shards.lock().insert(id);
         node.holder.request_check();
         Self {
             replica,
@@ -78,11 +83,52 @@ impl HostedReplica {
             is_downloading: false,
             led_term: None,
             tick_count: 0,
+            inherits_leadership: false,
             deferred_commands: Vec::new(),
             applied_tick: 0,
             queued_proposals: Vec::new(),
             proposals: VecDeque::new(),
+            replies: Vec::new(),
             reads: VecDeque::new(),
+        }
+    }
+
+    /// Whether this is a replica of a data shard with state.
+    pub fn has_data(&self) -> bool {
+        self.shard.id != ShardId::CONTROL && self.row.applied.index > 0
+    }
+
+    /// Publishes the range of the stored rows, and adds the shards that it proves to the map.
+    pub fn load_range(&self, node: &Node) -> Result<()> {
+        if !self.has_data() {
+            return Ok(());
+        }
+        let range =
+            query::get_shard(&self.row.layers.open(node.environment.index.snapshot()))?.range;
+        node.cluster.learn_shard(self.shard.id, &range.start);
+        if let Some(request) = node.get_map().split_requests.get(&self.shard.id)
+            && request.key == range.end
+        {
+            node.cluster.learn_shard(request.child, &request.key);
+        }
+        *self.shard.range.write() = Some(range);
+        Ok(())
+    }
+
+    /// Repeats the pre-vote of a new child until its peers have applied the split too.
+    pub fn claim_inherited_leadership(&mut self, node: &Node) {
+        if !self.inherits_leadership {
+            return;
+        }
+        match self.replica.leader() {
+            None if self.replica.term() == self.row.applied.term => self.replica.campaign(),
+            None => {}
+            Some(leader) => {
+                self.inherits_leadership = false;
+                if leader != node.id {
+                    node.dram.evict_range(&self.shard.get_range());
+                }
+            }
         }
     }
 
@@ -97,6 +143,7 @@ impl HostedReplica {
             self.replica.wake_group();
         }
         self.replica.tick(desired_voters);
+        self.claim_inherited_leadership(node);
         let oldest_tick = self.tick_count.saturating_sub(MAX_WAIT_TICKS);
         while self.proposals.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
         while self.reads.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
@@ -150,48 +197,63 @@ impl HostedReplica {
         let leadership = self.shard.view.write().leadership.take();
         if let Some(leadership) = leadership {
             leadership.stop();
-            node.dram.evict_range(&self.shard.range);
+            node.dram.evict_range(&self.shard.get_range());
         }
     }
 
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
-    /// they are applied together. A change of the members or a tick ends the wait.
-    fn can_defer_commands(&self) -> bool {
+    /// they are applied together. A change of the members, a split or a tick ends the wait.
+    fn can_defer_commands(&self, node: &Node) -> bool {
         !self.replica.is_leader()
             && self.led_term.is_none()
             && self.applied_tick == self.tick_count
             && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
             && self.replica.applied().membership == self.row.applied.membership
+            && !node.get_map().split_requests.contains_key(&self.shard.id)
     }
 
     /// Applies `commands`, publishes the new state, and answers the callers that waited for it.
-    pub fn apply(&mut self, node: &Arc<Node>, commands: Vec<CommittedCommand>) -> Result<()> {
-        let mut replies = Vec::new();
+    /// It stops at a split, which the caller must carry out before it calls again.
+    pub fn apply(
+        &mut self,
+        node: &Arc<Node>,
+        commands: Vec<CommittedCommand>,
+    ) -> Result<Option<CommittedSplit>> {
         self.deferred_commands.extend(commands);
-        if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands() {
+        if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands(node)
+        {
             self.applied_tick = self.tick_count;
-            let commands = std::mem::take(&mut self.deferred_commands);
+            let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &node.environment.index;
-            let rows = self.row.keyspace.open(index.snapshot());
+            let rows = self.row.layers.open(index.snapshot());
             let mut transaction = Transaction::new(&rows);
-            let outcomes = apply_commands(node, self.shard.id, &mut transaction, &commands)?;
+            let (outcomes, split) =
+                apply_commands(node, self.shard.id, &mut transaction, &commands)?;
+            self.deferred_commands = commands.split_off(outcomes.len());
             for (command, outcome) in commands.iter().zip(outcomes) {
                 if self.led_term == Some(command.term)
                     && let Some(waiter) =
                         self.proposals.pop_front_if(|w| w.position == command.index)
                 {
-                    replies.push((waiter.reply, outcome));
+                    self.replies.push((waiter.reply, outcome));
                 }
             }
-            self.row.applied = self.replica.applied().clone();
-            let (prefix, changes) = (rows.qualify(&[]), transaction.into_changes());
+            match (&split, &commands[..]) {
+                (None, _) => self.row.applied = self.replica.applied().clone(),
+                (Some(_), [.., previous, _]) => self.row.applied = locate_command(previous),
+                (Some(_), _) => {}
+            }
+            let changes = transaction.into_changes();
             // Without a live snapshot, the index overwrites rows in place.
             drop(rows);
-            index.write_changes(&prefix, &changes, vec![self.row.to_row(self.shard.id)]);
+            self.row.layers.write_changes(&**index, &changes, self.row.to_row(self.shard.id));
+            if split.is_some() {
+                return Ok(split);
+            }
         }
         self.observe_term(node);
         self.publish(node);
-        for (reply, outcome) in replies {
+        for (reply, outcome) in self.replies.drain(..) {
             let _ = reply.send(outcome);
         }
         let round = self.replica.completed_read_round();
@@ -200,27 +262,34 @@ impl HostedReplica {
             let snapshot = snapshot.get_or_insert_with(|| self.shard.take_snapshot());
             let _ = waiter.reply.send(Ok(snapshot.clone()));
         }
-        Ok(())
+        Ok(None)
     }
 
-    /// Switches to a downloaded snapshot if it is still of use, and returns the unused keyspace.
+    /// Switches to a downloaded snapshot if it is still of use, and returns the unused layers.
     pub fn install_snapshot(
         &mut self,
         node: &Arc<Node>,
-        keyspace: KeyspaceId,
-        state: AppliedState,
-    ) -> KeyspaceId {
-        if !self.replica.install_snapshot(state.clone()) {
-            return keyspace;
+        layers: Layers,
+        applied: AppliedState,
+    ) -> Result<Layers> {
+        if !self.replica.install_snapshot(applied.clone()) {
+            return Ok(layers);
         }
-        tracing::info!(shard = %self.shard.id, index = state.index, "installed a snapshot");
-        self.row.applied = state;
+        tracing::info!(shard = %self.shard.id, index = applied.index, "installed a snapshot");
         self.deferred_commands.clear();
-        let previous = std::mem::replace(&mut self.row.keyspace, keyspace);
-        node.environment.index.write(vec![self.row.to_row(self.shard.id)]);
+        let previous = self.row.layers.clone();
+        let row = ReplicaRow { layers, applied, tombstone: self.row.tombstone };
+        node.environment.index.write(vec![row.to_row(self.shard.id)]);
+        self.adopt_row(node, row).map(|()| previous)
+    }
+
+    /// Switches to `row`, which the index already has.
+    pub fn adopt_row(&mut self, node: &Arc<Node>, row: ReplicaRow) -> Result<()> {
+        self.row = row;
+        self.load_range(node)?;
         self.observe_term(node);
         self.publish(node);
-        previous
+        Ok(())
     }
 
     fn publish(&mut self, node: &Arc<Node>) {
@@ -257,7 +326,7 @@ fn create_view(
     leadership: Option<Arc<Leadership>>,
 ) -> ShardView {
     ShardView {
-        keyspace: row.keyspace,
+        layers: row.layers.clone(),
         applied: row.applied.clone(),
         leader: replica.leader(),
         term: replica.term(),
@@ -268,18 +337,36 @@ fn create_view(
     }
 }
 
+fn locate_command(command: &CommittedCommand) -> AppliedState {
+    let CommittedCommand { index, term, membership, .. } = command;
+    AppliedState { index: *index, term: *term, membership: membership.clone() }
+}
+
+/// The outcomes of the first commands, and the split that is the last of them, if there is one.
+type AppliedCommands = (Vec<Result<Outcome, Error>>, Option<CommittedSplit>);
+
 fn apply_commands(
     node: &Node,
     shard: ShardId,
     transaction: &mut Transaction<'_>,
     commands: &[CommittedCommand],
-) -> Result<Vec<Result<Outcome, Error>>> {
+) -> Result<AppliedCommands> {
     let commands = commands.iter();
     if shard == ShardId::CONTROL {
-        return commands.map(|command| apply_control(node, transaction, &command.data)).collect();
+        let outcomes = commands.map(|command| apply_control(node, transaction, &command.data));
+        return Ok((outcomes.collect::<Result<_>>()?, None));
     }
-    let decoded = commands.map(|command| Ok((&*command.membership, codec::decode(&command.data)?)));
-    Ok(tiermem_shard::apply_batch(transaction, decoded)?.into_iter().map(Ok).collect())
+    let mut split = None;
+    let decoded = commands.map_while(|command| match codec::decode(&command.data) {
+        Ok(Command::Split { child, key }) => {
+            split = Some(CommittedSplit { child, key, applied: locate_command(command) });
+            None
+        }
+        Ok(decoded) => Some(Ok((&*command.membership, decoded))),
+        Err(error) => Some(Err(error.into())),
+    });
+    let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?.into_iter();
+    Ok((outcomes.chain(split.as_ref().map(|_| Outcome::Done)).map(Ok).collect(), split))
 }
 
 fn apply_control(

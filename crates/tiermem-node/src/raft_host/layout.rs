@@ -5,9 +5,11 @@
 //! | `00 'c'` | The identity of the node and the cluster map |
 //! | `00 'r' shard` | A [`ReplicaRow`] |
 //! | `00 's' shard` | The progress of the pack scrub |
+//! | `00 'y'` | The lowest ID of the shards that are younger than this index |
 //! | `01 keyspace key` | A row of the state machine that uses `keyspace` |
 //!
-//! A snapshot is downloaded into a new keyspace, so one write of the replica row installs it.
+//! A snapshot is downloaded into a new keyspace, so one write of the replica row installs it. After
+//! a split, a replica has several keyspaces for a while; see [`Layers`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,10 +24,14 @@ use tiermem_storage::index::{
 use tiermem_storage::{Result, StorageError};
 
 use super::ShardSnapshot;
+use super::layers::Layers;
 use crate::peer::Genesis;
 
 pub(crate) const CLUSTER_KEY: &[u8] = b"\0c";
 const REPLICA_PREFIX: &[u8] = b"\0r";
+const YOUNGER_SHARD_KEY: &[u8] = b"\0y";
+/// Above every key within a keyspace.
+pub(super) const KEYSPACE_END: &[u8] = &[0xFF];
 const KEYSPACE_TAG: u8 = 1;
 /// The only row in the keyspace of the control group.
 pub(super) const MAP_KEY: &[u8] = b"m";
@@ -36,7 +42,7 @@ const DELETION_BATCH_ROWS: usize = 4096;
 pub(crate) struct KeyspaceId(pub u32);
 
 impl KeyspaceId {
-    fn encode_prefix(self) -> Bytes {
+    pub(super) fn encode_prefix(self) -> Bytes {
         [&[KEYSPACE_TAG][..], &self.0.to_be_bytes()].concat().into()
     }
 
@@ -57,7 +63,7 @@ impl KeyspaceId {
 /// A replica, or the tombstone of a removed one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ReplicaRow {
-    pub keyspace: KeyspaceId,
+    pub layers: Layers,
     pub applied: AppliedState,
     /// The latest removal.
     pub tombstone: Tombstone,
@@ -95,10 +101,19 @@ pub fn load_replica_snapshots(
 ) -> Result<BTreeMap<ShardId, ShardSnapshot>> {
     let rows = ReplicaRow::load_all(&*index)?.into_iter().filter(|(_, row)| row.applied.index > 0);
     let open = |row: ReplicaRow| ShardSnapshot {
-        rows: row.keyspace.open(index.clone()),
+        rows: row.layers.open(index.clone()),
         applied: row.applied,
     };
     Ok(rows.map(|(shard, row)| (shard, open(row))).collect())
+}
+
+/// Returns `next_shard` as it was in the first call on this index.
+pub(super) fn load_first_younger_shard(index: &dyn Index, next_shard: ShardId) -> Result<ShardId> {
+    if let Some(value) = index.snapshot().get(YOUNGER_SHARD_KEY)? {
+        return Ok(codec::decode(&value)?);
+    }
+    index.write(vec![(YOUNGER_SHARD_KEY.into(), Some(codec::encode(&next_shard).into()))]);
+    Ok(next_shard)
 }
 
 /// Lists the keyspaces that have rows.
@@ -143,7 +158,10 @@ pub(crate) fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch
         batch.extend(keyspace.qualify(transaction.into_batch()));
         let founders = shard.replicas.iter().map(|id| (*id, genesis.boots[id.0 as usize - 1]));
         let applied = AppliedState::create_initial(founders);
-        batch.push(ReplicaRow { keyspace, applied, tombstone: Tombstone::default() }.to_row(id));
+        batch.push(
+            ReplicaRow { layers: keyspace.into(), applied, tombstone: Tombstone::default() }
+                .to_row(id),
+        );
     }
     batch
 }

@@ -5,10 +5,12 @@
 
 mod event_loop;
 mod hosted;
+mod layers;
 mod layout;
 mod log_writer;
 mod shard;
 mod snapshot;
+mod split;
 
 pub(crate) use event_loop::{Inbox, Input, start};
 pub use layout::load_replica_snapshots;

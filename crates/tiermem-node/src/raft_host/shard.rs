@@ -11,7 +11,7 @@ use tiermem_shard::{Command, Outcome};
 use tiermem_storage::index::{Index, Keyspace};
 use tokio::sync::oneshot;
 
-use super::layout::KeyspaceId;
+use super::layers::Layers;
 use super::{Inbox, Input};
 use crate::migration::Leadership;
 
@@ -27,7 +27,7 @@ pub struct ShardSnapshot {
 /// What the event loop has last published about a replica.
 #[derive(Clone)]
 pub(crate) struct ShardView {
-    pub(super) keyspace: KeyspaceId,
+    pub(super) layers: Layers,
     pub applied: AppliedState,
     pub leader: Option<NodeId>,
     pub term: u64,
@@ -41,7 +41,9 @@ pub(crate) struct ShardView {
 /// A replica on this node.
 pub(crate) struct Shard {
     pub id: ShardId,
-    pub range: KeyRange,
+    /// The applied range; `None` for an empty replica and for the control group.
+    pub(super) range: RwLock<Option<KeyRange>>,
+    pub load: crate::split::LoadSampler,
     /// The linearizable reads and the proposals since this replica was opened.
     pub request_count: AtomicU64,
     pub(super) inbox: Inbox,
@@ -54,6 +56,21 @@ pub(crate) struct Shard {
 impl Shard {
     pub fn get_view(&self) -> ShardView {
         self.view.read().clone()
+    }
+
+    /// The keys that the replica owns in its applied state. They only ever shrink.
+    pub fn get_range(&self) -> KeyRange {
+        self.range.read().clone().unwrap_or_default()
+    }
+
+    /// Whether the encoded `key` is in the range of this replica, and so of all its earlier states.
+    pub fn owns(&self, key: &[u8]) -> bool {
+        self.range.read().as_ref().is_some_and(|range| range.contains(key))
+    }
+
+    /// Fails with `NotLeader` if a split has taken the encoded `key` away.
+    pub fn check_ownership(&self, key: &[u8]) -> Result<()> {
+        if self.owns(key) { Ok(()) } else { Err(Error::not_leader(None)) }
     }
 
     pub fn get_leader(&self) -> Option<NodeId> {
@@ -73,7 +90,7 @@ impl Shard {
     /// The applied state. It includes every command whose outcome this node has returned.
     pub fn take_snapshot(&self) -> ShardSnapshot {
         let view = self.view.read();
-        let rows = view.keyspace.open(self.index.snapshot());
+        let rows = view.layers.open(self.index.snapshot());
         let current = || ShardSnapshot { rows, applied: view.applied.clone() };
         self.final_snapshot.get().cloned().unwrap_or_else(current)
     }
@@ -92,6 +109,12 @@ impl Shard {
         let (reply, receiver) = oneshot::channel();
         let _ = self.inbox.send(Input::Read(self.id, reply));
         receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))
+    }
+
+    /// As [`Shard::take_linearizable_snapshot`], for a state that owns the encoded `key`.
+    pub async fn take_owning_snapshot(&self, key: &[u8]) -> Result<ShardSnapshot> {
+        let snapshot = self.take_linearizable_snapshot().await?;
+        self.check_ownership(key).map(|()| snapshot)
     }
 
     /// Commits and applies a command of a data shard. After `NotLeader` it had no effect. After

@@ -11,7 +11,7 @@ use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_storage::index::{Direction, IndexRead};
 use tokio::time::Instant;
 
-use super::layout::KeyspaceId;
+use super::layout::{KEYSPACE_END, KeyspaceId};
 use super::{ShardSnapshot, load_replica_snapshots};
 use crate::node::Node;
 use crate::peer::{MemberRequest, SnapshotChunk};
@@ -58,7 +58,7 @@ impl Node {
 
         let start = cursor.map(|key| [&key[..], &[0]].concat()).unwrap_or_default();
         let (mut rows, mut size) = (Vec::new(), 0);
-        for row in snapshot.rows.scan(&start, &[0xFF], Direction::Forward) {
+        for row in snapshot.rows.scan(&start, KEYSPACE_END, Direction::Forward) {
             let (key, value) = self.check_index(row)?;
             size += key.len() + value.len();
             rows.push((key, value));

@@ -66,6 +66,15 @@ impl Admin for Gateway {
         Ok(Response::new(api::DeclareLostResponse {}))
     }
 
+    async fn split_shard(
+        &self,
+        request: Request<api::SplitShardRequest>,
+    ) -> Reply<api::SplitShardResponse> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.split_shard(request.get_ref());
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+    }
+
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
         let service = self.authorize_admin(&request)?;
         run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))
@@ -102,6 +111,8 @@ async fn collect_cluster_status(
     ClusterStatus {
         cluster_id: cluster_id.clone(),
         time_scale: map.clock.scale,
+        shard_count: map.data_shards().count() as u32,
+        pending_split_count: map.split_requests.len() as u32,
         ..summarize_cluster(join_all(nodes).await, &shards, prices)
     }
 }

@@ -14,6 +14,7 @@ mod proxy;
 mod record;
 mod recovery;
 mod rounds;
+mod split;
 mod testbed;
 mod traffic;
 

@@ -24,6 +24,7 @@ use super::budget::Budget;
 use super::files::{TargetFile, copy_directory};
 use super::pack_damage::damage_pack;
 use super::proxy::Cuts;
+use super::split::request_random_split;
 use super::testbed::{Testbed, ensure_running, name_node};
 
 pub(super) const FILLER_NAMESPACE: &str = "filler";
@@ -91,6 +92,8 @@ pub enum Fault {
     ArchiveErrors,
     /// SIGKILL to the archive service.
     KillArchive,
+    /// A shard splits after a random group.
+    Split,
 }
 
 pub(super) struct Nemesis {
@@ -277,6 +280,9 @@ impl Nemesis {
                 self.testbed.set_archive_faults(&faults).await?;
             }
             Fault::KillArchive => self.testbed.get_archive().kill(),
+            Fault::Split => {
+                return Ok(request_random_split(&self.client, &mut self.random).await == Ok(true));
+            }
         }
         Ok(true)
     }

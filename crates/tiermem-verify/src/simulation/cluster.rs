@@ -376,7 +376,7 @@ impl Cluster {
         };
         self.audit_step();
         let missing_count = self.auditor.lock().count_missing_copies();
-        missing_count == 0 && (0..=self.options.shard_count).all(is_shard_healthy)
+        missing_count == 0 && self.list_shard_ids().into_iter().all(is_shard_healthy)
     }
 
     /// Waits until [`Cluster::is_healthy`] has held for longer than a leader takes to miss a voter.

@@ -15,6 +15,7 @@ mod machine;
 mod nemesis;
 mod network;
 mod random_run;
+mod splits;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -15,7 +15,7 @@ use super::{ArchiveFaults, Cluster, DiskImage};
 const MAX_DAMAGED_COUNT: usize = 2;
 const MAX_MACHINE_COUNT: usize = 9;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     PowerLoss,
     Restart,
@@ -42,12 +42,14 @@ enum Fault {
     FullDisk,
     UnreliableArchive,
     ClockSkew,
+    /// No fault, but it overlaps the others.
+    Split,
     Heal,
     /// Heals, and waits for redundancy, after which two more machines may lose data.
     Recover,
 }
 
-const FAULTS: [Fault; 22] = {
+const FAULTS: [Fault; 23] = {
     use Fault::*;
     [
         PowerLoss,
@@ -71,6 +73,7 @@ const FAULTS: [Fault; 22] = {
         FullDisk,
         UnreliableArchive,
         ClockSkew,
+        Split,
         Recover,
     ]
 };
@@ -109,6 +112,11 @@ impl Nemesis {
             let index = self.choose_machine();
             self.images.insert(index, self.cluster.capture_image(index));
             self.sleep(1500).await;
+            // A split takes less time than the pause between two faults.
+            if self.enabled.contains(&Fault::Split) && self.random.random_bool(0.2) {
+                self.inject(Fault::Split).await;
+                self.sleep(250).await;
+            }
             let fault = *self.enabled.choose(&mut self.random).expect("some faults are enabled");
             let fault = if self.random.random_bool(0.3) { Fault::Heal } else { fault };
             self.inject(fault).await;
@@ -126,7 +134,7 @@ impl Nemesis {
         indexes.shuffle(&mut self.random);
         let shard = self
             .random
-            .random_range(0..=self.cluster.options.shard_count)
+            .random_range(0..self.cluster.list_shard_ids().len() as u32)
             .max(self.random.random_range(0..2));
         if let Some(leader) = self.cluster.find_leader(shard).filter(|_| self.random.random()) {
             indexes.sort_by_key(|index| *index != leader);
@@ -152,7 +160,8 @@ impl Nemesis {
         let (index, machine) = (machines[0], cluster.get_machine(machines[0]));
         let can_add_machine = cluster.list_machines().len() < MAX_MACHINE_COUNT;
         tracing::info!(?fault, ?machines, "injecting");
-        self.fault_count += u64::from(!matches!(fault, Fault::Heal | Fault::Recover));
+        self.fault_count +=
+            u64::from(!matches!(fault, Fault::Heal | Fault::Recover | Fault::Split));
         match fault {
             Fault::PowerLoss => cluster.power_off(index),
             Fault::Restart => {
@@ -247,6 +256,7 @@ impl Nemesis {
             Fault::ClockSkew => {
                 machine.set_clock_skew(self.random.random_range(-300..300) * 1_000_000)
             }
+            Fault::Split => cluster.start_random_split(index, &mut self.random),
             Fault::Heal => cluster.heal(),
             Fault::Recover => {
                 cluster.heal();

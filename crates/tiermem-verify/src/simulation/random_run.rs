@@ -35,6 +35,8 @@ pub struct RunSummary {
     pub move_count: u64,
     /// Injected faults.
     pub fault_count: u64,
+    /// Completed splits.
+    pub split_count: u64,
     /// The simulated duration.
     pub duration: Duration,
     /// A hash of the history, which is equal whenever the seed is.
@@ -59,6 +61,9 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
         large_bytes: 80_000,
         max_pause: Duration::from_millis(200),
     }));
+    if random.random_bool(0.15) {
+        options.config.split.group_count = 4;
+    }
     run_scenario(options, async |cluster| run_workload(cluster, workload).await)
 }
 
@@ -104,6 +109,9 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
         read_count: counts.reads.load(Ordering::Relaxed),
         move_count: counts.moves.load(Ordering::Relaxed),
         fault_count: nemesis.fault_count,
+        split_count: cluster.list_shard_ids().len() as u64
+            - 1
+            - u64::from(cluster.options.shard_count),
         duration: cluster.get_elapsed_time(),
         history_hash: hasher.finish(),
     })

@@ -19,3 +19,4 @@ mod placement;
 mod planted_bugs;
 mod promotions;
 mod scrubs;
+mod splits;

@@ -13,5 +13,6 @@ mod migration;
 mod placement;
 mod scrub;
 mod servers;
+mod splits;
 mod support;
 mod up;

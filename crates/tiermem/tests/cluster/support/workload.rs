@@ -24,15 +24,21 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// Describes `count` agents in distinct namespaces, which spreads them over the shards.
-    pub fn create_all(client: &Client, count: u64) -> Vec<Self> {
-        let create = |index| Self {
-            group: client.group(format!("user-{index}"), "conversation"),
+    /// Describes the agent of `group`, whose data depends on `index`.
+    pub fn new(group: Group, index: u64) -> Self {
+        Self {
+            group,
             seed: index << 40,
             version: Cell::new(0),
             acknowledged_turns: Cell::new(0),
             observed_turns: Cell::new(0),
-        };
+        }
+    }
+
+    /// Describes `count` agents in distinct namespaces, which spreads them over the shards.
+    pub fn create_all(client: &Client, count: u64) -> Vec<Self> {
+        let create =
+            |index| Self::new(client.group(format!("user-{index}"), "conversation"), index);
         (0..count).map(create).collect()
     }
 

@@ -1,0 +1,213 @@
+//! Decides when and where the shards that this node leads split, and carries out the requests in the
+//! cluster map. The loop is level-triggered, so a new leader resumes a split at any step:
+//!
+//! 1. The control group commits a request with the key and the ID of the child.
+//! 2. The parent commits `Split`. Each of its replicas creates the child when it applies the entry.
+//! 3. The control group commits the result. Until then, the replicas tell clients of the child.
+
+mod calls;
+mod key;
+mod load;
+mod served;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub(crate) use calls::{SplitCall, SplitReply};
+use key::KeySelector;
+pub(crate) use load::LoadSampler;
+pub(crate) use served::ServedRanges;
+use tiermem_control::SplitRequest;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Result, ShardId, api, limits};
+use tiermem_shard::{Command, GroupRecord, ShardRecord, Usage, encode_key_after, query};
+use tokio::time::Instant;
+
+use crate::cluster;
+use crate::node::Node;
+use crate::raft_host::Shard;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after a search that found no key, which happens if one group dominates a shard.
+const SEARCH_BACKOFF: Duration = Duration::from_secs(60);
+const PAGE_LENGTH: usize = 256;
+const PAGE_DELAY: Duration = Duration::from_millis(1);
+/// How long an operator's call waits for the split.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) fn start(node: &Arc<Node>) {
+    node.tasks.spawn(run_requests(node.clone()));
+    if node.config.split.automatic {
+        node.tasks.spawn(run_triggers(node.clone()));
+    }
+}
+
+async fn run_requests(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(ROUND_INTERVAL).await;
+        let map = node.get_map();
+        let runs = map.split_requests.iter().map(|(id, request)| async {
+            if let Ok(shard) = node.get_led_shard(*id)
+                && let Err(error) = execute_request(&node, &shard, request).await
+            {
+                tracing::debug!(shard = %shard.id, %error, "cannot finish a split");
+            }
+        });
+        futures::future::join_all(runs).await;
+    }
+}
+
+async fn execute_request(node: &Arc<Node>, shard: &Shard, request: &SplitRequest) -> Result<()> {
+    let SplitRequest { child, key } = request.clone();
+    // The range of a leader is known once it has applied an entry of its term.
+    shard.get_leadership()?;
+    let snapshot = shard.take_snapshot();
+    let can_split = tiermem_shard::can_split(&snapshot.rows, &snapshot.applied.membership, &key);
+    drop(snapshot);
+    if node.check_index(can_split)? {
+        reach_failpoint(node.id, "Split.before_proposal").await;
+        shard.propose(&Command::Split { child, key: key.clone() }).await?;
+        reach_failpoint(node.id, "Split.after_apply").await;
+    }
+    if !shard.owns(&key) {
+        let command = tiermem_control::Command::FinishSplit { shard: shard.id, child };
+        cluster::submit(node, command).await?;
+        reach_failpoint(node.id, "Split.after_report").await;
+    }
+    Ok(())
+}
+
+async fn run_triggers(node: Arc<Node>) {
+    let mut failure_times: BTreeMap<ShardId, Instant> = BTreeMap::new();
+    loop {
+        tokio::time::sleep(EVALUATION_INTERVAL).await;
+        failure_times.retain(|_, time| time.elapsed() < SEARCH_BACKOFF);
+        for shard in node.list_shards() {
+            let busy_duration = shard.load.measure_busy_duration(node.config.split.request_rate);
+            if shard.get_leadership().is_err()
+                || node.get_map().split_requests.contains_key(&shard.id)
+            {
+                continue;
+            }
+            let result = async {
+                let rows = shard.take_snapshot().rows;
+                if node.check_index(tiermem_shard::is_trimming(&rows))? {
+                    return Ok(());
+                }
+                let record = node.check_index(query::get_shard(&rows))?;
+                drop(rows);
+                let mut key = None;
+                if is_too_large(&node, &record) && !failure_times.contains_key(&shard.id) {
+                    key = select_key_by_size(&node, &shard).await?;
+                    failure_times.extend(key.is_none().then(|| (shard.id, Instant::now())));
+                } else if busy_duration >= node.config.split.busy_duration {
+                    key = shard.load.select_key(&record.range);
+                }
+                let Some(key) = key else { return Ok(()) };
+                request_split(&node, shard.id, key).await
+            };
+            if let Err(error) = result.await {
+                tracing::debug!(shard = %shard.id, %error, "cannot request a split");
+            }
+        }
+    }
+}
+
+fn sum_usage(Usage { fresh_bytes, warm_bytes, cold_bytes }: Usage) -> u64 {
+    fresh_bytes + warm_bytes + cold_bytes
+}
+
+fn is_too_large(node: &Node, record: &ShardRecord) -> bool {
+    let limits = &node.config.split;
+    record.group_count > 1
+        && (record.group_count > limits.group_count
+            || sum_usage(record.usage) > limits.size.as_u64())
+}
+
+/// Scans the groups for the key that halves their count or their bytes, whichever is nearer to its
+/// limit.
+async fn select_key_by_size(node: &Node, shard: &Shard) -> Result<Option<Bytes>> {
+    let record = node.check_index(query::get_shard(&shard.take_snapshot().rows))?;
+    let (limits, total_bytes) = (&node.config.split, sum_usage(record.usage));
+    let is_by_bytes = u128::from(total_bytes) * u128::from(limits.group_count)
+        > u128::from(record.group_count) * u128::from(limits.size.as_u64());
+    let get_weight = |group: &GroupRecord| if is_by_bytes { sum_usage(group.usage) } else { 1 };
+    let mut selector = KeySelector::new(if is_by_bytes { total_bytes } else { record.group_count });
+    let mut cursor = None;
+    while !selector.is_complete() {
+        let page =
+            query::list_group_records(&shard.take_snapshot().rows, cursor.as_ref(), PAGE_LENGTH);
+        let page = node.check_index(page)?;
+        let Some((last_group, _)) = page.last() else { break };
+        cursor = Some(last_group.clone());
+        page.into_iter().for_each(|(group, record)| selector.add_group(group, get_weight(&record)));
+        tokio::time::sleep(PAGE_DELAY).await;
+    }
+    Ok(selector.finish())
+}
+
+async fn request_split(node: &Arc<Node>, shard: ShardId, key: Bytes) -> Result<()> {
+    tracing::info!(%shard, ?key, "requesting a split");
+    cluster::submit(node, tiermem_control::Command::BeginSplit { shard, key }).await?;
+    reach_failpoint(node.id, "Split.after_request").await;
+    Ok(())
+}
+
+/// The key at which an operator's split of the led `shard` happens if none is given.
+async fn select_default_key(node: &Node, shard: &Shard) -> Result<Bytes> {
+    shard.get_leadership()?;
+    let key = select_key_by_size(node, shard).await?.or(shard.get_range().find_hash_midpoint());
+    key.ok_or_else(|| {
+        Error::invalid_argument(format!("shard {} has too few groups to be split", shard.id))
+    })
+}
+
+/// Serves `Admin.SplitShard`.
+pub(crate) async fn split_shard(
+    node: &Arc<Node>,
+    request: &api::SplitShardRequest,
+) -> Result<api::SplitShardResponse> {
+    let map = node.get_map();
+    let tenant = if request.tenant.is_empty() { DEFAULT_TENANT } else { &request.tenant };
+    limits::validate_name("tenant", tenant)?;
+    let key = match (request.shard_id, request.namespace.as_str(), request.group.as_str()) {
+        (0, namespace, "") => {
+            limits::validate_name("namespace", namespace)?;
+            GroupKey::encode_prefix(tenant, namespace, "").into()
+        }
+        (0, namespace, group) => {
+            limits::validate_group(namespace, group)?;
+            encode_key_after(&GroupKey::new(tenant, namespace, group))
+        }
+        (id, "", "") => {
+            let error = || Error::invalid_argument(format!("shard_id {id} names no data shard"));
+            let start_key = &map.shards.get(&ShardId(id)).ok_or_else(error)?.range.start;
+            match map.split_requests.get(&ShardId(id)) {
+                Some(request) => request.key.clone(),
+                None => node.fetch_split_key(start_key).await?,
+            }
+        }
+        _ => return Err(Error::invalid_argument("set shard_id or namespace, but not both")),
+    };
+    let deadline = Instant::now() + COMPLETION_TIMEOUT;
+    loop {
+        let map = node.get_map();
+        let owner = map.find_shard(&key);
+        let is_requested = map.split_requests.values().any(|request| request.key == key);
+        if !is_requested && map.shards[&owner].range.start == key {
+            return Ok(api::SplitShardResponse { shard_id: owner.0 });
+        }
+        // Another split of the owner may be open, or this map may be old.
+        let result =
+            if is_requested { Ok(()) } else { request_split(node, owner, key.clone()).await };
+        if Instant::now() >= deadline {
+            result?;
+            let message = format!("the split of shard {owner} has not finished yet; it continues");
+            return Err(Error::unavailable(message));
+        }
+        tokio::time::sleep(ROUND_INTERVAL / 4).await;
+    }
+}
