@@ -211,6 +211,14 @@ def test_prune_removes_the_bytes_of_removed_items(
     assert values == {"items": ["kept", "added", "last"]}
 
 
+def test_deletion_of_runs_keeps_other_checkpoints_and_their_items(saver: TiermemSaver) -> None:
+    deleted = put_values(saver, create_config(), {"items": ["a"]}, run_id="run")
+    kept = put_values(saver, deleted, {"items": ["a", "b"]})
+    saver.delete_for_runs(["", "run"])
+    assert saver.get(deleted) is None
+    assert get_values(saver, kept) == {"items": ["a", "b"]}
+
+
 def test_concurrent_forks_prunes_and_reads_see_whole_lists(
     saver: TiermemSaver, client: Client, namespace: str
 ) -> None:

@@ -113,7 +113,7 @@ def _plan_deletion(
         (name, None)
         for record in reversed(records)
         if record.name not in retained_names
-        for name in [record.name, *writes_by_record.get(record.name, [])]
+        for name in [*writes_by_record.get(record.name, []), record.name]
     ]
     retained = [record for record in records if record.name in retained_names]
     used_indexes = _collect_used_indexes(retained)

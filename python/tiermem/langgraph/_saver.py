@@ -150,6 +150,7 @@ def delete_for_runs(self: _SaverOperations, run_ids: Sequence[str]) -> Operation
     This scans the index of every thread of the namespace.
     """
     digests = {layout.compute_digest(str(run_id)) for run_id in check_list("run_ids", run_ids)}
+    digests.discard("")  # It would select the checkpoints that have no run ID.
     if digests:
         for thread_id in (yield from self._namespace.list_groups()):
             yield from maintenance.delete_runs(_get_thread(self, thread_id), digests)
