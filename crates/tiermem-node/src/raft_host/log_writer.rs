@@ -83,6 +83,8 @@ pub(super) async fn run_log_writer(
 
 /// Flushes the index regularly, and reports how far each log may be truncated.
 pub(super) async fn run_index_flusher(node: Arc<Node>) -> Result<()> {
+    let (index, scheduler) = (node.environment.index.clone(), node.segments.scheduler().clone());
+    node.environment.tasks.spawn(async move { index.run_pacer(&scheduler).await });
     let mut flushed_indexes = Vec::new();
     loop {
         tokio::time::sleep(FLUSH_INTERVAL).await;
@@ -90,7 +92,7 @@ pub(super) async fn run_index_flusher(node: Arc<Node>) -> Result<()> {
             .map(|shard| (shard.id, shard.get_view().applied.index))
             .collect();
         if applied_indexes != flushed_indexes {
-            retry_while_full(|| node.environment.index.flush()).await?;
+            retry_while_full(|| node.environment.index.flush_in_background()).await?;
             flushed_indexes = applied_indexes;
         }
         let _ = node.inbox.send(Input::Flushed(flushed_indexes.clone()));

@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tokio::sync::oneshot;
 
 use super::changes::Change;
 use super::lsm_files::{ErrorReporter, delete_unreferenced_tables, open_tree};
+use super::pacing::{Pacer, StepCounter};
 use super::view::{TableSet, View};
 use super::write_buffer::WriteBuffer;
 use super::{Changes, Index, IndexRead, WriteBatch, lsm_purge, lsm_scrub};
@@ -29,6 +31,10 @@ use crate::{Result, StorageError, Tasks};
 
 /// The size of the changed rows that starts a flush. A row that changes again counts once.
 const FLUSH_THRESHOLD_BYTES: usize = 64 << 20;
+/// The size of the tables that a compaction writes. The first level holds four.
+const TABLE_BYTES: u64 = 32 << 20;
+/// Above this number of runs, compaction is not paced.
+const MAX_PACED_RUN_COUNT: usize = 12;
 /// The period at which retired views are freed and a flush that found no space is retried.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -51,6 +57,7 @@ enum FlushRequest {
 struct Shared {
     tree: Tree,
     errors: Arc<ErrorReporter>,
+    pacer: Arc<Pacer>,
     /// Held to write a batch, to take a snapshot or to replace the view; never across I/O.
     buffer: Mutex<WriteBuffer>,
     /// Held from the registration of flushed tables, or the capture of compacted ones, until they
@@ -66,13 +73,16 @@ impl LsmIndex {
     /// Opens or creates the index in `directory`. A later checksum or device failure stops `tasks`.
     pub fn open(directory: impl AsRef<Path>, tasks: &Tasks) -> Result<Self> {
         let directory = directory.as_ref();
-        let tree = open_tree(directory)?;
+        let pacer = Arc::<Pacer>::default();
+        let tree = open_tree(directory, pacer.clone())?;
+        pacer.attach_tree(&tree);
         let errors = Arc::new(ErrorReporter { directory: directory.into(), tasks: tasks.clone() });
         let sequence = tree.get_highest_persisted_seqno().unwrap_or(0) + 1;
         let buffer = WriteBuffer::new(TableSet::capture(&tree), sequence, errors.clone());
         let shared = Arc::new(Shared {
             tree,
             errors,
+            pacer,
             buffer: Mutex::new(buffer),
             publication: Mutex::default(),
             table_files: RwLock::default(),
@@ -103,6 +113,7 @@ impl LsmIndex {
     pub fn close(&self) {
         let _ = self.flush_requests.send(FlushRequest::Close);
         let _ = self.sort_requests.send(false);
+        self.shared.pacer.stop();
         for thread in self.threads.lock().drain(..) {
             let _ = thread.join();
         }
@@ -118,6 +129,7 @@ impl LsmIndex {
             let _ = self.sort_requests.send(true);
         }
         if (previous_bytes + 1..=buffer.get_dirty_bytes()).contains(&FLUSH_THRESHOLD_BYTES) {
+            self.shared.pacer.is_buffer_full.store(true, Ordering::Relaxed);
             let _ = self.flush_requests.send(FlushRequest::Automatic);
         }
     }
@@ -165,6 +177,15 @@ impl Index for LsmIndex {
     }
 
     async fn flush(&self) -> Result<()> {
+        let _urgent = self.shared.pacer.begin_urgent_flush();
+        self.flush_in_background().await
+    }
+
+    async fn run_pacer(&self, scheduler: &Scheduler) {
+        self.shared.pacer.serve_requests(scheduler).await;
+    }
+
+    async fn flush_in_background(&self) -> Result<()> {
         let (reply, result) = oneshot::channel();
         let _ = self.flush_requests.send(FlushRequest::Explicit(reply));
         result.await.unwrap_or_else(|_| {
@@ -199,6 +220,13 @@ impl Shared {
 
     fn replace_view(&self, change: impl FnOnce(&mut View)) {
         self.buffer.lock().replace_view(change);
+    }
+
+    fn capture_tables(&self) -> TableSet {
+        let tables = TableSet::capture(&self.tree);
+        let has_excess_runs = tables.count_runs() > MAX_PACED_RUN_COUNT;
+        self.pacer.has_excess_runs.store(has_excess_runs, Ordering::Relaxed);
+        tables
     }
 
     fn free_retired_views(&self) {
@@ -242,7 +270,11 @@ impl Shared {
     fn flush_rows(&self) -> lsm_tree::Result<()> {
         // A flush that found no space has left its rows sealed.
         self.flush_sealed_rows()?;
-        self.buffer.lock().seal();
+        {
+            let mut buffer = self.buffer.lock();
+            buffer.seal();
+            self.pacer.is_buffer_full.store(false, Ordering::Relaxed);
+        }
         self.flush_sealed_rows()
     }
 
@@ -250,12 +282,14 @@ impl Shared {
         let Some(sealed) = self.buffer.lock().get_sealed_rows() else { return Ok(()) };
         let keys = sealed.view.active.sort_all();
         let rows = sealed.view.rows.export_rows(&keys, sealed.sequence);
+        let mut steps = StepCounter::new(self.pacer.clone());
+        let rows = rows.inspect(|row| steps.count_row(row.key.user_key.len() + row.value.len()));
         let (tables, _) = self.tree.flush_to_tables(rows.map(Ok))?.unwrap_or_default();
         let _publication = self.publication.lock();
         if !tables.is_empty() {
             self.tree.register_tables(&tables, None, None, &[], SeqNo::MAX)?;
         }
-        let tables = TableSet::capture(&self.tree);
+        let tables = self.capture_tables();
         self.buffer.lock().finish_flush(tables);
         Ok(())
     }
@@ -280,7 +314,7 @@ impl Shared {
         }
         let result = self.write_tables(|| lsm_purge::rewrite_tables(&self.tree));
         let _publication = self.publication.lock();
-        let tables = Arc::new(TableSet::capture(&self.tree));
+        let tables = Arc::new(self.capture_tables());
         self.replace_view(|view| view.tables = tables);
         replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
     }
@@ -288,12 +322,15 @@ impl Shared {
     /// Runs at most one compaction, and returns whether the version has changed.
     fn compact_once(&self) -> lsm_tree::Result<bool> {
         let previous_version = self.tree.current_version().id();
-        self.tree.compact(Arc::new(Leveled::default()), SeqNo::MAX)?;
+        self.tree.compact(
+            Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES)),
+            SeqNo::MAX,
+        )?;
         let _publication = self.publication.lock();
         if self.tree.current_version().id() == previous_version {
             return Ok(false);
         }
-        let tables = Arc::new(TableSet::capture(&self.tree));
+        let tables = Arc::new(self.capture_tables());
         self.replace_view(|view| view.tables = tables);
         Ok(true)
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use lsm_tree::config::PinningPolicy;
 use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Error, SequenceNumberCounter, Tree};
 
+use super::pacing::{CompactionPacing, Pacer};
 use crate::failure::{catch_recovery_panic, classify_io_error};
 use crate::{Result, StorageError, Tasks};
 
@@ -45,7 +47,7 @@ pub(super) fn classify_error(directory: &Path, error: Error) -> StorageError {
 }
 
 /// Opens or creates the tree in `directory`.
-pub(super) fn open_tree(directory: &Path) -> Result<Tree> {
+pub(super) fn open_tree(directory: &Path, pacer: Arc<Pacer>) -> Result<Tree> {
     let open = || {
         verify_manifest(directory)?;
         // The defaults add a 10-bit Bloom filter to each table, and LZ4 below level 0.
@@ -56,6 +58,9 @@ pub(super) fn open_tree(directory: &Path) -> Result<Tree> {
             // A block larger than one shard of the cache would be read again for every lookup.
             .index_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_pinning_policy(PinningPolicy::all(true))
+            .with_compaction_filter_factory(Some(Arc::new(CompactionPacing(AssertUnwindSafe(
+                pacer,
+            )))))
             .open()
     };
     let tree = catch_recovery_panic(open).map_err(|message| {

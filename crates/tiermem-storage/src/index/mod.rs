@@ -8,6 +8,7 @@ mod lsm_files;
 mod lsm_purge;
 mod lsm_scrub;
 mod memory;
+mod pacing;
 mod row_table;
 mod scan;
 #[cfg(test)]
@@ -71,6 +72,14 @@ pub trait Index: Send + Sync {
 
     /// Makes all written batches durable. After `Full`, a later call can succeed.
     async fn flush(&self) -> Result<()>;
+
+    /// As [`Index::flush`], but as background work: no client waits for it.
+    async fn flush_in_background(&self) -> Result<()> {
+        self.flush().await
+    }
+
+    /// Lets `scheduler` pace background flushes and compactions, until the index is closed.
+    async fn run_pacer(&self, _scheduler: &Scheduler) {}
 
     /// Reads all files at the scrub priority of `scheduler`, and returns the bytes read. Damage is
     /// `Corrupt`, and does not stop the node.

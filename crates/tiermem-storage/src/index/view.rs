@@ -31,6 +31,10 @@ impl TableSet {
         Self { runs: runs.map(|run| run.iter().cloned().collect()).collect() }
     }
 
+    pub fn count_runs(&self) -> usize {
+        self.runs.len()
+    }
+
     /// The total size of the table files.
     pub fn compute_disk_bytes(&self) -> u64 {
         self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
