@@ -53,7 +53,7 @@ impl ClusterArguments {
     pub fn run_with_cluster<T>(
         &self,
         timeout: Duration,
-        benchmark: impl AsyncFnOnce(&Cluster) -> Result<T>,
+        benchmark: impl AsyncFnOnce(&mut Cluster) -> Result<T>,
     ) -> Result<T> {
         let config = self.config.as_ref().map(Config::load).transpose()?;
         self.run_with_config(config, timeout, benchmark)
@@ -75,12 +75,12 @@ impl ClusterArguments {
         &self,
         config: Option<Config>,
         timeout: Duration,
-        benchmark: impl AsyncFnOnce(&Cluster) -> Result<T>,
+        benchmark: impl AsyncFnOnce(&mut Cluster) -> Result<T>,
     ) -> Result<T> {
         let cpus = self.assign_cpus()?;
         create_generator_runtime(&cpus)?.block_on(async {
             let mut cluster = run_until_signal(self.open_cluster(config, &cpus, timeout)).await?;
-            let result = benchmark(&cluster).await;
+            let result = benchmark(&mut cluster).await;
             if let Some(Err(error)) = cluster.local.as_mut().map(LocalCluster::check_alive) {
                 eprintln!("warning: {error}");
             }

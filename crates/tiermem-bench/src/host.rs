@@ -71,6 +71,13 @@ pub fn read_cpu_time_us(pid: u32) -> Option<u64> {
     Some(tick_count * 1_000_000 / rustix::param::clock_ticks_per_second())
 }
 
+/// Reads the peak resident set size of a process in bytes.
+pub fn read_peak_memory(pid: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let size = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(size.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+}
+
 /// Lists the processes whose parent is one of `parent_pids`.
 pub fn list_child_pids(parent_pids: &[u32]) -> Vec<u32> {
     let entries = fs::read_dir("/proc").into_iter().flatten();

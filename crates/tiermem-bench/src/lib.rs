@@ -6,6 +6,7 @@
 mod affinity;
 mod cluster;
 mod counters;
+mod density;
 mod failures;
 mod host;
 mod latency;
@@ -43,6 +44,8 @@ pub enum Command {
     Recall(recall::RecallArguments),
     /// Count the moves of groups whose access periods straddle the placement thresholds
     Oscillation(oscillation::OscillationArguments),
+    /// Measure nodes with 50 million index entries against nodes with 1 million
+    Density(density::DensityArguments),
     /// Replay and verify an operation trace
     Replay(replay::ReplayArguments),
     /// Run a program beside a cluster and a PostgreSQL primary with two synchronous standbys
@@ -62,6 +65,7 @@ impl Command {
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Exec(arguments) => turn::run_program(&arguments),
+            Self::Density(arguments) => density::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),
         }
     }
