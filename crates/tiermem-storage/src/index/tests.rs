@@ -302,3 +302,24 @@ async fn damaged_files_give_corrupt() {
         }
     }
 }
+
+#[tokio::test]
+async fn background_flush_is_charged_to_the_scheduler_and_urgent_flush_is_not() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
+    let scheduler = Scheduler::default();
+    let write_rows = || {
+        index
+            .write((0..100).map(|key| (vec![key].into(), Some(vec![key; 30_000].into()))).collect())
+    };
+    let flushes = async {
+        write_rows();
+        index.flush().await.unwrap();
+        assert_eq!(scheduler.get_status().admitted_bytes, 0);
+        write_rows();
+        index.flush_in_background().await.unwrap();
+        index.close();
+    };
+    tokio::join!(biased; index.run_pacer(&scheduler), flushes);
+    assert!(scheduler.get_status().admitted_bytes > 0);
+}
