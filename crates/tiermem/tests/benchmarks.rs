@@ -236,3 +236,15 @@ async fn scale_merges_the_results_of_two_generators() {
     let (_, error) = run_command(&[&["scale-merge", &first.0]]).await;
     assert_eq!(error.as_deref(), Some("the files hold 1 of 2 slices"));
 }
+
+#[tokio::test]
+async fn density_measures_both_sizes_a_restart_and_the_whole_wave() {
+    let sizes = ["density", "--entries", "5000", "--baseline-entries", "1000"];
+    let timing = ["--window", "300ms", "--repetitions", "1", "--rate", "50"];
+    let (report, error) = run_command(&[&sizes, &timing, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["dense"]["entry_count"], 5000);
+    assert_eq!(report["wave"]["moved_object_count"], 1500);
+    assert!(report["restart"]["serving_seconds"].is_f64(), "{report}");
+    assert!(report["dense"]["peak_memory_bytes"].is_u64(), "{report}");
+}

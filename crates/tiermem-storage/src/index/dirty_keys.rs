@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::Direction;
@@ -39,15 +40,22 @@ impl KeyList {
         (0..self.ends.len()).map(|position| self.get(position))
     }
 
-    /// Sorts `keys` and removes duplicates. The stable sort merges the sorted parts of its input.
+    /// Sorts `keys` and removes duplicates.
     fn sort<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Self {
         let mut keys: Vec<_> = keys.collect();
-        keys.sort();
-        keys.dedup();
-        let bytes = Vec::with_capacity(keys.iter().map(|key| key.len()).sum());
-        let mut sorted = Self { bytes, ends: Vec::with_capacity(keys.len()) };
-        keys.into_iter().for_each(|key| sorted.push(key));
+        keys.sort_unstable();
+        let mut sorted = Self::with_capacity(keys.iter().map(|key| key.len()).sum(), keys.len());
+        keys.into_iter().dedup().for_each(|key| sorted.push(key));
         sorted
+    }
+
+    fn with_capacity(byte_count: usize, key_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), ends: Vec::with_capacity(key_count) }
+    }
+
+    /// Lazily merges sorted `lists`, without duplicates.
+    pub fn merge<'a>(lists: impl Iterator<Item = &'a Arc<Self>>) -> impl Iterator<Item = &'a [u8]> {
+        lists.map(|list| list.iter()).kmerge().dedup()
     }
 
     /// The number of keys of a sorted list that are below `bound`.
@@ -111,22 +119,22 @@ impl DirtyKeys {
     pub fn merge_runs(&self) {
         loop {
             let Some((position, runs)) = self.lock().select_merge() else { return };
-            let keys = Arc::new(KeyList::sort(runs.iter().flat_map(|run| run.keys.iter())));
-            let merged = Run { tier: runs[0].tier + 1, keys };
+            let lists = || runs.iter().map(|run| &run.keys);
+            let mut keys = KeyList::with_capacity(
+                lists().map(|list| list.bytes.len()).sum(),
+                lists().map(|list| list.ends.len()).sum(),
+            );
+            KeyList::merge(lists()).for_each(|key| keys.push(key));
+            let merged = Run { tier: runs[0].tier + 1, keys: Arc::new(keys) };
             self.lock().runs.splice(position..position + MERGE_WIDTH, [merged]);
         }
     }
 
     /// Returns sorted runs that hold at least all keys for which `is_selected` holds.
-    fn list_runs(&self, is_selected: impl Fn(&[u8]) -> bool) -> Vec<Arc<KeyList>> {
+    pub fn list_runs(&self, is_selected: impl Fn(&[u8]) -> bool) -> Vec<Arc<KeyList>> {
         let contents = self.lock();
         let newest = KeyList::sort(contents.unsorted.iter().filter(|key| is_selected(key)));
         contents.runs.iter().map(|run| run.keys.clone()).chain([Arc::new(newest)]).collect()
-    }
-
-    /// Returns all keys in order.
-    pub fn sort_all(&self) -> KeyList {
-        KeyList::sort(self.list_runs(|_| true).iter().flat_map(|keys| keys.iter()))
     }
 
     /// Selects the keys in `[start, end)`.

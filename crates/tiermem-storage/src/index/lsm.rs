@@ -20,6 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use super::changes::Change;
+use super::dirty_keys::KeyList;
 use super::lsm_files::{ErrorReporter, delete_unreferenced_tables, open_tree};
 use super::pacing::{Pacer, StepCounter};
 use super::view::{TableSet, View};
@@ -280,8 +281,8 @@ impl Shared {
 
     fn flush_sealed_rows(&self) -> lsm_tree::Result<()> {
         let Some(sealed) = self.buffer.lock().get_sealed_rows() else { return Ok(()) };
-        let keys = sealed.view.active.sort_all();
-        let rows = sealed.view.rows.export_rows(&keys, sealed.sequence);
+        let keys = sealed.view.active.list_runs(|_| true);
+        let rows = sealed.view.rows.export_rows(KeyList::merge(keys.iter()), sealed.sequence);
         let mut steps = StepCounter::new(self.pacer.clone());
         let rows = rows.inspect(|row| steps.count_row(row.key.user_key.len() + row.value.len()));
         let (tables, _) = self.tree.flush_to_tables(rows.map(Ok))?.unwrap_or_default();

@@ -16,7 +16,6 @@ use lsm_tree::{InternalValue, SeqNo, ValueType};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::changes::Change;
-use super::dirty_keys::KeyList;
 use crate::Result;
 
 /// Bounds the time for which a rehash or an eviction holds a lock.
@@ -302,10 +301,10 @@ impl RowTable {
     /// Reads what a flush of the batches below `sequence` writes for `keys`.
     pub fn export_rows<'a>(
         &'a self,
-        keys: &'a KeyList,
+        keys: impl Iterator<Item = &'a [u8]>,
         sequence: SeqNo,
     ) -> impl Iterator<Item = InternalValue> {
-        keys.iter().filter_map(move |key| {
+        keys.filter_map(move |key| {
             let (mut partition, hash) = self.lock_partition(key);
             let version = partition.find_row(hash, key)?.find_visible(sequence)?;
             let to_item = || version.to_item(Bytes::copy_from_slice(key), sequence - 1);
