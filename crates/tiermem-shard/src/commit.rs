@@ -64,6 +64,11 @@ impl Writer<'_> {
                 (IndexEntries::NONE, create_group(version, self.register_group(&group, version)?))
             }
         };
+        let names = operations.iter().filter_map(|operation| match operation {
+            Operation::Put { name, .. } | Operation::Append { name, .. } => Some(name),
+            _ => None,
+        });
+        rows::prefetch_objects(&self.rows, &group, &record, names);
         let mut editor = GroupEditor {
             writer: self,
             group: &group,

@@ -47,7 +47,10 @@ pub fn plan_read(
         return Ok(Ok(ReadPlan { group: None, response, slices: Vec::new() }));
     };
     response.version = record.version;
-    let mut planner = Planner { index, group, record, slices: Vec::with_capacity(8) };
+    let trace_names = request.traces.iter().map(|read| &read.name);
+    let names = request.objects.iter().map(|read| &read.name).chain(trace_names);
+    rows::prefetch_objects(index, group, &record, names);
+    let mut planner = Planner { index, group, record, parts: Vec::with_capacity(8) };
     for read in &request.objects {
         if let Some(object) = planner.get_object(&read.name)? {
             let length = if read.metadata_only { 0 } else { read.length.unwrap_or(u64::MAX) };
@@ -73,17 +76,35 @@ pub fn plan_read(
             None => {}
         }
     }
-    Ok(Ok(ReadPlan { group: Some(planner.record), response, slices: planner.slices }))
+    let slices = planner.resolve_parts()?;
+    Ok(Ok(ReadPlan { group: Some(planner.record), response, slices }))
 }
 
 struct Planner<'a> {
     index: &'a dyn IndexRead,
     group: &'a GroupKey,
     record: GroupRecord,
-    slices: Vec<Slice>,
+    /// The selected bytes of each payload.
+    parts: Vec<(Slot, Range<u32>)>,
 }
 
 impl Planner<'_> {
+    /// Reads the rows of the selected payloads.
+    fn resolve_parts(&self) -> Result<Vec<Slice>> {
+        let encode = |(slot, _): &(Slot, _)| keys::encode_payload(self.group, *slot);
+        let keys: Vec<_> = self.parts.iter().map(encode).collect();
+        self.index.prefetch(&[], &keys.iter().map(|key| &**key).collect::<Vec<_>>());
+        let mut slices = Vec::with_capacity(keys.len());
+        for ((slot, range), key) in self.parts.iter().cloned().zip(&keys) {
+            slices.push(Slice {
+                slot,
+                payload: rows::get_referenced_payload(self.index, key)?,
+                range,
+            });
+        }
+        Ok(slices)
+    }
+
     fn get_object(&self, name: &str) -> Result<Option<ObjectRow>> {
         rows::get_object(self.index, self.group, &self.record, name)
     }
@@ -101,9 +122,7 @@ impl Planner<'_> {
             position += u64::from(size);
             if !range.is_empty() {
                 length += range.len() as u64;
-                let key = keys::encode_payload(self.group, slot);
-                let payload = rows::get_referenced_payload(self.index, &key)?;
-                self.slices.push(Slice { slot, payload, range });
+                self.parts.push((slot, range));
             }
         }
         Ok(length)

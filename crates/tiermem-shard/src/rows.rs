@@ -229,6 +229,19 @@ pub(crate) fn get_shard_row(index: &dyn IndexRead) -> Result<ShardRow> {
     }
 }
 
+/// Announces reads of the objects `names` of the group with `record`.
+pub(crate) fn prefetch_objects<'a>(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    names: impl Iterator<Item = &'a String>,
+) {
+    let names: Vec<_> = names.map(String::as_bytes).collect();
+    if names.len() > 1 {
+        index.prefetch(&keys::encode_object(group, record.created_version, ""), &names);
+    }
+}
+
 /// Reads the object `name` of the group with `record`, unless it was deleted.
 pub(crate) fn get_object(
     index: &dyn IndexRead,

@@ -38,6 +38,10 @@ impl IndexRead for Keyspace {
         self.snapshot.get(qualified)
     }
 
+    fn prefetch(&self, prefix: &[u8], suffixes: &[&[u8]]) {
+        self.snapshot.prefetch(&self.qualify(prefix), suffixes);
+    }
+
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
         let rows = self.snapshot.scan(&self.qualify(start), &self.qualify(end), direction);
         Box::new(rows.map(|row| row.map(|(key, value)| (key.slice(self.prefix.len()..), value))))

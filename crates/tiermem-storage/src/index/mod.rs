@@ -50,6 +50,10 @@ pub trait IndexRead: Send + Sync {
     /// Reads one value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
 
+    /// Announces reads of the keys that are `prefix` followed by one of `suffixes`. It changes no
+    /// result and does no I/O.
+    fn prefetch(&self, _prefix: &[u8], _suffixes: &[&[u8]]) {}
+
     /// Lazily reads the rows with keys in `[start, end)`. There are none if `start >= end`.
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_>;
 }

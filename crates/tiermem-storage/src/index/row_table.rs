@@ -26,6 +26,9 @@ const PARTITION_BYTES: usize = CAPACITY_BYTES / PARTITION_COUNT;
 /// The memory of a version beside its key and value, with the empty slots of the hash table.
 const OVERHEAD_BYTES: usize = if cfg!(test) { 1 } else { 96 };
 
+/// The number of rows whose cache misses overlap.
+const PREFETCH_WIDTH: usize = 16;
+
 /// What a snapshot reads.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ReadPoint {
@@ -229,8 +232,35 @@ impl Default for RowTable {
 
 impl RowTable {
     fn lock_partition(&self, key: &[u8]) -> (MutexGuard<'_, Partition>, u32) {
+        let (partition, hash) = self.find_partition(key);
+        (partition.lock(), hash)
+    }
+
+    fn find_partition(&self, key: &[u8]) -> (&Mutex<Partition>, u32) {
         let hash = self.hasher.hash_one(key);
-        (self.partitions[(hash >> 32) as usize % PARTITION_COUNT].lock(), hash as u32)
+        (&self.partitions[(hash >> 32) as usize % PARTITION_COUNT], hash as u32)
+    }
+
+    /// Loads rows into the CPU cache. A lookup misses it three times in sequence, and its lock keeps
+    /// the next lookup from starting. Here all locks are taken first, so that the misses overlap.
+    pub fn prefetch(&self, prefix: &[u8], suffixes: &[&[u8]]) {
+        let mut key = Vec::with_capacity(128);
+        for suffixes in suffixes.chunks(PREFETCH_WIDTH) {
+            let mut locked = [const { None }; PREFETCH_WIDTH];
+            for (suffix, locked) in suffixes.iter().zip(&mut locked) {
+                key.clear();
+                key.extend_from_slice(prefix);
+                key.extend_from_slice(suffix);
+                let (partition, hash) = self.find_partition(&key);
+                *locked = partition.try_lock().map(|partition| (partition, hash));
+            }
+            for (partition, hash) in locked.iter().flatten() {
+                if let Some(row) = partition.rows.find(widen_hash(*hash), |row| row.hash == *hash) {
+                    let length = row.bytes.len();
+                    std::hint::black_box([0, length / 2, length - 1].map(|at| row.bytes[at]));
+                }
+            }
+        }
     }
 
     /// Reads `key` for `reader`. `load` reads it from the tables of `reader`.
@@ -301,10 +331,15 @@ impl RowTable {
     /// Reads what a flush of the batches below `sequence` writes for `keys`.
     pub fn export_rows<'a>(
         &'a self,
-        keys: impl Iterator<Item = &'a [u8]>,
+        mut keys: impl Iterator<Item = &'a [u8]>,
         sequence: SeqNo,
     ) -> impl Iterator<Item = InternalValue> {
-        keys.filter_map(move |key| {
+        let chunks = std::iter::from_fn(move || {
+            let chunk: Vec<_> = keys.by_ref().take(PREFETCH_WIDTH).collect();
+            self.prefetch(&[], &chunk);
+            (!chunk.is_empty()).then_some(chunk)
+        });
+        chunks.flatten().filter_map(move |key| {
             let (mut partition, hash) = self.lock_partition(key);
             let version = partition.find_row(hash, key)?.find_visible(sequence)?;
             let to_item = || version.to_item(Bytes::copy_from_slice(key), sequence - 1);

@@ -114,6 +114,10 @@ impl IndexRead for Transaction<'_> {
         }
     }
 
+    fn prefetch(&self, prefix: &[u8], suffixes: &[&[u8]]) {
+        self.base.prefetch(prefix, suffixes);
+    }
+
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
         if start >= end {
             return Box::new(std::iter::empty());

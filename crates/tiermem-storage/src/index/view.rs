@@ -104,6 +104,10 @@ impl IndexRead for Snapshot {
         })
     }
 
+    fn prefetch(&self, prefix: &[u8], suffixes: &[&[u8]]) {
+        self.view.rows.prefetch(prefix, suffixes);
+    }
+
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
         // The smallest key is one zero byte.
         let start = if start.is_empty() { &[0] } else { start };
