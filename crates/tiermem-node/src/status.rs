@@ -74,6 +74,10 @@ pub(crate) fn describe_node(service: &NodeService) -> api::NodeStatus {
         if let Ok(leadership) = shard.get_leadership() {
             migrations.pending += leadership.count_pending_migrations();
         }
+        if shard.get_leader() == Some(node.id) {
+            let move_count = node.get_map().shards.get(&shard.id).map_or(0, |s| s.moves.len());
+            migrations.replica_moves += move_count as u64;
+        }
         status.replicas.push(describe_replica(node, &shard));
     }
     status.node_id = node.id.0;

@@ -74,7 +74,7 @@ pub fn print_costs(status: &ClusterStatus) -> Result<()> {
 }
 
 fn print_summary(status: &ClusterStatus) -> Result<()> {
-    let MigrationStatus { pending, completed, abandoned, .. } =
+    let MigrationStatus { pending, completed, abandoned, replica_moves, relocated_bytes, .. } =
         status.migrations.clone().unwrap_or_default();
     let reachable_count = status.nodes.iter().filter(|node| node.reachable).count();
     let [fresh, warm, cold] =
@@ -87,6 +87,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
         ("groups", status.group_count.to_string()),
         ("payloads", format!("{fresh} fresh, {warm} warm, {cold} cold")),
         ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
+        ("replicas", format!("{replica_moves} moving, {} copied", format_bytes(relocated_bytes))),
         ("scrub", format_scrub(status)),
         ("time scale", status.time_scale.to_string()),
     ];
@@ -182,7 +183,7 @@ fn describe_migrations(migrations: MigrationStatus) -> Value {
         describe_fields!(flow; bytes; "source": source, "target": target)
     };
     let flows = Value::from_iter(migrations.flows.iter().map(describe_flow));
-    describe_fields!(migrations; pending, completed, abandoned; "flows": flows)
+    describe_fields!(migrations; pending, completed, abandoned, replica_moves, relocated_bytes; "flows": flows)
 }
 
 fn describe_traffic(traffic: ArchiveTraffic) -> Value {

@@ -21,7 +21,7 @@ struct Totals {
 pub(crate) struct Counters(Mutex<Totals>);
 
 impl Counters {
-    /// Everything but `pending`.
+    /// Everything but `pending` and `replica_moves`.
     pub fn get_status(&self, node: &Node) -> api::MigrationStatus {
         let eviction = ((Tier::Dram, Tier::Nvme), node.dram.evicted_bytes());
         let totals = self.0.lock();
@@ -36,6 +36,7 @@ impl Counters {
             abandoned: totals.abandoned_count,
             flows: flows.collect(),
             relocated_bytes: totals.relocated_bytes,
+            replica_moves: 0,
         }
     }
 

@@ -10,6 +10,7 @@ use tiermem_control::{NodeRecord, NodeState};
 use tiermem_proto::api::admin_server::Admin;
 use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
 use tiermem_proto::{Error, NodeId};
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
 use super::grpc::{Effect, Gateway, run_until_stopped};
@@ -20,6 +21,8 @@ use crate::status::name_state;
 
 /// A node that takes longer to report its status counts as unreachable.
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// More handshakes at once could use up that timeout on this node's own CPU.
+const MAX_CONCURRENT_STATUS_CALLS: usize = 48;
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -97,7 +100,9 @@ async fn collect_cluster_status(
         return summarize_cluster(vec![local], &BTreeMap::new(), prices);
     };
     let (local, cluster_id) = (&local, &map.cluster_id.to_string());
+    let permits = &Semaphore::new(MAX_CONCURRENT_STATUS_CALLS);
     let nodes = map.nodes.iter().map(|(id, record)| async move {
+        let _permit = permits.acquire().await;
         let reported = match record.state {
             _ if id.0 == local.node_id => Some(local.clone()),
             NodeState::Lost { .. } => None,

@@ -181,6 +181,7 @@ fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {
         total.pending += migrations.pending;
         total.completed += migrations.completed;
         total.abandoned += migrations.abandoned;
+        total.replica_moves += migrations.replica_moves;
         total.relocated_bytes += migrations.relocated_bytes;
         for flow in &migrations.flows {
             *flow_bytes.entry((flow.source, flow.target)).or_default() += flow.bytes;

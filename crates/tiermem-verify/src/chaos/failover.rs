@@ -27,6 +27,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The least time between a healthy status and the next fault, in which leaders are rebalanced.
 const SETTLE_TIME: Duration = Duration::from_secs(1);
+/// Longer than a Raft group takes to become idle.
+const IDLE_TIME: Duration = Duration::from_secs(3);
 
 /// What happens to the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -37,6 +39,13 @@ pub enum LeaderFault {
     Pause,
     /// Its peer traffic is dropped. Clients still reach it.
     Cut,
+    /// SIGKILL after some seconds without any request.
+    IdleKill,
+    /// SIGSTOP after some seconds without any request.
+    IdlePause,
+    /// SIGTERM. The figure includes the time until the process has exited, in which the shard
+    /// already serves, so the longest call is the one to read.
+    Terminate,
 }
 
 /// The options of [`measure_failover`].
@@ -66,6 +75,8 @@ pub struct FailoverReport {
 /// The calls of the current trial.
 #[derive(Default)]
 struct Trial {
+    /// The probes send nothing until the fault.
+    is_idle: bool,
     fault_time: Option<Instant>,
     /// By shard ID and by whether the call is a commit.
     first_successes: BTreeMap<(u32, bool), Duration>,
@@ -75,6 +86,9 @@ struct Trial {
 
 async fn run_probe(group: Group, shard_id: u32, is_commit: bool, trial: Arc<Mutex<Trial>>) {
     loop {
+        while trial.lock().is_idle {
+            sleep(PROBE_INTERVAL).await;
+        }
         let start = Instant::now();
         let result = match is_commit {
             true => group.commit().put("state", vec![0; 256]).await.map(drop),
@@ -149,15 +163,21 @@ async fn run_trial(
     let leader = leaders.choose(random).context("no node leads a shard")?;
     let index = testbed.list_nodes().into_iter().find(|index| name_node(*index) == leader.name);
     let index = index.with_context(|| format!("the leader {:?} is unknown", leader.name))?;
+    if matches!(fault, LeaderFault::IdleKill | LeaderFault::IdlePause) {
+        trial.lock().is_idle = true;
+        sleep(IDLE_TIME + SETTLE_TIME.mul_f64(random.random())).await;
+    }
     let fault_time = Instant::now();
     match fault {
-        LeaderFault::Kill => testbed.cluster.node_mut(index).kill(),
-        LeaderFault::Pause => testbed.freeze_node(index).await?,
+        LeaderFault::Kill | LeaderFault::IdleKill => testbed.cluster.node_mut(index).kill(),
+        LeaderFault::Terminate => testbed.cluster.node_mut(index).terminate().await,
+        LeaderFault::Pause | LeaderFault::IdlePause => testbed.freeze_node(index).await?,
         LeaderFault::Cut => testbed.partition(&[index], false),
     }
     // The outage counts from before the fault, and only calls that begin after it can end it.
     let injection_time = fault_time.elapsed();
     trial.lock().fault_time = Some(fault_time + injection_time);
+    trial.lock().is_idle = false;
 
     let mut outages = Vec::new();
     for shard_id in list_led_data_shards(leader) {

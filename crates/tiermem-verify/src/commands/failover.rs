@@ -29,7 +29,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         trial_count: arguments.trials.get(),
         faults: arguments.faults,
     }))?;
-    println!("fault  samples  p50 ms  p99 ms  max ms  longest call ms  client errors");
+    println!("fault      samples  p50 ms  p99 ms  max ms  longest call ms  client errors");
     let mut errors = Vec::new();
     for (fault, mut report) in reports {
         report.outages.sort();
@@ -37,7 +37,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let [p50, p99, max] = [50, 99, 100]
             .map(|percent| report.outages[(sample_count * percent).div_ceil(100) - 1].as_millis());
         println!(
-            "{:5}  {sample_count:7}  {p50:6}  {p99:6}  {max:6}  {:15}  {:13}",
+            "{:9}  {sample_count:7}  {p50:6}  {p99:6}  {max:6}  {:15}  {:13}",
             format!("{fault:?}").to_lowercase(),
             report.longest_call.as_millis(),
             report.errors.len()
