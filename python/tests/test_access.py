@@ -67,9 +67,13 @@ def test_quotas_have_named_errors(secure: SecureCluster) -> None:
     client = secure.connect(token)
     with pytest.raises(tiermem.QuotaExceededError):
         client.group("n", "g").commit(puts={"state": bytes(11)})
-    with pytest.raises(tiermem.RateLimitedError):
+
+    def exceed_rate() -> None:
         for _ in range(100):
             client.with_timeout(0.5).group("n", "g").stat()
+
+    with pytest.raises(tiermem.RateLimitedError):
+        exceed_rate()
     client.delete_namespace("n")
 
 
