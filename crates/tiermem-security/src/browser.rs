@@ -18,7 +18,12 @@ pub fn check_browser_request(
 ) -> Result<(), &'static str> {
     let host_header = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
     let authority = uri.authority().or(host_header.as_ref());
-    if !has_credentials && !authority.is_some_and(|authority| is_loopback_host(authority.host())) {
+    // Every browser sends a `Host`.
+    let names_host = authority.is_some() || headers.contains_key(HOST);
+    if !has_credentials
+        && names_host
+        && !authority.is_some_and(|authority| is_loopback_host(authority.host()))
+    {
         return Err("the Host header must be localhost or a loopback address");
     }
     if let Some(origin) = headers.get(ORIGIN) {
@@ -50,11 +55,12 @@ mod tests {
     #[test]
     fn only_local_and_same_origin_requests_pass() {
         // Each case is the headers, and whether they pass without and with credentials.
-        let cases: [(&[(&str, &str)], _); 10] = [
+        let cases: [(&[(&str, &str)], _); 11] = [
             (&[("host", "127.0.0.1:80")], (true, true)),
             (&[("host", "[::1]:80"), ("origin", "http://[::1]:80")], (true, true)),
             (&[("host", "localhost:80"), ("sec-fetch-site", "none")], (true, true)),
-            (&[], (false, true)),
+            (&[], (true, true)),
+            (&[("host", "not a host")], (false, true)),
             (&[("host", "page.example:80"), ("origin", "http://page.example:80")], (false, true)),
             (&[("host", "127.0.0.1.page.example")], (false, true)),
             (&[("host", "localhost:80"), ("origin", "http://page.example")], (false, false)),
