@@ -36,6 +36,8 @@ pub(super) struct Catalog {
     segments: BTreeMap<SegmentId, SegmentState>,
     /// Oldest first. They are not part of `used_bytes`.
     spares: VecDeque<Spare>,
+    /// The bytes of files that are being deleted in steps. They are part of `used_bytes`.
+    disposed_bytes: u64,
     last_sequence: u64,
     used_bytes: u64,
     /// The space of admitted writes that are not yet part of a segment.
@@ -50,6 +52,7 @@ impl Catalog {
             options,
             segments: BTreeMap::new(),
             spares: VecDeque::new(),
+            disposed_bytes: 0,
             last_sequence: 0,
             used_bytes: 0,
             reserved_bytes: 0,
@@ -94,6 +97,22 @@ impl Catalog {
             && self.has_space_for_spares()
     }
 
+    /// The size of a segment whose file should be deleted in steps of `step_bytes`.
+    pub fn get_disposal_bytes(&self, id: SegmentId, step_bytes: u64) -> Option<u64> {
+        let length = self.segments.get(&id)?.physical_bytes;
+        (length > step_bytes && self.has_space_for_spares()).then_some(length)
+    }
+
+    pub fn add_disposed_bytes(&mut self, bytes: u64) {
+        self.disposed_bytes += bytes;
+        self.used_bytes += bytes;
+    }
+
+    pub fn remove_disposed_bytes(&mut self, bytes: u64) {
+        self.disposed_bytes -= bytes;
+        self.used_bytes -= bytes;
+    }
+
     /// Replaces a segment by a spare.
     pub fn add_spare(&mut self, id: SegmentId) {
         let length = self.segments.get(&id).map_or(0, |state| state.physical_bytes);
@@ -105,20 +124,25 @@ impl Catalog {
         self.spares.pop_front().map(|spare| spare.id)
     }
 
-    /// Takes a spare that has expired or whose space is needed.
+    /// Takes a spare whose space is needed.
     pub fn take_surplus_spare(&mut self) -> Option<SegmentId> {
-        let is_surplus = self.spares.front()?.expiry_time <= Instant::now()
-            || self.spares.len() > MAX_SPARE_COUNT
-            || !self.has_space_for_spares();
+        let is_surplus = self.spares.len() > MAX_SPARE_COUNT || !self.has_space_for_spares();
         if is_surplus { self.take_spare() } else { None }
+    }
+
+    /// Takes a spare that has expired, with its length.
+    pub fn take_expired_spare(&mut self) -> Option<(SegmentId, u64)> {
+        let length = self.spares.front().filter(|s| s.expiry_time <= Instant::now())?.length;
+        self.take_spare().map(|id| (id, length))
     }
 
     pub fn get_spare_bytes(&self) -> u64 {
         self.spares.iter().map(|spare| spare.length).sum()
     }
 
-    fn has_space_for_spares(&self) -> bool {
-        self.get_available_bytes(Priority::Foreground) > self.get_spare_bytes()
+    pub fn has_space_for_spares(&self) -> bool {
+        self.get_available_bytes(Priority::Foreground)
+            > self.get_spare_bytes() + self.disposed_bytes
     }
 
     pub fn hold_segment(&mut self, id: SegmentId) {

@@ -11,6 +11,7 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tokio::time::Instant;
 
 use super::catalog::Catalog;
+use super::disposal::STEP_BYTES;
 use crate::disk::{BLOCK_BYTES, Disk, Durability, FileName};
 use crate::scheduler::{CHUNK_BYTES, LatencyClass, Priority, Scheduler};
 use crate::{Result, StorageError, Tasks};
@@ -23,6 +24,8 @@ pub(super) struct SegmentFiles {
     pub scheduler: Arc<Scheduler>,
     pub catalog: Mutex<Catalog>,
     pub tasks: Tasks,
+    /// Files are deleted in steps one after another.
+    pub disposal_queue: tokio::sync::Mutex<()>,
 }
 
 impl SegmentFiles {
@@ -63,12 +66,21 @@ impl SegmentFiles {
     }
 
     /// Deletes a segment, and keeps its file as a spare if one is needed.
-    pub async fn retire_segment(&self, id: SegmentId) -> Result<()> {
-        if self.catalog.lock().should_recycle(id) {
+    pub async fn retire_segment(self: &Arc<Self>, id: SegmentId) -> Result<()> {
+        let (should_recycle, disposal_bytes) = {
+            let catalog = self.catalog.lock();
+            (catalog.should_recycle(id), catalog.get_disposal_bytes(id, STEP_BYTES))
+        };
+        if should_recycle || disposal_bytes.is_some() {
             match self.disk.rename_file(FileName::Segment(id), FileName::Spare(id)).await {
-                Ok(()) => {
+                Ok(()) if should_recycle => {
                     self.catalog.lock().add_spare(id);
                     return self.disk.sync_directory().await;
+                }
+                Ok(()) => {
+                    let result = self.disk.sync_directory().await;
+                    self.catalog.lock().remove_segment(id);
+                    return result.map(|()| self.dispose_spare(id, disposal_bytes.unwrap_or(0)));
                 }
                 Err(StorageError::Full(_) | StorageError::NotFound(_)) => {}
                 Err(error) => return Err(error),

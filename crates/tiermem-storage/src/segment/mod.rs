@@ -10,6 +10,7 @@
 //! - Every byte that is returned has passed its checksum.
 
 mod catalog;
+mod disposal;
 mod files;
 mod format;
 mod part;
@@ -132,6 +133,7 @@ impl SegmentStore {
             scheduler: Arc::default(),
             catalog: Mutex::new(catalog),
             tasks: tasks.clone(),
+            disposal_queue: tokio::sync::Mutex::default(),
         });
         files.refresh_free_bytes().await?;
         let weak_files = Arc::downgrade(&files);
@@ -139,6 +141,10 @@ impl SegmentStore {
             loop {
                 tokio::time::sleep(FREE_SPACE_REFRESH_INTERVAL).await;
                 let Some(files) = weak_files.upgrade() else { return };
+                let take_expired_spare = || files.catalog.lock().take_expired_spare();
+                while let Some((id, length)) = take_expired_spare() {
+                    files.dispose_spare(id, length);
+                }
                 let result = files.reclaim_spares(Catalog::take_surplus_spare).await;
                 if let Err(error) = files.stop_if_fatal(result) {
                     tracing::warn!(%error, "cannot measure or reclaim the free space");
@@ -295,7 +301,7 @@ impl SegmentStore {
         self.wait_for_reply(receiver).await?
     }
 
-    /// The total size of all segments.
+    /// The total size of all segments, and of the files that are being deleted in steps.
     pub fn used_bytes(&self) -> u64 {
         self.files.catalog.lock().get_used_bytes()
     }

@@ -195,6 +195,30 @@ async fn spare_files_are_bounded_and_expire() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_file_shrinks_in_paced_steps_and_counts_as_used() {
+    let (disk, node) = start_memory_node(4096 * MIB).await;
+    for sequence in 0..20 {
+        node.write_one(sequence, 1 << 20).await.unwrap();
+    }
+    let sum_lengths = async || disk.list_files().await.unwrap().iter().map(|file| file.1).sum();
+    node.delete_all_segments().await;
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    let remaining_bytes: u64 = sum_lengths().await;
+    assert!((2 * MIB..19 * MIB).contains(&remaining_bytes), "remaining_bytes={remaining_bytes}");
+    assert_eq!(node.store.used_bytes(), remaining_bytes);
+
+    let crashed_disk = Arc::new(disk.copy_durable_state(1));
+    let restarted = TestNode::start(crashed_disk.clone(), 2, 4096 * MIB).await;
+    assert_eq!(
+        (restarted.store.used_bytes(), crashed_disk.list_files().await.unwrap().len()),
+        (0, 0)
+    );
+
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!((sum_lengths().await, node.store.used_bytes()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn slowly_growing_segment_is_closed() {
     let (_, node) = start_memory_node(4096 * MIB).await;
     for sequence in 0..200 {
