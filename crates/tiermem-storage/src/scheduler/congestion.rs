@@ -5,6 +5,7 @@
 //! to it more slowly each time that the congestion recurs. It does no I/O and reads no clock.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// The recent windows among which those with stalls are counted.
 const WINDOW_COUNT: usize = 5;
@@ -13,12 +14,13 @@ const DECREASE_FACTOR: f64 = 0.7;
 /// The time after a decrease in which queues drain.
 const DRAIN_SECONDS: f64 = 0.5;
 /// The relative growth of the limit each second after a first congestion, which may have had
-/// another cause. Each recurrence divides it by `GROWTH_BACKOFF`.
+/// another cause. Each recurrence near the same rate divides it by `GROWTH_BACKOFF`.
 const INITIAL_GROWTH: f64 = 0.15;
-const GROWTH_BACKOFF: f64 = 16.0;
+const GROWTH_BACKOFF: f64 = 6.0;
 const MIN_GROWTH: f64 = 0.001;
-/// The limit is dropped at this multiple of the congested rate.
-const RECOVERY_FACTOR: f64 = 2.0;
+/// The multiples of a congested rate at which congestion counts as a recurrence. Below them, it is
+/// the same congestion or has another cause. Above them, the limit is dropped.
+const RECURRENCE_FACTORS: Range<f64> = 0.85..1.6;
 
 /// One window of the controller.
 #[derive(Clone, Copy)]
@@ -68,7 +70,7 @@ impl CongestionLimit {
                 return;
             }
         }
-        self.limit.take_if(|limit| limit.rate > limit.congested_rate * RECOVERY_FACTOR);
+        self.limit.take_if(|limit| limit.rate > limit.congested_rate * RECURRENCE_FACTORS.end);
         if self.windows.len() == WINDOW_COUNT {
             self.windows.pop_front();
         }
@@ -86,8 +88,10 @@ impl CongestionLimit {
         let congested_rate =
             (bytes / seconds).max(window.permitted_rate * DECREASE_FACTOR).min(self.get_rate());
         let growth = (self.limit.as_ref())
+            .filter(|limit| RECURRENCE_FACTORS.contains(&(limit.rate / limit.congested_rate)))
             .map_or(INITIAL_GROWTH, |limit| (limit.growth / GROWTH_BACKOFF).max(MIN_GROWTH));
-        let rate = (congested_rate * DECREASE_FACTOR).max(min_rate);
+        let congested_rate = congested_rate.max(min_rate / DECREASE_FACTOR);
+        let rate = congested_rate * DECREASE_FACTOR;
         self.limit = Some(Limit { rate, congested_rate, growth, age_seconds: 0.0 });
     }
 }
