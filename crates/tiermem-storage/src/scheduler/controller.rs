@@ -35,8 +35,8 @@ const GAIN: f64 = 0.05;
 const MIN_RATE_FACTOR: f64 = 0.75;
 /// The rate of one disk under any congestion.
 const MIN_FLOOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
-/// A disk request has stalled if it takes this multiple of the threshold for p90, and `MIN_STALL`.
-const STALL_FACTOR: u32 = 10;
+/// A disk request has stalled if it takes this multiple of the median of its baseline, and `MIN_STALL`.
+const STALL_FACTOR: u32 = 20;
 const MIN_STALL: Duration = Duration::from_millis(20);
 /// A window has stalls if this fraction of the operations of one class have stalled.
 const STALL_FRACTION: f64 = 0.05;
@@ -86,6 +86,8 @@ struct ClassState {
     baseline: VecDeque<Duration>,
     /// For each of `TAIL_FRACTIONS`, the latency above which an operation is slow.
     thresholds: Option<[Duration; 2]>,
+    /// It derives from the median, because other nodes on the disk can put stalls into a baseline.
+    stall_threshold: Option<Duration>,
     window_samples: Vec<Duration>,
     sample_count: usize,
     slow_counts: [usize; 2],
@@ -114,6 +116,9 @@ impl ClassState {
         self.baseline.drain(..self.baseline.len().saturating_sub(MAX_BASELINE_SAMPLE_COUNT));
         if self.baseline.len() >= MIN_BASELINE_SAMPLE_COUNT {
             let mut samples = Vec::from(self.baseline.clone());
+            let middle_index = samples.len() / 2;
+            let median = *samples.select_nth_unstable(middle_index).1;
+            self.stall_threshold = Some(MIN_STALL.max(median * STALL_FACTOR));
             self.thresholds = Some(TAIL_FRACTIONS.map(|fraction| {
                 let index = ((1.0 - fraction) * samples.len() as f64) as usize;
                 samples.select_nth_unstable(index).1.mul_f64(tolerance)
@@ -214,15 +219,15 @@ impl RateController {
             *count += usize::from(latency > *threshold);
         }
         let has_stalled = class != LatencyClass::Request
-            && latency >= MIN_STALL
-            && state.thresholds.is_some_and(|[p90, _]| latency > p90 * STALL_FACTOR);
+            && state.stall_threshold.is_some_and(|threshold| latency >= threshold);
         state.stall_count += usize::from(has_stalled);
     }
 
     fn advance_window(&mut self, now: Instant) {
         let elapsed = now - self.window_start;
         let sample_count: usize = self.classes.iter().map(|(_, state)| state.sample_count).sum();
-        let is_complete = self.is_probing || sample_count >= WINDOW_SAMPLE_COUNT;
+        let has_stalls = self.classes.iter().any(|(_, state)| state.has_stalls());
+        let is_complete = self.is_probing || has_stalls || sample_count >= WINDOW_SAMPLE_COUNT;
         if self.is_fixed || elapsed < if is_complete { MIN_WINDOW } else { MAX_WINDOW } {
             return;
         }
@@ -231,9 +236,7 @@ impl RateController {
         self.recent_traffic += (traffic - self.recent_traffic) * seconds.min(1.0);
         let is_idle = traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION
             && self.window_transfer_time < elapsed.mul_f64(QUIET_FRACTION);
-        let has_stalls = !is_idle
-            && !self.is_probing
-            && self.classes.iter().any(|(_, state)| state.has_stalls());
+        let has_stalls = has_stalls && !is_idle && !self.is_probing;
         self.update_limits(Window {
             seconds,
             background_bytes: self.window_bytes as f64,
