@@ -8,7 +8,9 @@ use crate::cost::HORIZON_MONTHS;
 use crate::space::count_local_bytes;
 
 /// The rent for garbage in packs may be this share of the rent for the live payloads of a shard.
-const GARBAGE_COST_SHARE: f64 = 0.08;
+const GARBAGE_COST_SHARE: f64 = 0.05;
+/// A pack is rewritten only if its garbage exceeds this share of its live bytes.
+const MIN_GARBAGE_RATIO: f64 = 0.08;
 
 /// The bytes in the packs of `shard` that are not live payloads.
 pub fn count_garbage_bytes(shard: &ShardRecord) -> u64 {
@@ -31,7 +33,7 @@ pub fn does_compaction_pay(live_bytes: u64, payload_bytes: u64, prices: &Prices)
     let saving = garbage_bytes / 1e9 * prices.archive * HORIZON_MONTHS;
     let put_count = live_bytes as f64 / PACK_BYTES as f64;
     let request_cost = (2.0 * prices.archive_get + put_count * prices.archive_put) / 1e6;
-    garbage_bytes > live_bytes as f64 * GARBAGE_COST_SHARE && saving > request_cost
+    garbage_bytes > live_bytes as f64 * MIN_GARBAGE_RATIO && saving > request_cost
 }
 
 #[cfg(test)]
@@ -47,9 +49,9 @@ mod tests {
             count_excess_bytes(&ShardRecord { usage, pack_bytes, ..Default::default() }, &prices)
         };
         let cold = Usage { cold_bytes: 1000, ..Usage::default() };
-        assert_eq!(count_excess(cold, 1070), 0);
-        assert!((219..=221).contains(&count_excess(cold, 1300)));
-        assert_eq!(count_excess(Usage { warm_bytes: 1000, ..Usage::default() }, 1300), 0);
+        assert_eq!(count_excess(cold, 1040), 0);
+        assert!((249..=251).contains(&count_excess(cold, 1300)));
+        assert_eq!(count_excess(Usage { warm_bytes: 1000, ..Usage::default() }, 1200), 0);
         assert!(does_compaction_pay(8 << 20, 16 << 20, &prices));
         assert!(!does_compaction_pay(15 << 20, 16 << 20, &prices));
         assert!(!does_compaction_pay(100, 1000, &prices));
