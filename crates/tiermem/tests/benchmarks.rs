@@ -248,3 +248,13 @@ async fn density_measures_both_sizes_a_restart_and_the_whole_wave() {
     assert!(report["restart"]["serving_seconds"].is_f64(), "{report}");
     assert!(report["dense"]["peak_memory_bytes"].is_u64(), "{report}");
 }
+
+#[tokio::test]
+async fn churn_replaces_groups_and_reads_their_last_version() {
+    let options = ["churn", "--size", "20MB", "--turnover-time", "2", "--duration", "2"];
+    let (report, error) = run_command(&[&options, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["wrong_answers"], 0);
+    assert!(report["replaced_bytes"].as_u64().unwrap() > 0, "{report}");
+    assert!(report["max_cost_ratio"].as_f64().unwrap() > 1.0, "{report}");
+}

@@ -20,3 +20,4 @@ mod planted_bugs;
 mod promotions;
 mod scrubs;
 mod splits;
+mod warm_copies;
