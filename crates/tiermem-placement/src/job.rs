@@ -304,8 +304,8 @@ pub fn split_into_batches(jobs: Vec<Job>) -> Vec<Vec<Job>> {
     batches
 }
 
-/// Whether the payloads above `repacked_version` would be in more than twice as many packs as
-/// their size needs.
+/// Whether the payloads above `repacked_version` would be in twice as many packs as their size
+/// needs, or more. A small group is thus in one pack, and one read and its promotion take two GETs.
 fn is_scattered(
     index: &dyn IndexRead,
     group: &GroupKey,
@@ -318,5 +318,5 @@ fn is_scattered(
     let packs: BTreeSet<_> =
         rows.iter().map(|(_, row)| row.locations.iter().find_map(|copy| copy.pack())).collect();
     let bytes: u64 = rows.iter().map(|(_, row)| u64::from(row.size)).sum();
-    Ok(packs.len() as u64 > 2 * bytes.div_ceil(PACK_BYTES))
+    Ok(packs.len() as u64 >= 2 * bytes.div_ceil(PACK_BYTES).max(1))
 }

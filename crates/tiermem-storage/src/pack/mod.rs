@@ -56,6 +56,10 @@ const MIN_BACKGROUND_GET_BYTES: u64 = 128 << 10;
 /// The first GET of `read_directory`. It holds the directory of about 8,000 payloads.
 const DIRECTORY_PREFETCH_BYTES: u64 = 256 << 10;
 
+fn is_urgent(priority: Priority) -> bool {
+    matches!(priority, Priority::Foreground | Priority::Promotion)
+}
+
 /// The packs of one cluster.
 pub struct PackStore {
     client: Arc<ArchiveClient>,
@@ -102,7 +106,8 @@ impl PackStore {
     /// Reads and verifies `extents`, in order. Neighboring extents share one ranged GET,
     /// concurrent readers of the same bytes share one fetch, and slow GETs are hedged.
     ///
-    /// Each result owns its buffer, so keeping one does not retain the others.
+    /// The results of an urgent read share a buffer if they fill half of it. Other urgent reads of
+    /// these bytes send no GET until the results are dropped.
     pub async fn read(
         &self,
         pack: PackId,
@@ -128,17 +133,31 @@ impl PackStore {
         extents: &[Extent],
         priority: Priority,
     ) -> Result<Vec<(usize, Bytes)>> {
+        let sizes = planned.extent_indexes.iter().map(|index| u64::from(extents[*index].size));
+        let payload_bytes: u64 = sizes.sum();
         let extract_payloads = |fetched: FetchedRange| -> Result<Vec<_>> {
-            let extract =
-                |index| Ok((index, self.extract_payload(pack, &fetched, extents[index])?));
+            let min_shared_bytes =
+                fetched.data.len() as u64 / if is_urgent(priority) { 2 } else { 1 };
+            let extract = |index| {
+                let data = self.extract_payload(pack, &fetched, extents[index])?;
+                Ok((
+                    index,
+                    if payload_bytes >= min_shared_bytes {
+                        data
+                    } else {
+                        Bytes::copy_from_slice(&data)
+                    },
+                ))
+            };
             planned.extent_indexes.iter().copied().map(extract).collect()
         };
-        match extract_payloads(self.fetch_range(pack, planned.range.clone(), priority).await?) {
+        let fetch_range =
+            |may_reuse| self.fetch_range(pack, planned.range.clone(), priority, may_reuse);
+        // A background read may be a check of the stored bytes.
+        match extract_payloads(fetch_range(is_urgent(priority)).await?) {
             Ok(payloads) => Ok(payloads),
             // Damage in transit must not be reported as damage to the only durable copy.
-            Err(_) => {
-                extract_payloads(self.fetch_range(pack, planned.range.clone(), priority).await?)
-            }
+            Err(_) => extract_payloads(fetch_range(false).await?),
         }
     }
 
@@ -147,8 +166,9 @@ impl PackStore {
         pack: PackId,
         range: Range<u64>,
         priority: Priority,
+        may_reuse: bool,
     ) -> Result<FetchedRange> {
-        let is_urgent = matches!(priority, Priority::Foreground | Priority::Promotion);
+        let is_urgent = is_urgent(priority);
         let _permit = if is_urgent {
             None
         } else {
@@ -162,7 +182,7 @@ impl PackStore {
         let fetch = async move {
             client.get(&format_pack_path(cluster_id, pack), get_range, is_urgent).await
         };
-        self.single_flight.join_or_start(pack, range, is_urgent, fetch).await
+        self.single_flight.join_or_start(pack, range, is_urgent, may_reuse, fetch).await
     }
 
     fn extract_payload(
@@ -181,8 +201,7 @@ impl PackStore {
                 format_pack_path(self.cluster_id, pack)
             )));
         }
-        let is_whole_buffer = data.len() == fetched.data.len();
-        Ok(if is_whole_buffer { fetched.data.clone() } else { Bytes::copy_from_slice(data) })
+        Ok(fetched.data.slice_ref(data))
     }
 
     /// Lists the payloads of a pack.

@@ -1,12 +1,14 @@
 //! Shares one GET among concurrent readers of the same bytes.
 //!
-//! The readers drive the GET themselves. It continues while any of them remains, and its table
-//! entry is removed when it completes or the last reader is dropped. Nothing is cached.
+//! The readers drive the GET themselves, and it continues while any of them remains. Its result
+//! stays shared for as long as a reader has a slice of its buffer. That covers the time from the
+//! end of the GET to the insertion into DRAM, and retains no memory of its own.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
@@ -23,6 +25,8 @@ struct Flight {
     range: Range<u64>,
     is_urgent: bool,
     fetch: WeakShared<Fetch>,
+    /// Set when the GET has succeeded.
+    buffer: Weak<SharedBuffer>,
 }
 
 #[derive(Default)]
@@ -42,17 +46,43 @@ impl Drop for FlightGuard {
     }
 }
 
+/// Keeps the table entry of a completed GET.
+struct SharedBuffer {
+    data: Bytes,
+    _guard: FlightGuard,
+}
+
+struct BufferOwner(Arc<SharedBuffer>);
+
+impl AsRef<[u8]> for BufferOwner {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.data
+    }
+}
+
+impl FlightGuard {
+    fn share_buffer(self, fetched: FetchedRange) -> FetchedRange {
+        let (table, key) = (self.table.clone(), self.key);
+        let buffer = Arc::new(SharedBuffer { data: fetched.data, _guard: self });
+        if let Some(flight) = table.lock().flights.get_mut(&key) {
+            flight.buffer = Arc::downgrade(&buffer);
+        }
+        FetchedRange { data: Bytes::from_owner(BufferOwner(buffer)), ..fetched }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct SingleFlight(Arc<Mutex<FlightTable>>);
 
 impl SingleFlight {
-    /// Returns a running GET that covers `range`, or else registers `fetch`. An urgent reader
-    /// never joins a background GET, which is not hedged.
+    /// Returns a GET that covers `range`, or else registers `fetch`. An urgent reader never joins a
+    /// background GET, which is not hedged. A completed GET is joined only if `may_reuse`.
     pub fn join_or_start(
         &self,
         pack: PackId,
         range: Range<u64>,
         is_urgent: bool,
+        may_reuse: bool,
         fetch: impl Future<Output = Result<FetchedRange>> + Send + 'static,
     ) -> Shared<Fetch> {
         let mut table = self.0.lock();
@@ -62,20 +92,25 @@ impl SingleFlight {
             .map(|(_, flight)| flight)
             .filter(|flight| flight.range.start <= range.start && range.end <= flight.range.end)
             .filter(|flight| flight.is_urgent || !is_urgent)
-            .find_map(|flight| flight.fetch.upgrade());
+            .find_map(|flight| match may_reuse.then(|| flight.buffer.upgrade()).flatten() {
+                Some(buffer) => {
+                    let data = Bytes::from_owner(BufferOwner(buffer));
+                    let fetched = FetchedRange { offset: flight.range.start, data };
+                    Some(std::future::ready(Ok(fetched)).boxed().shared())
+                }
+                None if flight.buffer.strong_count() > 0 => None,
+                None => flight.fetch.upgrade(),
+            });
         if let Some(running) = running {
             return running;
         }
         let key = (pack, table.next_sequence);
         table.next_sequence += 1;
         let guard = FlightGuard { table: self.0.clone(), key };
-        let guarded_fetch = async move {
-            let _guard = guard;
-            fetch.await
-        };
+        let guarded_fetch = async move { Ok(guard.share_buffer(fetch.await?)) };
         let shared = guarded_fetch.boxed().shared();
         let fetch = shared.downgrade().expect("the future has not been polled");
-        table.flights.insert(key, Flight { range, is_urgent, fetch });
+        table.flights.insert(key, Flight { range, is_urgent, fetch, buffer: Weak::new() });
         shared
     }
 }

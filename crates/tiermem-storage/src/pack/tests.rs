@@ -91,7 +91,6 @@ async fn packs_round_trip_with_few_parallel_gets() {
         let payloads = fixture.read_all().await.unwrap();
         assert!(start_time.elapsed() < 2 * LATENCY, "case: {case_name}");
         assert!(payloads == fixture.payloads, "case: {case_name}");
-        assert!(payloads.iter().all(Bytes::is_unique), "case: {case_name}");
         assert_eq!(fixture.packs.get_traffic().get_requests, expected_get_count);
         assert_eq!(fixture.packs.read_directory(PACK).await.unwrap(), fixture.entries);
     }
@@ -177,6 +176,33 @@ async fn concurrent_readers_share_a_get_that_outlives_its_initiator() {
     assert_eq!(fixture.packs.get_traffic().get_requests, 1);
     fixture.read_all().await.unwrap();
     assert_eq!(fixture.packs.get_traffic().get_requests, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn completed_get_is_shared_until_its_payloads_are_dropped() {
+    let fixture = Fixture::upload(&[10, 2000, 30]).await;
+    let count_gets = || fixture.packs.get_traffic().get_requests;
+    let first_payloads = fixture.read_all().await.unwrap();
+    assert_eq!((fixture.read_all().await.unwrap(), count_gets()), (fixture.payloads.clone(), 1));
+    fixture.packs.read(PACK, &fixture.extents, Priority::Scrub).await.unwrap();
+    assert_eq!(count_gets(), 2, "a background read checks the stored bytes");
+    drop(first_payloads);
+    let sparse_extents = [fixture.extents[0], fixture.extents[2]];
+    let sparse = fixture.packs.read(PACK, &sparse_extents, Priority::Foreground).await.unwrap();
+    assert!(sparse.iter().all(Bytes::is_unique), "a sparse read must not retain its gaps");
+    assert_eq!(count_gets(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_of_a_slow_archive_stay_within_their_budget() {
+    let fixture = Fixture::upload(&[10]).await;
+    // Every third GET is slow, which is more than the budget covers.
+    for index in 0..600 {
+        fixture.set_get_latency(if index % 3 == 0 { 8 * LATENCY } else { LATENCY / 10 });
+        fixture.read_all().await.unwrap();
+    }
+    let hedge_count = fixture.packs.get_traffic().hedge_requests;
+    assert!((1..=10 + 600 / 10).contains(&hedge_count), "hedge_count={hedge_count}");
 }
 
 #[tokio::test(start_paused = true)]

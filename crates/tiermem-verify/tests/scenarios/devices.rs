@@ -96,7 +96,7 @@ fn corrupt_pack_is_repaired_from_the_local_copy() -> Result<()> {
         scenario.cluster.flip_pack_bit(archived)?;
         // The slow disk makes the read try the pack too.
         let disk = scenario.cluster.get_machine(holder).get_storage().disk;
-        disk.set_latency(Duration::from_secs(1)..=Duration::from_secs(1));
+        disk.set_latency(Duration::from_secs(3)..=Duration::from_secs(3));
         let client = scenario.connect_directly(scenario.find_leader()?)?;
         scenario.workload.read(&client, 0, None, false).await?;
         disk.set_latency(Duration::ZERO..=Duration::from_millis(2));
