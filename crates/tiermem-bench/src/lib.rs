@@ -10,10 +10,12 @@ mod density;
 mod failures;
 mod host;
 mod latency;
+mod methods;
 mod oscillation;
 mod payload;
 mod recall;
 mod replay;
+mod run_arguments;
 mod scale;
 mod schedule;
 mod tasks;
@@ -46,6 +48,8 @@ pub enum Command {
     Oscillation(oscillation::OscillationArguments),
     /// Measure nodes with 50 million index entries against nodes with 1 million
     Density(density::DensityArguments),
+    /// Compare log catch-up with copy-on-write and dual writes, on a group that is being written
+    Methods(methods::MethodsArguments),
     /// Replay and verify an operation trace
     Replay(replay::ReplayArguments),
     /// Run a program beside a cluster and a PostgreSQL primary with two synchronous standbys
@@ -66,6 +70,7 @@ impl Command {
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Exec(arguments) => turn::run_program(&arguments),
             Self::Density(arguments) => density::run_benchmark(&arguments, output),
+            Self::Methods(arguments) => methods::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),
         }
     }

@@ -83,12 +83,12 @@ async fn recall_reads_every_tier_and_a_cold_group_in_two_gets() {
     assert_eq!(error, None);
     assert_eq!(report["first_reads"].as_array().unwrap().len(), 3 * 5);
     assert!(report["month_old_p99_ms"].as_f64().unwrap() > 0.0, "{report}");
-    // The GETs of the other accesses depend on timing; see `journal/recall.md`.
     let rows = report["cold_groups"].as_array().unwrap();
     assert_eq!(rows.len(), 6);
-    for row in rows.iter().filter(|row| row["access"] == "all_objects") {
+    for row in rows {
         assert!((1..=2).contains(&row["gets"].as_u64().unwrap()), "{row}");
         assert_eq!(row["next_read_gets"], 0, "{row}");
+        assert!(row["access"] != "concurrent" || row["gets"] == 1, "{row}");
     }
 }
 
@@ -102,6 +102,18 @@ async fn oscillation_exceeds_the_move_budgets_only_without_damping() {
         assert_eq!(get_count("max_archive_moves_per_day") <= 2, damping == "on", "{report}");
         assert!(get_count("max_dram_moves_per_day") <= 24 || damping == "off", "{report}");
         assert!(get_count("heated_groups") > 0 && get_count("cooled_groups") > 0, "{report}");
+    }
+}
+
+#[tokio::test]
+async fn methods_verifies_every_method_and_log_catch_up_completes() {
+    let (report, error) = run_command(&[&["methods", "--trials", "1"]]).await;
+    assert_eq!(error, None);
+    let rows = report["rows"].as_array().unwrap();
+    assert_eq!(rows.len(), 3 * 4);
+    for row in rows.iter().filter(|row| row["method"] != "copy_and_validate") {
+        assert_eq!(row["completed_share"], 1.0, "{row}");
+        assert!(row["copied_bytes"].as_f64().unwrap() >= f64::from(8 << 20), "{row}");
     }
 }
 

@@ -21,6 +21,7 @@ use tiermem_proto::api::SetTimeScaleRequest;
 use tokio::time::Instant;
 
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
+use crate::run_arguments::RunArguments;
 use plan::{DAY, MINUTE, Role};
 use report::{OscillationReport, Sample};
 use traffic::{Agent, Clock};
@@ -54,15 +55,8 @@ pub struct OscillationArguments {
     /// Aging seconds for each wall-clock second; a higher one leaves a move too little time
     #[arg(long, default_value = "600", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     time_scale: u32,
-    /// The seed of the payloads and the traffic [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// The limit for one operation, retries included
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_positive_duration)]
-    timeout: Duration,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -91,11 +85,12 @@ pub fn run_benchmark(arguments: &OscillationArguments, output: &mut dyn Write) -
         config.damping = select_mechanisms(&arguments.damping);
     }
     let damping = config.damping;
-    let report =
-        arguments.cluster.run_with_config(Some(config), arguments.timeout, async |cluster| {
-            run_until_signal(measure_oscillation(arguments, cluster, damping)).await
-        })?;
-    crate::write_report(output, &report, arguments.json)
+    let report = arguments.cluster.run_with_config(
+        Some(config),
+        arguments.run.timeout,
+        async |cluster| run_until_signal(measure_oscillation(arguments, cluster, damping)).await,
+    )?;
+    crate::write_report(output, &report, arguments.run.json)
 }
 
 async fn measure_oscillation(
@@ -103,8 +98,7 @@ async fn measure_oscillation(
     cluster: &Cluster,
     damping: DampingConfig,
 ) -> Result<OscillationReport> {
-    // 53 bits survive JSON parsers that use floating point.
-    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
+    let seed = arguments.run.resolve_seed();
     let (client, duration, mut rng) =
         (&cluster.client, arguments.duration, SmallRng::seed_from_u64(seed));
     let patterns = plan::create_patterns(duration).into_iter().enumerate();

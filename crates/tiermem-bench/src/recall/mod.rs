@@ -18,6 +18,7 @@ use tiermem_config::PolicyConfig;
 use tiermem_proto::api::{ArchiveTraffic, ClusterStatus, SetTimeScaleRequest};
 
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
+use crate::run_arguments::RunArguments;
 use cold_groups::ColdGroups;
 use first_reads::SizeClass;
 use report::RecallReport;
@@ -42,15 +43,8 @@ pub struct RecallArguments {
     /// The wall-clock time of each of the 30 days over which the cold groups are written
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_positive_duration)]
     day: Duration,
-    /// The seed of the payloads and of the object sizes [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// The limit for one operation, retries included
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_positive_duration)]
-    timeout: Duration,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -72,16 +66,16 @@ pub fn run_benchmark(arguments: &RecallArguments, output: &mut dyn Write) -> Res
     // A move to DRAM loads at most a fifth of the capacity, and all files may be on one leader.
     let required_bytes = ByteSize::mib(512).max(bytes_per_size * SIZES.len() as u64);
     config.dram.capacity = config.dram.capacity.max(required_bytes);
-    let report =
-        arguments.cluster.run_with_config(Some(config), arguments.timeout, async |cluster| {
-            run_until_signal(measure_recall(arguments, cluster)).await
-        })?;
-    crate::write_report(output, &report, arguments.json)
+    let report = arguments.cluster.run_with_config(
+        Some(config),
+        arguments.run.timeout,
+        async |cluster| run_until_signal(measure_recall(arguments, cluster)).await,
+    )?;
+    crate::write_report(output, &report, arguments.run.json)
 }
 
 async fn measure_recall(arguments: &RecallArguments, cluster: &Cluster) -> Result<RecallReport> {
-    // 53 bits survive JSON parsers that use floating point.
-    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
+    let seed = arguments.run.resolve_seed();
     let client = &cluster.client;
     eprintln!("writing the cold groups over 30 days; seed {seed}");
     let cold_groups = ColdGroups::new(client, seed);

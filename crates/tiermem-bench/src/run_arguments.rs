@@ -1,0 +1,26 @@
+//! The options that several benchmarks share.
+
+use std::time::Duration;
+
+use crate::cluster::parse_positive_duration;
+
+/// `--seed`, `--timeout` and `--json`.
+#[derive(Debug, clap::Args)]
+pub struct RunArguments {
+    /// The seed of the payloads and the traffic [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The limit for one operation, retries included
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_positive_duration)]
+    pub timeout: Duration,
+    /// Print the report as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl RunArguments {
+    /// Returns `--seed`, or a random seed of 53 bits, which survives floating-point JSON parsers.
+    pub fn resolve_seed(&self) -> u64 {
+        self.seed.unwrap_or_else(|| rand::random_range(0..1 << 53))
+    }
+}
