@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tiermem_proto::{Epoch, Location, PayloadId};
 use tiermem_shard::{
-    Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, PayloadRecord,
+    Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, ObjectKind, PayloadRecord,
     RelocateError, Slot, query,
 };
 use tiermem_storage::{Result, index::IndexRead};
@@ -164,6 +164,17 @@ impl Progress {
                 budget.row_count += 1;
                 scan.advance_past(slot);
                 if !job.covers(&payload, context.topology) {
+                    continue;
+                }
+                // The writer that has replaced this value is likely to do so again before the
+                // upload ends. If it does not, the placement loop uploads it after the cutover.
+                let is_overwritable =
+                    matches!(payload.kind, ObjectKind::State | ObjectKind::Vector);
+                if leaves_nvme
+                    && self.round_count > 0
+                    && is_overwritable
+                    && !context.topology.is_backed(&payload)
+                {
                     continue;
                 }
                 let goal = job.get_goal(tier, slot);

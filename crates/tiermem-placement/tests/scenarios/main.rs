@@ -10,7 +10,7 @@ use tiermem_config::Config;
 use tiermem_placement::space::{Pressure, plan_relief};
 use tiermem_placement::{Action, Job, JobOutcome, Purpose, Scope};
 use tiermem_proto::{GroupKey, NodeId};
-use tiermem_shard::{Command, DurableTier, RelocateError, query};
+use tiermem_shard::{Command, DurableTier, ObjectKind, RelocateError, query};
 use tiermem_storage::index::Index;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -92,8 +92,16 @@ fn busy_group_uploads_old_payloads_and_is_repacked_once() {
 
 #[test]
 fn move_finishes_under_continuous_writer() {
-    for object_count in [3, 3000] {
+    // Two catch-up rounds copy two blobs each, and no states.
+    let cases = [
+        (3, ObjectKind::Blob, 4),
+        (3000, ObjectKind::Blob, 4),
+        (3, ObjectKind::State, 0),
+        (3000, ObjectKind::State, 0),
+    ];
+    for (object_count, kind, caught_up_count) in cases {
         let (mut shard, group) = build_shard(object_count);
+        shard.object_kind = kind;
         let (jobs, mut step_count) = (plan_move(&shard, &group, DurableTier::Archive), 0);
         let outcomes = shard.run_attempt(jobs, |shard, action| {
             step_count += 1;
@@ -106,7 +114,7 @@ fn move_finishes_under_continuous_writer() {
         assert_eq!(outcomes, [JobOutcome::Completed]);
         let (tier, [_, warm_bytes, cold_bytes]) = get_state(&shard, &group);
         assert_eq!((tier, warm_bytes), (DurableTier::Archive, 0));
-        assert_eq!(cold_bytes, (object_count as u64 + 4) * 1000, "two catch-up rounds");
+        assert_eq!(cold_bytes, (object_count as u64 + caught_up_count) * 1000, "kind={kind}");
         shard.advance_time(SECOND);
         assert_eq!(get_state(&shard, &group).0, DurableTier::Nvme, "the writes are touches");
     }

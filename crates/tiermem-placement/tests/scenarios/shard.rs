@@ -28,6 +28,8 @@ pub struct TestShard {
     pub topology: Topology,
     pub pressure: Pressure,
     pub now: AgingTime,
+    /// The kind of new objects.
+    pub object_kind: ObjectKind,
     pub is_archive_down: bool,
     pub uploaded_bytes: u64,
     membership: Membership,
@@ -53,6 +55,7 @@ impl TestShard {
             },
             pressure: Pressure::Low,
             now: AgingTime(1 << 50),
+            object_kind: ObjectKind::State,
             is_archive_down: false,
             uploaded_bytes: 0,
             membership: Membership { voters: nodes().collect(), members, ..Membership::default() },
@@ -99,7 +102,7 @@ impl TestShard {
             let id = PayloadId { boot: BOOT, sequence: self.sequence };
             Operation::Put {
                 name: self.sequence.to_string(),
-                kind: ObjectKind::State,
+                kind: self.object_kind,
                 metadata: BTreeMap::new(),
                 if_absent: false,
                 payloads: vec![NewPayload { id, size, checksum: 0, locations }],
