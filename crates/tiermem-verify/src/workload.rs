@@ -107,12 +107,16 @@ impl Workload {
         (format!("{prefix}-user-{}", group / 2), format!("{prefix}-{group}"))
     }
 
+    pub(crate) fn get_group_count(&self) -> usize {
+        self.options.group_count
+    }
+
     /// Makes all clients return after their current call.
     pub fn stop(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
 
-    fn is_stopped(&self) -> bool {
+    pub(crate) fn is_stopped(&self) -> bool {
         self.is_stopped.load(Ordering::Relaxed)
     }
 

@@ -29,6 +29,20 @@ impl SimulatedClient {
         Self { cluster, target: AtomicUsize::new(0) }
     }
 
+    /// Changes a target or a TTL. All attempts have one request ID, so at most one takes effect.
+    pub async fn set_overrides(&self, mut request: api::SetOverridesRequest) -> Result<()> {
+        request.request_id = Some(self.create_request_id());
+        let call = |service: Arc<NodeService>| async move {
+            service.set_overrides(DEFAULT_TENANT, &request).await
+        };
+        self.call(call).await.0.map(drop)
+    }
+
+    fn create_request_id(&self) -> api::RequestId {
+        let (nonce_high, nonce_low) = self.cluster.random.lock().random();
+        api::RequestId { issue_time_us: self.cluster.get_unix_time_us(), nonce_high, nonce_low }
+    }
+
     /// Retries until a final answer or the timeout. Also returns whether any attempt may have had
     /// an effect without saying so.
     async fn call<T, F>(
@@ -74,10 +88,7 @@ impl SimulatedClient {
 impl Store for SimulatedClient {
     async fn commit(&self, mut request: api::CommitRequest) -> Result<api::CommitResponse> {
         let is_retry = request.request_id.is_some();
-        let id = *request.request_id.get_or_insert_with(|| {
-            let (nonce_high, nonce_low) = self.cluster.random.lock().random();
-            api::RequestId { issue_time_us: self.cluster.get_unix_time_us(), nonce_high, nonce_low }
-        });
+        let id = *request.request_id.get_or_insert_with(|| self.create_request_id());
         match self
             .call(|service| async move { service.commit(DEFAULT_TENANT, &request).await })
             .await

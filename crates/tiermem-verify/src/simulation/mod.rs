@@ -14,6 +14,7 @@ mod cluster;
 mod machine;
 mod nemesis;
 mod network;
+mod overrides;
 mod random_run;
 mod splits;
 

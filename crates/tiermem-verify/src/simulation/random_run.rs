@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use tiermem_proto::{Tier, api};
 
 use super::nemesis::Nemesis;
+use super::overrides::run_override_client;
 use super::{Cluster, ClusterOptions, SimulatedClient, run_scenario};
 use crate::history::check_history;
 use crate::workload::{Workload, WorkloadOptions};
@@ -68,7 +69,8 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
 }
 
 async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<RunSummary> {
-    let clients: Vec<_> = (0..CLIENT_COUNT + 2)
+    let sets_overrides = cluster.options.seed % 2 == 1;
+    let clients: Vec<_> = (0..CLIENT_COUNT + 2 + usize::from(sets_overrides))
         .map(|index| {
             let (workload, seed) = (workload.clone(), cluster.draw_seed());
             let client = SimulatedClient::new(cluster.clone());
@@ -76,6 +78,9 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
                 match index {
                     0 => workload.run_mover(&client, seed).await,
                     1 => workload.run_reader(&client, seed).await,
+                    _ if index == CLIENT_COUNT + 2 => {
+                        run_override_client(&workload, &client, seed).await
+                    }
                     _ => workload.run_client(&client, seed).await,
                 }
             })
