@@ -51,19 +51,20 @@ fn take_bytes(remaining_bytes: &mut u64, size: u64) -> bool {
     remaining_bytes.checked_sub(size).map(|rest| *remaining_bytes = rest).is_some()
 }
 
-/// The entries and exits that a group may have in one day, an exit after the last entry included.
-const DAILY_MOVE_BUDGET: u32 = 24;
+/// The promotions that a group may have in one day. With their exits, and with the entry and the
+/// exit of a new group, that is 24 moves.
+const DAILY_ENTRY_BUDGET: u32 = 11;
 
-/// The time for which a group with `move_count` entries and exits in the last day stays in DRAM
-/// even if it is idle. It doubles with each return. `None` if the budget allows no further entry,
-/// which happens only if the capacity keeps evicting the group.
+/// The time for which a group with `entry_count` promotions in the last day stays in DRAM even if
+/// it is idle. It doubles with each of them. `None` if the budget allows no further promotion,
+/// which happens only if the capacity or elections keep evicting the group.
 pub fn compute_residency(
-    move_count: u32,
+    entry_count: u32,
     hot_window: Duration,
     damping: DampingConfig,
 ) -> Option<Duration> {
     let doubling_count =
-        if damping.dram_residency { move_count.min(DAILY_MOVE_BUDGET) / 2 } else { 0 };
-    let is_within_budget = !damping.dram_move_budget || move_count + 2 <= DAILY_MOVE_BUDGET;
+        if damping.dram_residency { entry_count.min(DAILY_ENTRY_BUDGET) } else { 0 };
+    let is_within_budget = !damping.dram_move_budget || entry_count < DAILY_ENTRY_BUDGET;
     is_within_budget.then(|| hot_window.saturating_mul(1 << doubling_count))
 }

@@ -194,6 +194,14 @@ pub(crate) fn plan_tier(
     if !is_touched && demotion.cause == DemotionCause::SpaceRelief {
         return build_plan(Reason::SpaceRelief, check_time.max(demotion.time + MIN_RESIDENCY));
     }
+    // Relief has overridden its move budget, and could do so again after each return.
+    let budget_time = history.get_budget_time();
+    if demotion.cause == DemotionCause::SpaceRelief
+        && policy.damping().nvme_residency
+        && now < budget_time
+    {
+        return build_plan(Reason::NvmeFull, budget_time);
+    }
     // One touch may be a scan, which must not make space relief demote other groups.
     let touch_interval = access_time.duration_since(demotion.access_time);
     let is_reused = has_deferred_touch(&demotion)

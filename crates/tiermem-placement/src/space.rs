@@ -11,7 +11,7 @@ use crate::{Context, History, Job, Purpose};
 
 const TARGET_UTILIZATION: f64 = 0.7;
 /// Relief overrides move budgets and holds only down to this utilization.
-const CRITICAL_TARGET_UTILIZATION: f64 = 0.85;
+const CRITICAL_TARGET_UTILIZATION: f64 = 0.9;
 
 /// How full the NVMe tier is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +39,15 @@ impl Pressure {
             ..0.8 => Self::Elevated,
             ..0.95 => Self::High,
             _ => Self::Critical,
+        }
+    }
+
+    /// Classifies the utilization that a promotion would cause. Promotions end where relief starts,
+    /// so the groups that have returned fit below the level at which relief overrides move budgets.
+    pub fn classify_promotion(utilization: f64) -> Self {
+        match Self::classify(utilization) {
+            Self::High => Self::Critical,
+            pressure => pressure,
         }
     }
 }

@@ -166,10 +166,10 @@ fn dram_selection_omits_large_blobs_and_old_records() {
 fn dram_residency_doubles_until_budget_is_spent() {
     let minute = Duration::from_secs(60);
     let cases =
-        [(0, Some(1)), (2, Some(2)), (4, Some(4)), (22, Some(2048)), (23, None), (500, None)];
-    for (move_count, expected) in cases {
+        [(0, Some(1)), (1, Some(2)), (2, Some(4)), (10, Some(1024)), (11, None), (500, None)];
+    for (entry_count, expected) in cases {
         assert_eq!(
-            compute_residency(move_count, minute, Default::default()),
+            compute_residency(entry_count, minute, Default::default()),
             expected.map(|count| minute * count)
         );
     }

@@ -173,12 +173,6 @@ impl DramTier {
         Some(entry.recency.0.max(entry.retention_time))
     }
 
-    /// Counts the entries of `group` into DRAM and its exits from it, in the last day of aging
-    /// time. When the history is full, it drops the groups with the fewest moves.
-    pub fn count_moves(&self, group: &GroupKey) -> u32 {
-        self.history.lock().count_moves(group, AgingTime(self.latest_time.load(Relaxed)))
-    }
-
     /// Counts all entries of `group` into DRAM and its exits from it. The count restarts after
     /// [`Self::evict_range`], and when a full history has dropped the group.
     pub fn count_total_moves(&self, group: &GroupKey) -> u32 {
@@ -199,7 +193,7 @@ impl DramTier {
             };
             keys.iter().for_each(|key| self.evict_group(key));
         }
-        self.history.lock().reset_total_moves(range);
+        self.history.lock().remove_range(range);
     }
 
     /// Drops the groups that were last used before `cutoff`.
@@ -328,7 +322,7 @@ impl DramTier {
 
     fn record_move(&self, key: GroupKey) {
         let mut history = self.history.lock();
-        history.record_move(key, AgingTime(self.latest_time.load(Relaxed)));
+        history.record_move(key);
         self.history_bytes.store(history.get_used_bytes(), Relaxed);
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps the groups in DRAM whose target needs it at every idle time.
+//! Keeps the groups in DRAM whose target needs it at every idle time, or that a move holds there.
 //!
 //! DRAM residency is local to the leader, but the shard indexes these groups, so a new leader loads
 //! them without a touch. Latency targets may reserve less than pins, so they leave space for those.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_placement::dram::select_all_payloads;
-use tiermem_proto::{GroupKey, Result};
+use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{GroupRecord, Target, query};
 
 use super::engine::{Engine, PAGE_LENGTH};
@@ -21,7 +21,7 @@ const PAGE_DELAY: Duration = Duration::from_millis(20);
 const GROUP_OVERHEAD_BYTES: u64 = 1280;
 const OBJECT_OVERHEAD_BYTES: u64 = 192;
 
-/// The groups with a reservation, and the version up to which each has been loaded, or 0.
+/// The groups with a reservation or a hold, and the version up to which each has been loaded, or 0.
 pub(super) type LoadedVersions = BTreeMap<GroupKey, u64>;
 
 /// The DRAM that all of a group needs.
@@ -83,6 +83,22 @@ impl Engine {
         }
     }
 
+    /// Loads a held group once for each leader. An eviction for capacity ends the hold in DRAM.
+    async fn reconcile_dram_hold(
+        &self,
+        loaded: &mut LoadedVersions,
+        group: &GroupKey,
+    ) -> Result<()> {
+        if !loaded.contains_key(group) {
+            self.load_held_group(group).await?;
+            self.retain_held_group(loaded, group);
+        }
+        match self.node.dram.is_resident(group) {
+            true => Ok(()),
+            false => self.set_dram_hold(group, false).await,
+        }
+    }
+
     async fn reconcile_dram_group(
         &self,
         loaded: &mut LoadedVersions,
@@ -97,8 +113,12 @@ impl Engine {
         let placement = &record.placement;
         let is_pin = placement.requirement.get_target() == Some(Target::PinDram);
         if !placement.requirement.needs_dram() || (placement.hold_time.is_some() && !is_pin) {
-            loaded.remove(group);
             dram.unpin_group(group, placement.last_access_time);
+            if placement.is_held_in_dram() {
+                return self.reconcile_dram_hold(loaded, group).await;
+            }
+            loaded.remove(group);
+            dram.retain_until(group, AgingTime::default());
             return Ok(());
         }
         let is_intact = dram.get_reservation(group) > 0 && dram.is_resident(group);

@@ -17,7 +17,10 @@ impl Leadership {
         let access_time = self.get_last_access_time(group, &record);
         let eviction_time =
             node.dram.get_last_use_time(group).map(|time| time + view.policy.hot_window());
-        let context = view.get_context();
+        let context = match self.engine.claims.lock().contains(group) {
+            true => view.get_context(),
+            false => self.engine.get_promotion_context(&view, &record),
+        };
         let explanation =
             explain_group(&view.rows, group, &record, access_time, eviction_time, &context);
         let explanation = node.check_index(explanation)?;

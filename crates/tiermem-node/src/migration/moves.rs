@@ -5,8 +5,9 @@ use std::time::Duration;
 use tiermem_placement::Job;
 use tiermem_placement::dram::select_all_payloads;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
-use tiermem_shard::{DurableTier, GroupRecord, Target};
+use tiermem_shard::{Command, DurableTier, GroupRecord, Target};
 
+use super::dram_targets::LoadedVersions;
 use super::engine::Engine;
 use crate::data::create_absent_group_error;
 
@@ -79,7 +80,11 @@ impl Engine {
         if tier == Tier::Dram {
             return self.hold_in_dram(group).await;
         }
-        self.touches.dram_holds.lock().remove(group);
+        let _loaded = self.dram_targets.lock().await;
+        let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
+        if record.is_some_and(|record| record.placement.has_dram_hold) {
+            self.set_dram_hold(group, false).await?;
+        }
         self.node.dram.evict_group(group);
         Ok(())
     }
@@ -100,20 +105,37 @@ impl Engine {
         Error::new(ErrorKind::TierFull, message)
     }
 
-    /// The group then leaves DRAM only for capacity, or with a change of leader.
+    /// The group then stays in DRAM until a touch or an eviction for capacity.
     async fn hold_in_dram(&self, group: &GroupKey) -> Result<()> {
-        let dram = &self.node.dram;
+        let required_bytes = self.load_held_group(group).await?;
+        let mut loaded = self.dram_targets.lock().await;
+        if !self.retain_held_group(&mut loaded, group) {
+            return Err(self.create_dram_full_error(group, required_bytes));
+        }
+        self.set_dram_hold(group, true).await
+    }
+
+    /// Loads the newest payloads of `group`, and returns their size.
+    pub(super) async fn load_held_group(&self, group: &GroupKey) -> Result<u64> {
         let rows = self.list_newest_payloads(group, MAX_DRAM_PAYLOAD_COUNT)?;
         let selected = select_all_payloads(rows, self.node.config.dram.capacity.as_u64());
         let required_bytes = selected.iter().map(|(_, payload)| u64::from(payload.size)).sum();
         let missing = self.list_missing_payloads(group, selected);
         self.load_into_dram(group, missing, self.node.get_aging_time()).await?;
+        Ok(required_bytes)
+    }
+
+    /// Exempts `group` from idle eviction until `dram_targets` finds that its hold has ended.
+    /// Returns whether it fits.
+    pub(super) fn retain_held_group(&self, loaded: &mut LoadedVersions, group: &GroupKey) -> bool {
+        let dram = &self.node.dram;
+        loaded.entry(group.clone()).or_default();
         dram.mark_resident(group, self.node.get_aging_time());
         dram.retain_until(group, AgingTime::NEVER);
-        if !dram.is_resident(group) {
-            return Err(self.create_dram_full_error(group, required_bytes));
-        }
-        self.touches.dram_holds.lock().insert(group.clone());
-        Ok(())
+        dram.is_resident(group)
+    }
+
+    pub(super) async fn set_dram_hold(&self, group: &GroupKey, is_held: bool) -> Result<()> {
+        self.shard.propose(&Command::SetDramHold { group: group.clone(), is_held }).await.map(drop)
     }
 }

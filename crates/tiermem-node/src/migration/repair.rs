@@ -221,14 +221,17 @@ impl Engine {
     }
 
     pub(super) async fn run_space_relief(self: Arc<Self>) {
-        let (mut previous_bytes, mut progress_time) = (0, Instant::now());
+        let (mut previous_segments, mut progress_time) = (BTreeSet::new(), Instant::now());
         loop {
-            let used_bytes = self.node.segments.used_bytes();
             let has_space = self.take_view().is_ok_and(|view| view.get_pressure() < Pressure::High);
-            if has_space || used_bytes < previous_bytes {
+            // A writer may refill the space at once, so the used bytes do not show a deletion.
+            let summaries = if has_space { Vec::new() } else { self.node.segments.list_segments() };
+            let segments: BTreeSet<SegmentId> =
+                summaries.iter().map(|summary| summary.id).collect();
+            if has_space || !previous_segments.is_subset(&segments) {
                 progress_time = Instant::now();
             }
-            previous_bytes = used_bytes;
+            previous_segments = segments;
             let result = match has_space {
                 true => Ok(true),
                 false => self.relieve_space(progress_time.elapsed() < RECLAIM_TIMEOUT).await,
@@ -237,8 +240,9 @@ impl Engine {
         }
     }
 
-    /// The share of the segment bytes of this node that would remain after compaction.
-    fn estimate_live_share(&self) -> Result<f64> {
+    /// The utilization of an average holder after compaction. It is relative to the capacity of this
+    /// node, because its used bytes differ from those of its peers while they delete segments.
+    fn estimate_live_utilization(&self) -> Result<f64> {
         let mut live_bytes = 0;
         for shard in list_data_shards(&self.node) {
             let snapshot = shard.take_snapshot();
@@ -246,8 +250,8 @@ impl Engine {
             live_bytes +=
                 count_local_bytes(usage) / snapshot.applied.membership.members.len().max(1) as u64;
         }
-        let used_bytes = self.node.segments.used_bytes().max(1);
-        Ok((live_bytes as f64 * SEGMENT_EXPANSION / used_bytes as f64).min(1.0))
+        let capacity_bytes = self.node.segments.used_bytes() + self.node.segments.available_bytes();
+        Ok(live_bytes as f64 * SEGMENT_EXPANSION / capacity_bytes.max(1) as f64)
     }
 
     /// Frees the excess share of all groups, then waits for the space to return, so that the delay
@@ -256,7 +260,7 @@ impl Engine {
     async fn relieve_space(&self, is_reclaiming: bool) -> Result<bool> {
         let View { utilization, local_bytes: initial_bytes, .. } = self.take_view()?;
         let utilization =
-            utilization * if is_reclaiming { self.estimate_live_share()? } else { 1.0 };
+            utilization.min(if is_reclaiming { self.estimate_live_utilization()? } else { 1.0 });
         let (mut cursor, mut sample, mut has_freed_space) = (None, Vec::new(), false);
         loop {
             let view = self.take_view()?;

@@ -1,7 +1,8 @@
 //! Records touches in memory, and persists them in batches. A read never waits for that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use super::promotion::lacks_local_copies;
 use super::queue::GroupQueue;
 
 /// The time for which touches are collected into one entry.
-const BATCH_DELAY: Duration = Duration::from_millis(15);
+pub(super) const BATCH_DELAY: Duration = Duration::from_millis(15);
 const ENTRY_TOUCH_COUNT: usize = 1024;
 const MAX_RECENT_COUNT: usize = 1 << 15;
 
@@ -24,8 +25,10 @@ pub(super) struct Touches {
     pub pending: GroupQueue<AgingTime>,
     /// Held while touches are between `pending` and the index.
     pub flush_lock: tokio::sync::Mutex<()>,
-    /// Groups that an explicit move holds in DRAM.
-    pub dram_holds: Mutex<BTreeSet<GroupKey>>,
+    /// Touched groups that have been loaded into DRAM, and wait for their entry to be recorded.
+    pub dram_entries: GroupQueue<AgingTime>,
+    /// The bytes that the admitted, unfinished promotions will add to NVMe.
+    pub promoting_bytes: AtomicU64,
     /// Touches that are later than the persisted ones, for `Stat`: the current generation, then
     /// the previous one.
     recent: Mutex<[BTreeMap<GroupKey, AgingTime>; 2]>,
@@ -53,7 +56,6 @@ impl Touches {
 impl Engine {
     pub(super) fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {
         self.touches.record_recent_time(group, time);
-        self.end_dram_hold(group);
         let must_persist = plan_touch(group, record, time, &self.policy.lock()).is_some();
         if must_persist || !self.node.dram.is_resident(group) {
             self.touches.enqueue_touch(group, time);
@@ -61,18 +63,11 @@ impl Engine {
     }
 
     pub(super) fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {
-        self.end_dram_hold(group);
         if is_new_group {
             // The commit has written all of the group through.
             self.node.dram.mark_resident(group, time);
         } else if !self.node.dram.is_resident(group) {
             self.touches.enqueue_touch(group, time);
-        }
-    }
-
-    fn end_dram_hold(&self, group: &GroupKey) {
-        if self.touches.dram_holds.lock().remove(group) {
-            self.node.dram.retain_until(group, AgingTime::default());
         }
     }
 

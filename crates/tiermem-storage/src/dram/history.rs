@@ -1,38 +1,25 @@
-//! The latest entries and exits of groups. The history outlives an evicted group.
+//! The numbers of entries and exits of groups, for `Stat`. A count outlives an evicted group.
 //!
-//! A full history drops the groups without a recent move, and then those with the fewest, so a scan
-//! does not reset the move budget of an oscillating group.
+//! A full history drops the groups with the fewest moves, oldest first, so a scan does not reset
+//! the count of an oscillating group.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use tiermem_proto::{AgingTime, GroupKey, KeyRange};
+use tiermem_proto::{GroupKey, KeyRange};
 
-/// The aging time for which a move counts as recent.
-const MOVE_WINDOW: Duration = Duration::from_secs(86_400);
-/// More recent moves than any budget allows.
-const MAX_MOVE_COUNT: usize = 32;
-/// Slots in the map and in both orders.
-const GROUP_OVERHEAD_BYTES: u64 = 288;
+/// Slots in both maps.
+const GROUP_OVERHEAD_BYTES: u64 = 224;
+
+/// The moves of a group, and the sequence number of the latest.
+type Rank = (u32, u64);
 
 #[derive(Default)]
 pub(super) struct MoveHistory {
-    groups: BTreeMap<GroupKey, Moves>,
-    time_order: BTreeSet<(AgingTime, GroupKey)>,
-    count_order: BTreeSet<(usize, AgingTime, GroupKey)>,
+    ranks: BTreeMap<GroupKey, Rank>,
+    eviction_order: BTreeMap<Rank, GroupKey>,
+    sequence: u64,
     used_bytes: u64,
     capacity_bytes: u64,
-}
-
-#[derive(Default)]
-struct Moves {
-    /// Those that were recent at the latest one, oldest first.
-    times: VecDeque<AgingTime>,
-    total_count: u32,
-}
-
-fn is_recent(time: AgingTime, now: AgingTime) -> bool {
-    now.duration_since(time) <= MOVE_WINDOW
 }
 
 impl MoveHistory {
@@ -44,55 +31,39 @@ impl MoveHistory {
         self.used_bytes
     }
 
-    pub fn count_moves(&self, key: &GroupKey, now: AgingTime) -> u32 {
-        let times = self.groups.get(key).into_iter().flat_map(|moves| &moves.times);
-        times.filter(|time| is_recent(**time, now)).count() as u32
-    }
-
     pub fn count_total_moves(&self, key: &GroupKey) -> u32 {
-        self.groups.get(key).map_or(0, |moves| moves.total_count)
+        self.ranks.get(key).map_or(0, |(move_count, _)| *move_count)
     }
 
-    /// Another leader counts the moves of `range` from now on. The recent ones still use budget.
-    pub fn reset_total_moves(&mut self, range: &KeyRange) {
-        let groups = self.groups.iter_mut().filter(|(key, _)| range.contains(key.as_bytes()));
-        groups.for_each(|(_, moves)| moves.total_count = 0);
+    /// Another leader counts the moves of `range` from now on.
+    pub fn remove_range(&mut self, range: &KeyRange) {
+        let keys = self.ranks.keys().filter(|key| range.contains(key.as_bytes()));
+        for key in keys.cloned().collect::<Vec<_>>() {
+            self.remove_group(&key);
+        }
     }
 
-    pub fn record_move(&mut self, key: GroupKey, now: AgingTime) {
-        let mut moves = self.remove_group(&key).unwrap_or_default();
-        moves.times.retain(|time| is_recent(*time, now));
-        if moves.times.len() == MAX_MOVE_COUNT {
-            moves.times.pop_front();
+    pub fn record_move(&mut self, key: GroupKey) {
+        let move_count = self.count_total_moves(&key).saturating_add(1);
+        self.remove_group(&key);
+        while self.used_bytes + compute_charge(&key) > self.capacity_bytes {
+            let Some(victim) = self.eviction_order.values().next().cloned() else { return };
+            self.remove_group(&victim);
         }
-        moves.times.push_back(now);
-        moves.total_count = moves.total_count.saturating_add(1);
-        let (move_count, charged_bytes) = (moves.times.len(), compute_charge(&key, &moves));
-        if charged_bytes > self.capacity_bytes {
-            return;
-        }
-        while self.used_bytes + charged_bytes > self.capacity_bytes {
-            let expired = self.time_order.first().filter(|(time, _)| !is_recent(*time, now));
-            let victim = expired.map(|(_, key)| key).or(self.count_order.first().map(|row| &row.2));
-            self.remove_group(&victim.expect("only groups are charged").clone());
-        }
-        self.used_bytes += charged_bytes;
-        self.time_order.insert((now, key.clone()));
-        self.count_order.insert((move_count, now, key.clone()));
-        self.groups.insert(key, moves);
+        self.sequence += 1;
+        self.used_bytes += compute_charge(&key);
+        self.eviction_order.insert((move_count, self.sequence), key.clone());
+        self.ranks.insert(key, (move_count, self.sequence));
     }
 
-    fn remove_group(&mut self, key: &GroupKey) -> Option<Moves> {
-        let moves = self.groups.remove(key)?;
-        let time = *moves.times.back().expect("a stored group has a move");
-        self.time_order.remove(&(time, key.clone()));
-        self.count_order.remove(&(moves.times.len(), time, key.clone()));
-        self.used_bytes -= compute_charge(key, &moves);
-        Some(moves)
+    fn remove_group(&mut self, key: &GroupKey) {
+        if let Some(rank) = self.ranks.remove(key) {
+            self.eviction_order.remove(&rank);
+            self.used_bytes -= compute_charge(key);
+        }
     }
 }
 
-fn compute_charge(key: &GroupKey, moves: &Moves) -> u64 {
-    let time_bytes = moves.times.capacity() * size_of::<AgingTime>();
-    (key.as_bytes().len() + time_bytes) as u64 + GROUP_OVERHEAD_BYTES
+fn compute_charge(key: &GroupKey) -> u64 {
+    key.as_bytes().len() as u64 + GROUP_OVERHEAD_BYTES
 }

@@ -90,17 +90,17 @@ fn retained_group_survives_idle_eviction_until_its_time() {
 }
 
 #[test]
-fn moves_are_counted_for_a_day() {
+fn move_count_outlives_eviction() {
     let (tier, key) = (DramTier::new(CAPACITY_BYTES), create_key(0));
     insert_copy(&tier, 0, 0, 10, 0);
-    assert_eq!((tier.is_resident(&key), tier.count_moves(&key)), (false, 0));
+    assert_eq!((tier.is_resident(&key), tier.count_total_moves(&key)), (false, 0));
     (0..2).for_each(|time| tier.mark_resident(&key, AgingTime(time)));
     tier.remove_payloads(&key, &[create_id(0)]);
-    assert_eq!((tier.is_resident(&key), tier.count_moves(&key)), (true, 1));
+    assert_eq!((tier.is_resident(&key), tier.count_total_moves(&key)), (true, 1));
     tier.evict_group(&key);
-    assert_eq!((tier.is_resident(&key), tier.count_moves(&key)), (false, 2));
+    assert_eq!((tier.is_resident(&key), tier.count_total_moves(&key)), (false, 2));
     tier.mark_resident(&key, AgingTime(0) + Duration::from_secs(90_000));
-    assert_eq!((tier.count_moves(&key), tier.count_total_moves(&key)), (1, 3));
+    assert_eq!(tier.count_total_moves(&key), 3);
 }
 
 #[test]
@@ -151,5 +151,5 @@ fn scan_does_not_reset_move_counts() {
         tier.mark_resident(&create_key(number), AgingTime(number));
         tier.evict_group(&create_key(number));
     }
-    assert_eq!([0, 1, 1999].map(|number| tier.count_moves(&create_key(number))), [6, 0, 2]);
+    assert_eq!([0, 1, 1999].map(|number| tier.count_total_moves(&create_key(number))), [6, 0, 2]);
 }

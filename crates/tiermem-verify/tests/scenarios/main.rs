@@ -9,6 +9,7 @@
 mod breakpoint;
 mod commits;
 mod crashes;
+mod damping;
 mod devices;
 mod elasticity;
 mod fixture;

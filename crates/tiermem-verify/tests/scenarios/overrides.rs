@@ -45,7 +45,7 @@ fn create_latency(milliseconds: u64) -> Target {
 }
 
 /// Reads a whole group, which touches it.
-async fn list_objects(scenario: &Scenario, group: &str) -> Result<Vec<String>> {
+pub async fn list_objects(scenario: &Scenario, group: &str) -> Result<Vec<String>> {
     let (namespace, ranges) = (NAMESPACE.into(), vec![api::RangeRead::default()]);
     let request = api::ReadRequest { namespace, group: group.into(), ranges, ..Default::default() };
     let objects = scenario.client.read(request).await?.ranges.remove(0).objects;
@@ -58,7 +58,7 @@ fn expect_error(result: Result<()>, kind: ErrorKind) -> Result<()> {
     Ok(())
 }
 
-async fn replace_leader(scenario: &Scenario) -> Result<()> {
+pub async fn replace_leader(scenario: &Scenario) -> Result<()> {
     let previous = scenario.find_leader()?;
     scenario.cluster.power_off(previous);
     let is_replaced = async || scenario.find_leader().is_ok_and(|leader| leader != previous);

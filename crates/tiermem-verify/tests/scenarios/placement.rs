@@ -129,3 +129,31 @@ fn prefetch_promotes_most_recently_used_groups_within_budget() -> Result<()> {
         wait_for_placement(scenario, "b", Tier::Archive, "idle").await
     })
 }
+
+#[test]
+fn move_to_slow_archive_never_delays_a_continuous_writer() -> Result<()> {
+    const MAX_COMMIT_LATENCY: Duration = Duration::from_millis(100);
+    run_script_with_options(ClusterOptions::new(0), async |scenario| {
+        scenario.write_turn(0).await?;
+        scenario.cluster.archive.set_latency(900..1000);
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        let is_moving = std::cell::Cell::new(true);
+        let write_turns = async {
+            while is_moving.get() {
+                tokio::time::timeout(MAX_COMMIT_LATENCY, scenario.write_turn(0)).await??;
+                scenario.read(0).await?;
+            }
+            anyhow::Ok(())
+        };
+        let move_group = async {
+            scenario.workload.move_group(&client, 0, Tier::Archive).await?;
+            is_moving.set(false);
+            Ok(())
+        };
+        tokio::try_join!(biased; move_group, write_turns)?;
+        let migrations = scenario.cluster.collect_statuses().into_iter().flat_map(|n| n.migrations);
+        let abandoned_count: u64 = migrations.map(|counts| counts.abandoned).sum();
+        ensure!(abandoned_count == 0, "abandoned_count={abandoned_count}");
+        Ok(())
+    })
+}

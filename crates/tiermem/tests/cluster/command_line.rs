@@ -190,3 +190,36 @@ async fn override_sets_targets_and_ttls() {
     let list_groups = async || cli.get_text(&["ls", "bela"]).await;
     wait_until("the group expires", list_groups, String::is_empty).await;
 }
+
+#[tokio::test]
+async fn explain_names_the_target_of_each_scope_and_a_group_ttl_wins() {
+    let (_cluster, cli) = start_cluster().await;
+    for path in ["bela/trip/state", "bela/kept/state", "bela/short/state"] {
+        cli.get_text(&["put", path, "--value=Lisbon"]).await;
+    }
+    let explain = async || cli.get_json(&["explain", "bela/trip"]).await;
+    let scopes = [("namespace", "bela"), ("group", "bela/trip"), ("object", "bela/trip/state")];
+    let targets = [
+        ("dram", "dram", "pinned"),
+        ("nvme", "nvme", "pinned"),
+        ("1ms", "dram", "latency_target"),
+        ("50ms", "nvme", "latency_target"),
+        ("archive", "archive", "pinned"),
+    ];
+    // Each scope must override the pin to the archive that the wider one has left.
+    for (scope, path) in scopes {
+        for (target, tier, reason) in targets {
+            cli.get_text(&["override", path, &format!("--target={target}")]).await;
+            wait_until(&format!("{path} follows the target {target}"), explain, |json| {
+                json["tier"] == tier && json["reason"] == reason && json["target_scope"] == scope
+            })
+            .await;
+        }
+    }
+    let list_groups = async || cli.get_text(&["ls", "bela"]).await;
+    cli.get_text(&["override", "bela/short", "--ttl=100ms"]).await;
+    wait_until("one group expires", list_groups, |names| names == "kept\ntrip\n").await;
+    cli.get_text(&["override", "bela/kept", "--ttl=never"]).await;
+    cli.get_text(&["override", "bela", "--ttl=100ms"]).await;
+    wait_until("the exempt group remains", list_groups, |names| names == "kept\n").await;
+}
