@@ -16,7 +16,7 @@ const DRAIN_SECONDS: f64 = 0.5;
 /// The relative growth of the limit each second after a first congestion, which may have had
 /// another cause. Each recurrence near the same rate divides it by `GROWTH_BACKOFF`.
 const INITIAL_GROWTH: f64 = 0.15;
-const GROWTH_BACKOFF: f64 = 6.0;
+const GROWTH_BACKOFF: f64 = 12.0;
 const MIN_GROWTH: f64 = 0.001;
 /// The multiples of a congested rate at which congestion counts as a recurrence. Below them, it is
 /// the same congestion or has another cause. Above them, the limit is dropped.
