@@ -58,7 +58,7 @@ pub(crate) struct Unsettled {
 impl Unsettled {
     /// Accounts for one payload. Calls are in version order.
     pub fn observe_payload(&mut self, slot: Slot, payload: &PayloadRecord, topology: &Topology) {
-        if !topology.is_backed(payload) || payload.locations.len() > 3 {
+        if !topology.is_backed(payload) || payload.locations.len() > 2 {
             self.first_version.get_or_insert(slot.version);
             let oldest = self.oldest_write_time.get_or_insert(payload.write_time);
             *oldest = payload.write_time.min(*oldest);

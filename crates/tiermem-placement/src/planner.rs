@@ -72,7 +72,7 @@ impl Goal<'_> {
     fn count_required_copies(&self, is_backed: bool) -> usize {
         match (is_backed, self.tier) {
             (false, _) => LOCAL_COPY_COUNT,
-            (true, DurableTier::Nvme) => 2,
+            (true, DurableTier::Nvme) => 1,
             (true, DurableTier::Archive) => 0,
         }
     }

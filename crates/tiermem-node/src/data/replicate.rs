@@ -170,7 +170,7 @@ fn assign_lifetimes(
     if long_bytes >= MIN_SEPARATED_BYTES {
         for SegmentWrite { group, lifetime, payload } in writes.iter_mut().filter(is_long) {
             let get_rank = |node| rank_holder(group, payload.id, payload.data.len() as u32, node);
-            if holders.iter().filter(|other| get_rank(**other) < get_rank(holder)).count() >= 2 {
+            if holders.iter().any(|other| get_rank(*other) < get_rank(holder)) {
                 *lifetime = Lifetime::UntilUpload;
             }
         }
