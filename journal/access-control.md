@@ -34,7 +34,9 @@ The best of 20 loops of 20,000 calls, in the development profile on a shared, he
 | The same with a limit of requests | Each request | 113 ns |
 | SHA-256 of a request ID | Each commit | 89 ns |
 
-The CPU cost of TLS has not been measured. A plain peer connection keeps the lock-free halves of its
+The CPU cost of TLS is still unknown. Three alternating runs of `tiermem-bench turn --rate 1000` on the
+same machine took 2.2 to 4.4 ms of server CPU a turn without `--credentials`, and 1.6 to 4.5 ms with
+it, so the noise hides the difference. A plain peer connection keeps the lock-free halves of its
 socket; only a TLS stream is split with a lock.
 
 Each map delta carries the whole table, so it is limited to 10,000 tenants and 20,000 tokens.
