@@ -74,7 +74,7 @@ async fn every_method_checks_the_token_and_its_role() {
             AdminClient::new(channel.clone()),
             token,
             Default::default(),
-            [init, get_status, get_node_status, set_time_scale, declare_lost, drain]
+            [init, get_status, get_node_status, set_time_scale, declare_lost, drain, split_shard]
         );
         expect_denials!(
             AccessClient::new(channel.clone()),
@@ -136,7 +136,8 @@ async fn revocation_ends_open_streams_and_survives_a_power_cut() {
     has_started.await.unwrap();
 
     secure.cluster.client.revoke_token(revoked.get_parts().id).await.unwrap();
-    resume.send(()).unwrap();
+    // The upload has already failed if one of its first parts arrived after the revocation.
+    let _ = resume.send(());
     assert_contains(&upload.await.unwrap().unwrap_err().message, &["revoked"]);
     let error = download.write_to(tokio::io::sink()).await.unwrap_err();
     assert_contains(&error.to_string(), &["revoked"]);
