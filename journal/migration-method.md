@@ -8,7 +8,7 @@ must repair and compact, and must keep doing so when the archive is down.
 
 ## Options
 
-These were weighed by reasoning. Only the last was built, so there are no numbers for the others.
+These were first weighed by reasoning; the next section has the measurements.
 
 | Method | Why not, or why |
 |---|---|
@@ -16,6 +16,38 @@ These were weighed by reasoning. Only the last was built, so there are no number
 | Write to both tiers during the move | Every commit would wait for the archive |
 | Catch up from a log, then pause writers | The pause is at least one archive PUT |
 | **Catch up from a log of immutable payloads, without a pause** | The cutover names the exact payload IDs that were copied. Later payloads keep their three copies, so nothing has to converge |
+
+## Against the baselines
+
+`tiermem-bench methods` has the baselines, and `docs/benchmarks.md` says what it models. One run of ten
+trials each on an idle 8-vCPU VM, before the change below; a group of 8 MiB:
+
+| Writer | Method | Time, ms | Copied, MiB | Left on NVMe, MiB | Commit p99, ms |
+|---|---|---|---|---|---|
+| None | All four | 345-362 | 8.04 | 0 | |
+| Appends | Log catch-up | 602 | 9.46 | 0.41 | 8.4 |
+| | Copy-on-write | 327 | 8.04 | 0.98 | 9.2 |
+| | Dual write | 422 | 8.16 | 0 | 206 |
+| Overwrites | Log catch-up | 608 | 9.04 | 0.50 | 7.7 |
+| | Copy-on-write | 330 | 8.04 | 0.50 | 8.4 |
+| | Dual write | 419 | 9.59 | 0 | 179 |
+
+Copying a snapshot and aborting on a change finished none of its 20 trials with a writer.
+
+**Copy-on-write won under overwrites.** I had expected catch-up to be at least equal everywhere. But the
+values that its two rounds uploaded were replaced before the cutover, so it took 1.8 times as long and
+left the same bytes behind. A demotion now skips states and vectors in those rounds, which is
+copy-on-write for them. The kind is a prediction: a state that is written once during the move is
+uploaded after the cutover instead. Detecting real overwrites would take one wasted round first.
+
+Under appends, neither wins on every figure. Copy-on-write returns sooner, and catch-up leaves less than
+half as much behind. Appended bytes must be uploaded in any case, so the rounds waste only two PUTs, and
+what they leave depends on the last round and not on the size of the group. Catch-up stays there. Dual
+write leaves nothing, but makes each commit over 20 times slower. Repairs always catch up.
+
+The baselines were not built into the node, because dual write would need a hook in every commit. That
+the real node never delays a writer is a scenario of the simulation: no commit takes 100 ms during a move
+to an archive with a latency of 1 s.
 
 ## Decisions within the method
 

@@ -44,9 +44,28 @@ copy. That ratio is over all groups; the benchmark cannot see how often one byte
 
 The DRAM counts of the first batch are too high where a leader changed. A leader that returned
 reported its old total, and the benchmark counted it again; that is the likely cause of the 63. The
-counter now restarts with each leadership. The budget itself is kept in the memory of each node, so
-an election can still exceed it: the run with 31 had four. Replicating it would make a promotion to
-DRAM a Raft entry.
+counter now restarts with each leadership. The budget was then kept in the memory of each node, so
+an election could exceed it: the run with 31 had four.
+
+## The DRAM budget and holds across elections
+
+| Option | Why not, or why |
+|---|---|
+| Hand the history to the next leader | A crashed leader hands over nothing |
+| A token bucket in the group row | One integer, but a bound of 11 in any day leaves a sustained rate of about 6 |
+| **The times of the entries in the group row** | One byte each, in ticks of 15 minutes, and exact |
+
+A promotion to DRAM is now a Raft entry, shared by up to 128 groups. No read waits for it, because the
+payloads are loaded first and are served by ID. Exits need no entry: 11 entries allow at most 24 moves,
+with those of a new group. In the simulation, a group that is read after each of 14 restarts of its
+leader enters DRAM 11 times, and 14 times without the budget. I did not measure the cost of these
+entries in `turn` or `wave`; the budget bounds it to 11 row updates a day for each group.
+
+A move to DRAM sets a flag beside the hold, which puts the group into the index that a new leader
+already scans for pins. That also removed a mutex from every read and commit.
+
+While reading this code I found that a `Schedule` from a snapshot before a promotion could replace the
+history after it, and so erase the residency. A schedule now names the move count that it observed.
 
 ## Scans
 
@@ -78,8 +97,40 @@ every budget. It now drops the groups with the fewest moves first.
 Residencies reach 16 days, and relief respected them up to 95% and ignored them above. So idle groups
 could block promotions for days, and then groups could exceed their budget while others had some left.
 Relief now may demote a group one day after its return, which keeps the bound of two moves. Above 95%
-it takes younger groups last, and only down to 85%. That is the one case in which a group can move
-more than twice a day, because the alternative is to refuse commits.
+it takes younger groups last, because the alternative is to refuse commits.
+
+Promotions could cause that themselves. They ran up to 95%, and a burst was admitted on one reading of
+the utilization. Admission now adds the bytes of the group and of the running promotions. The test
+scans 140 cold groups five times, all at once, and a writer fills the tier after each of the last four.
+
+| Promotions end at | Relief overrides budgets down to | Seeds with a third move |
+|---|---|---|
+| 85% | 85% | 6 of 6 |
+| **80%** | **90%** | 0 of 8 |
+
+I had expected equal levels to suffice, but both are estimates that include garbage. The price is that a
+touched group stays in the archive while the tier is over 80%. A third move remains possible if the
+groups that returned grow by their own commits; the group then cannot return until its day has ended.
+
+## A backfill did displace groups
+
+The backfill test had passed with four seeds. With 24, it demoted 3 to 16 of the 56 month-old groups in
+six. My first guess was the estimate of live bytes, which mixed the used bytes of the leader with the
+free bytes of its peers. Correcting it alone changed nothing: six of 24 again. The cause was the check
+for progress. Relief counts garbage as free while the used bytes fall now and then, but a backfill
+refills the space between two samples. It now looks for a segment ID that has gone: 0 of 24.
+
+## Relief while the archive is unreachable
+
+| Option | Why not, or why |
+|---|---|
+| Drop warm copies unchecked | A pack may be damaged, and then this deletes the last good copy. Even if not, the group is unreadable until the outage ends |
+| Drop those that the scrub has checked lately | The second objection remains: it trades reads of acknowledged data for new writes |
+| **Keep them, and refuse commits when NVMe is full** | The refusal is explicit, loses nothing, and ends with the outage |
+
+Fresh payloads cannot be uploaded either, so each dropped byte would admit only a third of a byte. An
+archive that is full but readable is different, and relief still demotes warm groups to it. One
+scenario tests both.
 
 An existing test promoted a group with a period of six minutes under permanent pressure, which
 admission now refuses, since the period exceeds the window. That case now has a period of four minutes.

@@ -90,3 +90,11 @@ checks the tier 0.2 s before and 1.8 s after each.
 A prefetch that was no touch would promote a group that the loop demotes at once. It is therefore a
 touch, and reuses the promotion path and its damping. Its selection scans the group rows of the
 namespace: an index by access time would add two writes to every commit.
+
+## Overrides in the random simulation
+
+Odd seeds have a client that sets targets, pins and TTLs on namespaces, groups and objects. Letting the
+checker accept the disappearance of any group with a TTL would hide real losses. So most TTLs are too
+long to end, and the history stays as strict as before. At most two in a run are short. Each is set on
+one group and ends with it, so it is recorded as one deletion with an unknown outcome, which the checker
+already models. Short TTLs on namespaces are left to the scenarios, because they delete repeatedly.

@@ -24,21 +24,35 @@ promotion; those of the second read are in parentheses.
 | One object | 2, 2, 2, 2, 2 | 3 (1), 2, 2, 3 (1), 3 (1) |
 | All objects, 8 clients | 1, 1, 1, 1, 1 | 3 (1), 1, 1, 1, 1 |
 
-I had assumed that these counts do not depend on load. Two of them do, and both are open:
+I had assumed that these counts do not depend on load. Three more runs on an idle 8-vCPU VM showed
+that load was not the cause. The 16 MiB group took 3, 3 and 2 GETs after "one object", and 3, 1 and 2
+with eight readers. There were two causes.
 
-- After "one object", the second read comes from NVMe. A local read of 16 MiB is hedged to the
-  archive after 208 ms, and the three reads with a GET took 368 to 895 ms. So that GET is most
-  likely a hedge, but the counter of hedges sees only repeats within the archive. A longer delay
-  would remove it, and would slow reads whose holder has just died. I left the delay.
-- Eight readers took three GETs in one run, and once more in the end-to-end test. The first reads
-  took 1.6 and 2.1 s. I did not isolate the cause. One candidate is the time between the end of the
-  shared GET and the insertion into DRAM, in which a late reader finds neither.
+**A hedge from NVMe to the archive.** The second read after "one object" comes from NVMe and takes 220
+to 345 ms. It was hedged after 208 ms: the reads of 311, 327 and 344 ms had a GET. That GET needs 100 ms
+to its first byte and 80 ms for the transfer, so it could not win.
 
-A later default run on an idle 8-vCPU VM also had the GET in the second read after "one object", which
-took 330 ms. So load is not the whole cause, and the case is a real miss of the target.
+| Option | Why not, or why |
+|---|---|
+| A longer delay for all hedges | Reads whose holder has just stopped would wait for all of it |
+| Count the GET as a hedge | It hides the request, and the archive is still touched |
+| Keep the promoted group in DRAM | One read of 16 KiB would take 16 MiB of DRAM |
+| **Hedge to the archive once the holder is silent, or after 2 s** | Heartbeats already tell a slow transfer from a stopped node |
 
-The end-to-end test first asserted every count, and failed under load for these two reasons. It
-now asserts those of "all objects".
+The price: a read in the first 300 ms after its holder is paused or cut off waits for the rest of that
+time, and one from a stalled disk waits 2 s. Hedges between local copies still start after 40 ms. The
+NVMe read itself is as slow as before, 340 ms against 20 to 40 ms from DRAM. I did not find out why.
+
+**A gap after the shared GET.** The table of running GETs dropped an entry when its GET ended. The
+reader then checked and copied 16 MiB before it inserted them into DRAM, and a reader or the promotion
+that arrived in between found neither. I found this by reading the code, and a unit test reproduces it.
+A cache of recent GETs would need a timer and memory outside `dram.capacity`. The table now keeps a weak
+reference to the buffer, and payloads are slices of it, so the entry lives exactly as long as a reader
+has the bytes. A sparse read still copies, because its slices would retain the gaps. The two fixes were
+measured only together; `docs/benchmarks.md` has the counts.
+
+A group in two packs was not repacked, and would take three GETs after "one object". The threshold is
+now two packs for each 16 MiB, inclusive. The benchmark has no such group.
 
 Latency in the last of the five runs, p50 and p99 in ms. With so few reads p99 is near the maximum.
 
@@ -70,6 +84,8 @@ days in a slow archive; the factor is now 31/32.
 In the simulation (`cargo test -p tiermem-verify --test placement`, four seeds), groups of 30 and 55
 days sink after 851 to 852 s. They stay through a change of leader and two slow minutes, and return
 888 s after the archive became slow. A group of one day never moves.
+
+LATENCY_RESULT
 
 ## Cost under churn
 

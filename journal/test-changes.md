@@ -29,6 +29,15 @@ The check now requires that such a replica has at least the index that the leade
 `engine_log_matches_memory_log_across_purges` failed in two ways, both races with a purge. The test is
 unchanged, and the log store was fixed; see `index-and-log.md`.
 
+## Changes with the hedge to the archive
+
+Neither has had a second reader.
+
+| Test | Change | Reason |
+|---|---|---|
+| `corrupt_pack_is_repaired_from_the_local_copy` | The slow disk takes 3 s, not 1 s | The delay exists to make a read try the pack, which now starts after 2 s |
+| `deposed_leader_does_not_revive_three_empty_voters` | The follower that keeps its disk is the new leader | The script assumes that it has the second turn. In 2 of 8 seeds it wiped all three copies, and then expected full redundancy |
+
 ## Still open
 
 Space relief counts garbage that is about to be collected, so after a burst it demotes more than it

@@ -85,12 +85,16 @@ fn power_cut_with_two_destroyed_machines_waits_for_declare_lost() -> Result<()> 
 #[test]
 fn deposed_leader_does_not_revive_three_empty_voters() -> Result<()> {
     run_script(async |scenario| {
-        let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
-        let (old_leader, wiped) = (scenario.find_leader()?, &followers[..3]);
+        let (cluster, mut followers) = (&scenario.cluster, scenario.list_followers()?);
+        let old_leader = scenario.find_leader()?;
         scenario.write_turn(0).await?;
         cluster.get_machine(old_leader).set_paused(true);
         cluster.partition(&[old_leader]);
         scenario.write_turn(0).await?;
+        // The new leader holds a copy of the second turn, so it is the follower that keeps its disk.
+        let new_leader = scenario.find_leader()?;
+        followers.sort_by_key(|machine| *machine == new_leader);
+        let wiped = &followers[..3];
         sleep_seconds(1).await;
         cluster.accept_payload_loss();
         for machine in wiped {
