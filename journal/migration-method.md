@@ -38,10 +38,11 @@ Copying a snapshot and aborting on a change finished none of its 20 trials with 
 values that its two rounds uploaded were replaced before the cutover, so it took 1.8 times as long and
 left the same bytes behind. A demotion now skips states and vectors in those rounds, which is
 copy-on-write for them. The kind is a prediction: a state that is written once during the move is
-uploaded after the cutover instead. Detecting real overwrites would take one wasted round first.
+uploaded after the cutover instead. Detecting real overwrites would take one wasted round first. In three
+runs of a later build, catch-up took 209 to 214 ms under overwrites, and copy-on-write 197 to 203 ms.
 
-Under appends, neither wins on every figure. Copy-on-write returns sooner, and catch-up leaves less than
-half as much behind. Appended bytes must be uploaded in any case, so the rounds waste only two PUTs, and
+Under appends, neither wins on every figure. Copy-on-write returns sooner, and catch-up leaves 42% to 80%
+as much behind, in four runs. Appended bytes must be uploaded in any case, so the rounds waste only two PUTs, and
 what they leave depends on the last round and not on the size of the group. Catch-up stays there. Dual
 write leaves nothing, but makes each commit over 20 times slower. Repairs always catch up.
 

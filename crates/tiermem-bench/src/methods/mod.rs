@@ -7,6 +7,7 @@ mod migration;
 mod shard;
 mod traffic;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::Write;
 use std::num::NonZeroU32;
@@ -39,19 +40,16 @@ pub struct MethodsArguments {
     run: RunArguments,
 }
 
-/// The result of one method under one workload. Sizes, times and counts are means of the trials.
+/// Values by JSON key; `docs/benchmarks.md` defines them.
+type Figures = BTreeMap<&'static str, f64>;
+
+/// The result of one method under one workload.
 #[derive(Serialize)]
 struct Row {
     workload: Workload,
     method: Method,
-    completed_share: f64,
-    abandoned_attempts: f64,
-    completion_ms: f64,
-    copied_bytes: f64,
-    put_requests: f64,
-    /// The live bytes that are not in the archive when the migration ends.
-    remaining_bytes: f64,
-    commit_count: f64,
+    #[serde(flatten)]
+    means: Figures,
     commit: Option<LatencySummary>,
 }
 
@@ -86,49 +84,32 @@ async fn measure_method(
     seed: u64,
 ) -> Result<Row> {
     let (trial_count, timeout) = (arguments.trials.get(), arguments.run.timeout);
-    let (mut sums, mut latencies) = ([0.0; 7], LatencyHistogram::default());
+    let (mut means, mut latencies) = (Figures::new(), LatencyHistogram::default());
     for trial_index in 0..trial_count {
         let trial = run_trial(workload, method, seed ^ u64::from(trial_index), &mut latencies);
         let values = tokio::time::timeout(timeout, trial).await;
         let values =
             values.with_context(|| format!("a trial exceeded --timeout {timeout:?}"))??;
-        sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
+        for (key, value) in values {
+            *means.entry(key).or_default() += value;
+        }
     }
-    let [
-        completed_share,
-        abandoned_attempts,
-        completion_ms,
-        copied_bytes,
-        put_requests,
-        remaining_bytes,
-        commit_count,
-    ] = sums.map(|sum| sum / f64::from(trial_count));
+    means.values_mut().for_each(|sum| *sum /= f64::from(trial_count));
+    let abandoned_attempts = means["abandoned_attempts"];
     ensure!(
         method != Method::LogCatchUp || abandoned_attempts == 0.0,
         "log catch-up has abandoned_attempts={abandoned_attempts} under {workload:?}, expected 0"
     );
-    let commit = latencies.compute_summary();
-    Ok(Row {
-        workload,
-        method,
-        completed_share,
-        abandoned_attempts,
-        completion_ms,
-        copied_bytes,
-        put_requests,
-        remaining_bytes,
-        commit_count,
-        commit,
-    })
+    Ok(Row { workload, method, means, commit: latencies.compute_summary() })
 }
 
-/// Returns the means of a [`Row`], in its order, for one migration.
+/// Migrates one new group.
 async fn run_trial(
     workload: Workload,
     method: Method,
     seed: u64,
     latencies: &mut LatencyHistogram,
-) -> Result<[f64; 7]> {
+) -> Result<Figures> {
     let directory = tempfile::tempdir()?;
     let shard = &LocalShard::open(directory.path()).await?;
     let traffic = &Traffic::create_group(shard, workload, seed).await?;
@@ -162,15 +143,15 @@ async fn run_trial(
         tokio::try_join!(migration, writer, reader)?;
     traffic.verify_group(shard, true).await?;
     let archive_traffic = shard.packs.get_traffic();
-    Ok([
-        outcome.is_complete.into(),
-        outcome.abandoned_count.into(),
-        duration.as_secs_f64() * 1000.0,
-        archive_traffic.uploaded_bytes as f64,
-        archive_traffic.put_requests as f64,
-        remaining_bytes as f64,
-        commit_count.into(),
-    ])
+    Ok(Figures::from([
+        ("completed_share", outcome.is_complete.into()),
+        ("abandoned_attempts", outcome.abandoned_count.into()),
+        ("completion_ms", duration.as_secs_f64() * 1000.0),
+        ("copied_bytes", archive_traffic.uploaded_bytes as f64),
+        ("put_requests", archive_traffic.put_requests as f64),
+        ("remaining_bytes", remaining_bytes as f64),
+        ("commit_count", commit_count.into()),
+    ]))
 }
 
 impl fmt::Display for MethodsReport {
@@ -186,13 +167,13 @@ impl fmt::Display for MethodsReport {
                 "{:<10} {:<16} {:>8.0}% {:>10.1} {:>8.0} {:>11.2} {:>5.1} {:>14.2} {:>8.0} {:>14}",
                 format!("{:?}", row.workload),
                 format!("{:?}", row.method),
-                row.completed_share * 100.0,
-                row.abandoned_attempts,
-                row.completion_ms,
-                row.copied_bytes / MIB,
-                row.put_requests,
-                row.remaining_bytes / MIB,
-                row.commit_count,
+                row.means["completed_share"] * 100.0,
+                row.means["abandoned_attempts"],
+                row.means["completion_ms"],
+                row.means["copied_bytes"] / MIB,
+                row.means["put_requests"],
+                row.means["remaining_bytes"] / MIB,
+                row.means["commit_count"],
                 row.commit.map_or("-".into(), |summary| format!("{:.1}", summary.p99_ms)),
             )?;
         }
