@@ -60,6 +60,13 @@ Idle machine, medians of three runs in ms, with at least 2 ms between shared fsy
 |---|---|---|---|---|
 | 1cb6464: every get deserializes | 50 | 26.2 | 44.4 | 35.1 |
 | | 200 | 46.2 | 103.4 | 71.9 |
+| 37122a2: messages are restored from fingerprints | 50 | 26.0 | 43.0 | 34.4 |
+| | 200 | 37.5 | 100.7 | 70.9 |
+
+The server also changed between the two, so the gain is not that of the adapter alone. Only the
+comparison with pglz at 200 turns meets the target. Extrapolated to an empty history, our turn takes
+22 ms, or about 4 ms for each sequential commit. A commit 1 ms faster would meet the target at 200
+turns against lz4 and at 50 against pglz; lz4 at 50 turns needs about 2 ms.
 
 With `durability="sync"`, in which no put overlaps the graph, two runs of 50 turns at 1cb6464 gave
 24.7 and 26.4 against 38.8 and 42.7 (pglz) and 30.2 and 32.1 (lz4).
