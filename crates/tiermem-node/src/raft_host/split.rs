@@ -113,22 +113,21 @@ impl EventLoop {
             })
     }
 
-    /// Lets an empty replica without a leader download the state of the `candidate`.
+    /// Lets an empty replica download the state of a `sender` that has offered no snapshot.
     ///
     /// A node whose parent skipped the split through a snapshot has an empty child, although it has
-    /// lost nothing. If three did, the child could never elect the leader that offers snapshots. A
+    /// lost nothing. With three empty replicas, the child has no quorum to offer them snapshots. A
     /// disk that is older than the shard and has no trace of it has never had its state, so it
     /// catches up like one that applies the split late. A newer disk may replace a lost one, and
     /// stays empty, so that the quorum rule counts the loss.
-    pub(super) fn download_skipped_child(&mut self, id: ShardId, candidate: NodeId) {
+    pub(super) fn download_skipped_child(&mut self, id: ShardId, sender: NodeId) {
         let Some(hosted) = self.replicas.get(&id) else { return };
         if hosted.row.applied.index == 0
             && hosted.tick_count >= PARENT_WAIT_TICKS
-            && hosted.replica.leader().is_none()
             && id >= self.first_younger_shard
             && !self.was_removed(id)
         {
-            self.start_download(id, candidate);
+            self.start_download(id, sender);
         }
     }
 

@@ -200,13 +200,37 @@ fn disks_from_before_a_split_catch_up() -> Result<()> {
     })
 }
 
-/// Only the leader applies the split. The others have an empty child, which is no quorum.
-#[test]
-fn child_starts_although_four_replicas_skip_the_split() -> Result<()> {
+/// A replica that lags by one flush needs a snapshot, and is not replaced.
+fn create_options_without_log() -> ClusterOptions {
     let mut options = ClusterOptions::new(0);
     options.config.cluster.log_retention = ByteSize(0);
     options.config.cluster.failure_timeout = Duration::from_secs(600);
-    run_script_with_options(options, async |scenario| {
+    options
+}
+
+/// The child keeps its leader, which three empty replicas leave without a quorum.
+#[test]
+fn child_recovers_from_two_skipped_splits_and_a_wipe() -> Result<()> {
+    run_script_with_options(create_options_without_log(), async |scenario| {
+        scenario.write_turns().await?;
+        let followers = scenario.list_followers()?;
+        scenario.cluster.partition(&followers[..2]);
+        scenario.split(&scenario.build_split()).await?;
+        for _ in 0..2 {
+            scenario.write_turns().await?;
+            sleep_seconds(6).await;
+        }
+        let leader = scenario.cluster.find_leader(CHILD_SHARD);
+        let wiped = followers[2..].iter().find(|index| Some(**index) != leader);
+        scenario.cluster.wipe(*wiped.context("two followers cannot both lead")?);
+        Ok(())
+    })
+}
+
+/// Only the leader applies the split. The others have an empty child, which is no quorum.
+#[test]
+fn child_starts_although_four_replicas_skip_the_split() -> Result<()> {
+    run_script_with_options(create_options_without_log(), async |scenario| {
         scenario.write_turns().await?;
         let (leader, followers) = (scenario.find_leader()?, scenario.list_followers()?);
         let (early, late) = followers.split_at(2);
