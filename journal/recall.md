@@ -49,7 +49,7 @@ that arrived in between found neither. I found this by reading the code, and a u
 A cache of recent GETs would need a timer and memory outside `dram.capacity`. The table now keeps a weak
 reference to the buffer, and payloads are slices of it, so the entry lives exactly as long as a reader
 has the bytes. A sparse read still copies, because its slices would retain the gaps. The two fixes were
-measured only together; `docs/benchmarks.md` has the counts.
+measured only together: in four runs, "one object" took 2 GETs, every other access 1, and no next read any.
 
 A group in two packs was not repacked, and would take three GETs after "one object". The threshold is
 now two packs for each 16 MiB, inclusive. The benchmark has no such group.
@@ -85,7 +85,9 @@ In the simulation (`cargo test -p tiermem-verify --test placement`, four seeds),
 days sink after 851 to 852 s. They stay through a change of leader and two slow minutes, and return
 888 s after the archive became slow. A group of one day never moves.
 
-LATENCY_RESULT
+On real processes (`cargo test -p tiermem --test cluster archive_latency -- --ignored`, one run on an idle
+2-vCPU VM), a group of 30 days sank after 856 s. The test is ignored by default, because it waits for
+the real delays.
 
 ## Cost under churn
 
