@@ -20,6 +20,14 @@ pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("encoding into a Vec cannot fail");
 }
 
+/// As [`encode`], with one allocation. It is faster if `value` holds payloads.
+pub fn encode_large<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let size = postcard::experimental::serialized_size(value).expect("measuring cannot fail");
+    let mut buffer = Vec::with_capacity(size);
+    append_encoding(value, &mut buffer);
+    buffer
+}
+
 /// Decodes the result of [`encode`].
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes(bytes)

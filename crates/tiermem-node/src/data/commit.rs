@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tiermem_proto::api::{commit_request::Imported, condition::Expected};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Kind, Result, SegmentId, api, limits};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, SegmentId, api, limits};
 use tiermem_shard::{
-    Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
-    RequestKey, WriteOutcome, query,
+    Command, Commit, Condition, LOCAL_COPY_COUNT, NewPayload, ObjectKind, Operation, Outcome,
+    PayloadRecord, Receipt, RequestKey, WriteOutcome, query,
 };
 use tiermem_storage::Payload;
 use tiermem_storage::scheduler::Priority;
@@ -19,21 +19,10 @@ use crate::migration;
 use crate::node::Node;
 use crate::raft_host::Shard;
 
-/// The number of fsynced copies with which a payload is acknowledged.
-const COPY_COUNT: usize = 3;
 const MAX_COPY_ROUNDS: usize = 3;
 
 pub(super) fn get_copy_count() -> usize {
-    COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
-}
-
-pub(super) fn convert_kind(kind: Kind) -> ObjectKind {
-    match kind {
-        Kind::State => ObjectKind::State,
-        Kind::Vector => ObjectKind::Vector,
-        Kind::Blob => ObjectKind::Blob,
-        Kind::Trace => ObjectKind::Trace,
-    }
+    LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
 }
 
 pub(super) fn resolve_request_id(node: &Node, id: Option<api::RequestId>) -> api::RequestId {

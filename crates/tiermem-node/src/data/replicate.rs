@@ -18,6 +18,7 @@ use crate::peer::MemberRequest;
 use crate::raft_host::Shard;
 
 const WRITE_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const HOLDER_ROTATION_PERIOD: Duration = Duration::from_millis(250);
 /// Smaller writes do not use `Lifetime::UntilUpload`, because a further open segment would cost a
 /// turn more in fsyncs than it saves in compaction.
 const MIN_SEPARATED_BYTES: usize = 32 << 10;
@@ -92,6 +93,16 @@ impl Node {
         Ok(self.segments.write(writes, priority).await?)
     }
 
+    /// Orders `holders` as a ring that starts after this node and advances with the clock. Writes
+    /// of one period then share messages and fsyncs, and each member serves equally many leaders.
+    fn rotate_holders(&self, holders: &mut [NodeId]) {
+        holders.sort_by_key(|holder| (*holder == self.id, holder.0.wrapping_sub(self.id.0)));
+        let peer_count = holders.iter().filter(|holder| **holder != self.id).count();
+        let period = self.get_unix_time_us() / HOLDER_ROTATION_PERIOD.as_micros() as u64;
+        holders[..peer_count]
+            .rotate_left(period.checked_rem(peer_count as u64).unwrap_or(0) as usize);
+    }
+
     /// Writes all of `writes` to `copy_count` holders other than `excluded`, and returns the
     /// locations of each write. A slow or failed holder is replaced by the next one.
     pub(super) async fn replicate(
@@ -115,11 +126,12 @@ impl Node {
             );
             return Err(Error::new(ErrorKind::TierFull, message));
         }
-        // The leader keeps a copy for its reads, and the others share the rest evenly.
+        self.rotate_holders(&mut holders);
+        // The leader keeps a copy for its reads.
         holders.sort_by_cached_key(|holder| {
             let health = self.get_peer_health(*holder);
             let is_full = health.available_bytes < bytes;
-            (!health.is_responsive, is_full, *holder != self.id, self.draw_random())
+            (!health.is_responsive, is_full, *holder != self.id)
         });
         let first_holders = &holders[..copy_count.min(holders.len())];
         let mut holders = holders.iter().copied();
@@ -166,9 +178,12 @@ fn assign_lifetimes(
 ) -> Vec<SegmentWrite> {
     let mut writes = writes.to_vec();
     let is_long = |write: &&mut SegmentWrite| write.lifetime == Lifetime::Long;
-    let long_bytes: usize = writes.iter_mut().filter(is_long).map(|w| w.payload.data.len()).sum();
-    if long_bytes >= MIN_SEPARATED_BYTES {
-        for SegmentWrite { group, lifetime, payload } in writes.iter_mut().filter(is_long) {
+    for run in writes.chunk_by_mut(|left, right| left.group == right.group) {
+        let long_bytes: usize = run.iter_mut().filter(is_long).map(|w| w.payload.data.len()).sum();
+        if long_bytes < MIN_SEPARATED_BYTES {
+            continue;
+        }
+        for SegmentWrite { group, lifetime, payload } in run.iter_mut().filter(is_long) {
             let get_rank = |node| rank_holder(group, payload.id, payload.data.len() as u32, node);
             if holders.iter().any(|other| get_rank(*other) < get_rank(holder)) {
                 *lifetime = Lifetime::UntilUpload;
@@ -178,7 +193,7 @@ fn assign_lifetimes(
     writes
 }
 
-fn measure_writes(writes: &[SegmentWrite]) -> u64 {
+pub(super) fn measure_writes(writes: &[SegmentWrite]) -> u64 {
     writes.iter().map(|write| write.payload.data.len() as u64).sum()
 }
 

@@ -95,7 +95,7 @@ impl CommitUpload {
         };
         for index in 0..request.puts.len() {
             let data = std::mem::take(&mut upload.header.puts[index].data);
-            upload.add_value(commit::convert_kind(request.puts[index].kind()));
+            upload.add_value(request.puts[index].kind().into());
             upload.receive(index, data);
         }
         for index in 0..request.appends.len() {
@@ -298,10 +298,10 @@ impl CommitUpload {
     }
 }
 
-async fn write_batch(node: &Arc<Node>, shard: &Shard, batch: Batch) -> WrittenBatch {
+async fn write_batch(node: &Arc<Node>, shard: &Arc<Shard>, batch: Batch) -> WrittenBatch {
     let locations = match batch.writes.is_empty() {
         true => Ok(Vec::new()),
-        false => node.replicate(shard, &batch.writes, commit::get_copy_count(), &[]).await,
+        false => node.write_copies(shard, &batch.writes).await,
     };
     (batch, locations)
 }

@@ -81,7 +81,7 @@ pub(super) struct ResponseFrame<Response> {
 
 /// Encodes a frame, or says why it cannot be sent.
 pub(super) fn encode_frame(frame: &impl Serialize) -> Result<Bytes, String> {
-    let bytes = codec::encode(frame);
+    let bytes = codec::encode_large(frame);
     if bytes.len() > MAX_FRAME_BYTES {
         return Err(format!(
             "a frame has {} bytes, but the limit is {MAX_FRAME_BYTES}",
@@ -141,6 +141,8 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     let write_frames = async {
         let mut next_item = first_item;
         loop {
+            // The other ready tasks run first, so that their frames share this write.
+            tokio::task::yield_now().await;
             while let Some(item) = next_item {
                 if let Some(frame) = prepare_frame(item) {
                     liveness.lock().record_send(role);
