@@ -272,7 +272,13 @@ impl Scenario {
 
     pub async fn wait_for_pack_collection(&self, timeout_seconds: u64) -> Result<()> {
         let is_collected = async || self.list_stored_packs() == self.list_referenced_packs();
-        wait_until("the archive has only referenced packs", timeout_seconds, is_collected).await
+        let result =
+            wait_until("the archive has only referenced packs", timeout_seconds, is_collected)
+                .await;
+        result.with_context(|| {
+            let (stored, referenced) = (self.list_stored_packs(), self.list_referenced_packs());
+            format!("stored={stored:?}, referenced={referenced:?}")
+        })
     }
 
     /// Creates `group` with many small objects that the history does not cover.
