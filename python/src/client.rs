@@ -298,6 +298,11 @@ impl Client {
         }))
     }
 
+    fn erase(&self, py: Python<'_>, max_wait: Duration) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        Ok(Call::new(async move { Ok(client.erase_within(max_wait, |_| {}).await?.lost_nodes) }))
+    }
+
     fn delete_namespace(
         &self,
         py: Python<'_>,

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 import os
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from datetime import timedelta
@@ -90,6 +91,15 @@ def delete_namespace(
     yield self._native.delete_namespace(check_string("namespace", namespace), request_id)
 
 
+def erase(self: ClientBase, *, timeout: float | timedelta = math.inf) -> Operation[list[str]]:
+    """Remove all deleted groups and namespaces from every disk now, and wait for that.
+
+    It needs the admin role. After `timeout` seconds it raises `UnavailableError`, which names what
+    the erasure still waits for. It returns the names of the lost nodes, whose disks it cannot reach.
+    """
+    return run_call(self._native.erase(convert_timeout(timeout)))
+
+
 def prefetch(
     self: ClientBase, namespace: str, *, max_bytes: int | None = None
 ) -> Operation[list[str]]:
@@ -150,6 +160,7 @@ class Client(ClientBase):
     """A blocking client. Threads can share it, and a forked child reconnects by itself."""
 
     delete_namespace = make_blocking(delete_namespace)
+    erase = make_blocking(erase)
     prefetch = make_blocking(prefetch)
     set_target = make_blocking(set_target)
     set_ttl = make_blocking(set_ttl)
@@ -183,6 +194,7 @@ class AsyncClient(ClientBase):
     """`Client` for asyncio. It is not bound to one event loop."""
 
     delete_namespace = make_async(delete_namespace)
+    erase = make_async(erase)
     prefetch = make_async(prefetch)
     set_target = make_async(set_target)
     set_ttl = make_async(set_ttl)

@@ -25,6 +25,7 @@ mod channel;
 mod client;
 mod commit;
 mod download;
+mod erasure;
 mod group;
 mod listing;
 mod peer;

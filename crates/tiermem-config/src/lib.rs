@@ -1,6 +1,7 @@
 //! The configuration file of tiermem. Every key is optional, and an unknown key is an error.
 
 mod damping;
+mod erasure;
 mod file;
 mod scheduler;
 mod scrub;
@@ -14,6 +15,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 pub use damping::DampingConfig;
+pub use erasure::ErasureConfig;
 pub use file::ConfigError;
 pub use scheduler::{SchedulerConfig, SchedulerMode};
 pub use scrub::ScrubConfig;
@@ -38,6 +40,8 @@ pub struct Config {
     pub scheduler: SchedulerConfig,
     /// The search for damage in index files, log files and packs.
     pub scrub: ScrubConfig,
+    /// The removal of deleted groups and namespaces from all files.
+    pub erasure: ErasureConfig,
     /// Prices in US dollars.
     pub prices: Prices,
     /// Replication and failure handling.

@@ -92,6 +92,7 @@ impl Config {
             damping: _,
             scheduler,
             scrub,
+            erasure,
             prices,
             cluster,
         } = self;
@@ -114,6 +115,7 @@ impl Config {
         }
         check_number("split.request_rate", split.request_rate)?;
         check_duration("split.busy_duration", split.busy_duration, second)?;
+        check_duration("erasure.deadline", erasure.deadline, 10 * second)?;
         check_number("prices.dram", prices.dram)?;
         check_number("prices.nvme", prices.nvme)?;
         check_number("prices.archive", prices.archive)?;

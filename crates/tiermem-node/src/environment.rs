@@ -39,6 +39,8 @@ pub struct Environment {
     pub index: Arc<dyn Index>,
     pub log: Arc<dyn LogStore>,
     pub archive: Arc<dyn ObjectStore>,
+    /// The directory with the index and the log that an earlier boot has set aside.
+    pub quarantine_path: Option<std::path::PathBuf>,
     /// Runs all tasks of the node. A failure stops them: after `Corrupt`, the node can start again
     /// with an empty index and log.
     pub tasks: Tasks,

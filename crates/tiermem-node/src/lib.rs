@@ -11,11 +11,13 @@
 //! | `raft_host` | Drives all replicas: log, apply, snapshots |
 //! | `data` | Commits, reads and payload copies |
 //! | `migration` | The placement loop and migration engine of each shard leader |
+//! | `erasure` | Removes deleted groups and namespaces from the files of this node |
 //! | `holder` | Checks, scrubs, compacts and deletes the segments of this node |
 
 mod cluster;
 mod data;
 mod environment;
+mod erasure;
 mod holder;
 mod migration;
 mod node;

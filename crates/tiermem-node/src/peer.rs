@@ -82,6 +82,8 @@ pub(crate) enum MemberRequest {
     ReadPayloads { reads: Vec<(SegmentId, Vec<Extent>)>, priority: Priority },
     /// For a shard leader. Yields `Count`.
     CountActiveVoters(ShardId),
+    /// Forces or polls the erasure that `token` names. Yields `Pending`.
+    Erase { token: u64 },
     /// Delays the collection of segments. Yields `Done`.
     Hold(Vec<SegmentId>),
     /// Without `cursor`, opens `session` on the current state. Yields `SnapshotChunk`.
@@ -96,6 +98,7 @@ pub(crate) enum Response {
     Heartbeat(HeartbeatReply),
     Usage(crate::quota::TenantBytes),
     Count(usize),
+    Pending(Vec<String>),
     Outcome(Outcome),
     Owner(crate::split::SplitReply),
     Locations(Vec<Location>),
@@ -155,6 +158,7 @@ define_conversions!(
     Heartbeat(HeartbeatReply),
     Usage(crate::quota::TenantBytes),
     Count(usize),
+    Pending(Vec<String>),
     Outcome(Outcome),
     Owner(crate::split::SplitReply),
     Locations(Vec<Location>),

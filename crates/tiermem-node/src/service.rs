@@ -318,6 +318,9 @@ impl Node {
                 MemberRequest::CountActiveVoters(shard) => {
                     Response::Count(self.get_led_shard(shard)?.get_view().active_voter_count)
                 }
+                MemberRequest::Erase { token } => {
+                    Response::Pending(crate::erasure::poll_node(self, token)?)
+                }
                 MemberRequest::Hold(segments) => {
                     self.segments.hold(&segments);
                     Response::Done

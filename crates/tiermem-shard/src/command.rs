@@ -88,6 +88,8 @@ pub enum Command {
         /// The new floor; a lower value leaves the floor unchanged.
         request_floor_us: u64,
     },
+    /// Records the progress of erasure.
+    Erasure(crate::erasure::ErasureStep),
     /// Hands the keys from `key` on to a new shard, if [`crate::can_split`] holds. The host then
     /// applies [`Command::KeepHalf`] to two copies of the rows. Otherwise it has no effect.
     Split {

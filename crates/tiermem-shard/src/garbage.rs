@@ -45,6 +45,7 @@ impl Writer<'_> {
         namespace.group_count -= 1;
         self.shard.group_count -= 1;
         self.put_namespace(&key, &namespace);
+        self.record_group_deletion(group)?;
         self.discard_group(group, record)
     }
 
@@ -125,6 +126,7 @@ impl Writer<'_> {
             let key = keys::encode_namespace(&prefix);
             if let Some(row) = get_row::<NamespaceRow>(&writer.rows, &key)? {
                 writer.delete(&key);
+                writer.record_deletion(&key)?;
                 writer.shard.group_count -= row.group_count;
                 writer.collector.deleted_namespace_count += 1;
                 let rows = Key::new(Table::Groups).with_bytes(&prefix).into_prefix_range();

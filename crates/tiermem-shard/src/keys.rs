@@ -16,6 +16,8 @@
 //! | `Garbage` | sequence number | `Garbage` |
 //! | `ExpiryTimes` | expiry time, group | `created_version` |
 //! | `DramGroups` | group that needs DRAM at every idle time | `created_version` |
+//! | `Erasure` | | `ErasureRecord` |
+//! | `Deletions` | sequence number | hash of a deleted group or namespace |
 //!
 //! The rows of a group carry its full key, so a key range of groups is one row range in each
 //! table. They also carry a version, so the rows of a deleted group never mix with those of its
@@ -55,6 +57,8 @@ pub(crate) enum Table {
     Garbage = 11,
     ExpiryTimes = 12,
     DramGroups = 13,
+    Erasure = 20,
+    Deletions = 21,
 }
 
 /// A row key or a prefix of one.

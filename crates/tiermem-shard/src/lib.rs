@@ -18,6 +18,7 @@ mod command;
 mod commit;
 mod copies;
 mod dram_entries;
+pub mod erasure;
 mod expiry;
 mod file_cache;
 mod files;
@@ -152,6 +153,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::Expire { groups, time } => writer.expire_groups(&groups, time)?,
         Command::SetExcludedHolders(nodes) => writer.shard.excluded_holders = nodes,
         Command::SetPolicyFingerprint(fingerprint) => writer.shard.policy_fingerprint = fingerprint,
+        Command::Erasure(step) => writer.apply_erasure_step(step)?,
         Command::Split { .. } => {}
         Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,

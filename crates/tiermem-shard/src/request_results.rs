@@ -19,7 +19,45 @@ use crate::{Receipt, RequestKey, WriteOutcome};
 
 /// A bucket of this size takes no further entry.
 const FULL_BUCKET_BYTES: usize = 4096;
+const REDACTED_MESSAGE: &str = "refused; details erased";
 const ID_LENGTH: usize = 18;
+
+/// Splits `entries` of the bucket `key` into the ID and the result of the first, and the others.
+fn split_entry<'a>(
+    key: &[u8],
+    entries: &'a [u8],
+) -> Result<(&'a [u8; ID_LENGTH], &'a [u8], &'a [u8])> {
+    let entry = entries.split_first_chunk::<{ ID_LENGTH + 1 }>();
+    let entry = entry.and_then(|([id @ .., length], rest)| {
+        rest.split_at_checked((*length).into()).map(|(result, rest)| (id, result, rest))
+    });
+    entry.ok_or_else(|| StorageError::Corrupt(format!("the request bucket {key:?} is truncated")))
+}
+
+/// Returns a row of results with its error messages blanked. Its length stays the same, so a full
+/// bucket stays full.
+pub(crate) fn redact_row(key: &Bytes, value: &[u8]) -> Result<Vec<u8>> {
+    let redact_result = |encoded: &[u8]| -> Result<Vec<u8>> {
+        let mut result: Result<Receipt, Error> = codec::decode(encoded)?;
+        if let Err(Error { message, .. }) = &mut result {
+            *message = format!("{REDACTED_MESSAGE:0$.0$}", message.len());
+        }
+        Ok(codec::encode(&result))
+    };
+    if **key != *keys::encode_request_bucket(keys::KeyReader::new(key).read_integer()?) {
+        return redact_result(value);
+    }
+    let (mut redacted, mut remainder) = (Vec::with_capacity(value.len()), value);
+    while !remainder.is_empty() {
+        let (_, result, rest) = split_entry(key, remainder)?;
+        redacted.extend_from_slice(&remainder[..=ID_LENGTH]);
+        if !result.is_empty() {
+            redacted.extend(redact_result(result)?);
+        }
+        remainder = rest;
+    }
+    Ok(redacted)
+}
 
 /// The results in the bucket of one request.
 pub(crate) struct RequestBucket {
@@ -49,14 +87,7 @@ impl RequestBucket {
     fn find_entry(&self) -> Result<Option<&[u8]>> {
         let (id, mut remainder) = (self.encode_id(), &self.entries[..]);
         while !remainder.is_empty() {
-            let entry = remainder.split_first_chunk::<{ ID_LENGTH + 1 }>();
-            let entry = entry.and_then(|([entry_id @ .., length], rest)| {
-                Some((entry_id, rest.split_at_checked((*length).into())?))
-            });
-            let Some((entry_id, (result, rest))) = entry else {
-                let message = format!("the request bucket {:?} is truncated", self.key);
-                return Err(StorageError::Corrupt(message));
-            };
+            let (entry_id, result, rest) = split_entry(&self.key, remainder)?;
             if *entry_id == id {
                 return Ok(Some(result));
             }

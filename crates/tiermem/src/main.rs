@@ -7,6 +7,7 @@ mod allocator;
 mod connection;
 mod data;
 mod demo;
+mod erase;
 mod output;
 mod server;
 mod shard;
@@ -71,6 +72,8 @@ enum Command {
     Ls(data::ListArguments),
     /// Delete an object, a group or a namespace
     Rm(data::RemoveArguments),
+    /// Remove deleted groups and namespaces from all disks now, and wait for that
+    Erase(erase::EraseArguments),
     /// Describe a group or an object without touching it
     Stat(data::StatArguments),
     /// Move a group to a tier, where it stays until its next touch
@@ -130,6 +133,7 @@ impl Command {
             Self::Tail(arguments) => arguments.run().await,
             Self::Ls(arguments) => arguments.run().await,
             Self::Rm(arguments) => arguments.run().await,
+            Self::Erase(arguments) => arguments.run().await,
             Self::Stat(arguments) => arguments.run().await,
             Self::Move(arguments) => arguments.run().await,
             Self::Explain(arguments) => arguments.run().await,

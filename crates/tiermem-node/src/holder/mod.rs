@@ -23,6 +23,7 @@ const FILE_PAGE_LENGTH: usize = 256;
 #[derive(Default)]
 pub(crate) struct State {
     pub scrub: scrub::ScrubState,
+    pub erasure: crate::erasure::ErasureState,
     check_request: Notify,
 }
 
@@ -37,6 +38,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(check::run_restart_check(node.clone()));
     node.tasks.spawn(check::run_scrub(node.clone()));
     node.tasks.spawn(scrub::run_metadata_scrub(node.clone()));
+    node.tasks.spawn(crate::erasure::run(node.clone()));
     node.tasks.spawn(reclaim::run(node.clone()));
 }
 
@@ -68,6 +70,6 @@ fn list_references(node: &Node, snapshot: &ShardSnapshot) -> Result<Vec<(Segment
     }
 }
 
-async fn propose(node: &Arc<Node>, shard: ShardId, command: Command) -> Result<Outcome> {
+pub(crate) async fn propose(node: &Arc<Node>, shard: ShardId, command: Command) -> Result<Outcome> {
     node.call_leader(shard, MemberRequest::Propose(shard, command)).await
 }

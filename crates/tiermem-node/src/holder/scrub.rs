@@ -58,12 +58,13 @@ impl ScrubState {
     }
 }
 
-/// The counters of `node`, and the damage that it has not repaired.
+/// The counters of `node`, the damage that it has not repaired, and its overdue erasures.
 pub(crate) fn get_scrub_status(node: &Node) -> ScrubStatus {
     let mut status = node.holder.scrub.status.lock().clone();
     for leadership in node.list_shards().iter().filter_map(|shard| shard.get_leadership().ok()) {
         status.problems.extend(leadership.describe_damaged_packs());
     }
+    status.problems.extend(crate::erasure::describe_overdue_erasures(node));
     status
 }
 

@@ -34,6 +34,7 @@ mod expiry;
 mod explain;
 mod housekeeping;
 mod moves;
+mod pack_erasure;
 mod pack_scrub;
 mod packs;
 mod pins;

@@ -46,6 +46,10 @@ impl Engine {
     }
 
     pub(super) async fn run_pack_loop(self: Arc<Self>) {
+        futures::future::join(self.run_pack_collection(), self.run_pack_erasure()).await;
+    }
+
+    async fn run_pack_collection(&self) {
         let mut state = PackState::default();
         loop {
             let mut result = self.process_packs(&mut state).await;

@@ -189,6 +189,10 @@ impl EventLoop {
                 for (id, index) in indexes {
                     let index =
                         index.min(node.snapshot_sessions.get_oldest_index(id).unwrap_or(index));
+                    let (index, retained_bytes) = match node.holder.erasure.get_log_floor(id) {
+                        Some(floor) => (index.min(floor), 0),
+                        None => (index, retained_bytes),
+                    };
                     let hosted = self.get_replica(id);
                     if let Some(first_index) =
                         hosted.and_then(|hosted| hosted.replica.truncate_log(index, retained_bytes))

@@ -3,6 +3,7 @@
 //! | Key | Value |
 //! |---|---|
 //! | `00 'c'` | The identity of the node and the cluster map |
+//! | `00 'e'` | When the last complete erasure pass began |
 //! | `00 'r' shard` | A [`ReplicaRow`] |
 //! | `00 's' shard` | The progress of the pack scrub |
 //! | `00 'y'` | The lowest ID of the shards that are younger than this index |
@@ -126,6 +127,12 @@ pub(super) fn list_keyspaces(index: &dyn IndexRead) -> Result<BTreeSet<KeyspaceI
         keyspaces.insert(keyspace);
     }
     Ok(keyspaces)
+}
+
+/// Whether the index has rows beside those of one keyspace for each replica with state.
+pub(crate) fn has_surplus_keyspaces(index: &dyn IndexRead) -> Result<bool> {
+    let replicas = ReplicaRow::load_all(index)?.into_values().filter(|row| row.applied.index > 0);
+    Ok(list_keyspaces(index)?.len() > replicas.count())
 }
 
 /// Deletes the rows of a keyspace that no replica uses.

@@ -78,6 +78,12 @@ impl Admin for Gateway {
         Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
     }
 
+    async fn erase(&self, request: Request<api::EraseRequest>) -> Reply<api::EraseResponse> {
+        let service = self.authorize_admin(&request)?;
+        let poll = service.erase(request.get_ref().token);
+        Ok(Response::new(run_until_stopped(&service, Effect::None, poll).await?))
+    }
+
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
         let service = self.authorize_admin(&request)?;
         run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))

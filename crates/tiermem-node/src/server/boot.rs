@@ -121,6 +121,7 @@ impl Host {
             index: metadata.index.clone(),
             log: metadata.log.clone(),
             archive: self.archive.clone(),
+            quarantine_path: Some(self.directory.get_quarantine_path()),
             tasks: tasks.clone(),
         };
         let service = NodeService::start(options, environment).await?;

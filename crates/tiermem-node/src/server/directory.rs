@@ -6,7 +6,7 @@
 //! peers        the last known peer addresses, which are additional seeds
 //! segments/    the NVMe tier
 //! index/ log/  the metadata, which peers can restore
-//! quarantine/  the latest corrupt index and log, for diagnosis; safe to delete
+//! quarantine/  the latest corrupt index and log, for diagnosis; the next erasure pass deletes it
 //! ```
 //!
 //! Invariant: the index and the log are discarded together, even across a crash.
@@ -70,6 +70,11 @@ impl DataDirectory {
         self.path.join(LOG)
     }
 
+    /// The directory of the index and the log that were last set aside.
+    pub fn get_quarantine_path(&self) -> PathBuf {
+        self.path.join(QUARANTINE)
+    }
+
     /// Reads the stored peer addresses. They are only hints, so an unreadable file has none.
     pub fn read_peer_addresses(&self) -> Vec<String> {
         let content = fs::read_to_string(self.path.join(PEERS_FILE)).unwrap_or_default();
@@ -91,7 +96,7 @@ impl DataDirectory {
         };
         quarantine()
             .map_err(|cause| ServerError::DirectoryIo { directory: self.path.clone(), cause })?;
-        Ok(self.path.join(QUARANTINE))
+        Ok(self.get_quarantine_path())
     }
 
     /// Returns why the directory is not that of `node_name`. It claims an unused directory.

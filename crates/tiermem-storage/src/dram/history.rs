@@ -56,7 +56,11 @@ impl MoveHistory {
         self.ranks.insert(key, (move_count, self.sequence));
     }
 
-    fn remove_group(&mut self, key: &GroupKey) {
+    pub fn list_groups(&self) -> impl Iterator<Item = &GroupKey> {
+        self.ranks.keys()
+    }
+
+    pub fn remove_group(&mut self, key: &GroupKey) {
         if let Some(rank) = self.ranks.remove(key) {
             self.eviction_order.remove(&rank);
             self.used_bytes -= compute_charge(key);

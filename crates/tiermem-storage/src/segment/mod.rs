@@ -14,6 +14,7 @@ mod disposal;
 mod files;
 mod format;
 mod part;
+mod residue;
 mod scan;
 #[cfg(test)]
 mod tests;

@@ -223,6 +223,7 @@ impl Cluster {
             index: storage.index,
             log: storage.log,
             archive: Arc::new(self.archive.clone()),
+            quarantine_path: None,
             tasks: boot.tasks.clone(),
         };
         let cluster = self.clone();

@@ -10,7 +10,7 @@ use tiermem_node::{Clock, NodeService};
 use tiermem_proto::BootId;
 use tiermem_storage::disk::MemoryDisk;
 use tiermem_storage::index::{Index, IndexRead, MemoryIndex, WriteBatch};
-use tiermem_storage::log::MemoryLog;
+use tiermem_storage::log::{LogStore, MemoryLog};
 use tiermem_storage::scheduler::Scheduler;
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::time::Instant;
@@ -87,6 +87,16 @@ impl DiskImage {
             log: Arc::new(self.log.copy_durable_state(seed)),
             index: Arc::new(SimulatedIndex { rows, ..SimulatedIndex::default() }),
         }
+    }
+
+    /// The index.
+    pub fn get_index(&self) -> &dyn Index {
+        &*self.index
+    }
+
+    /// The Raft log.
+    pub fn get_log(&self) -> &dyn LogStore {
+        &*self.log
     }
 
     /// Damages the index where only a scrub reads it.

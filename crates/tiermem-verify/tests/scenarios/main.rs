@@ -12,6 +12,7 @@ mod crashes;
 mod damping;
 mod devices;
 mod elasticity;
+mod erasure;
 mod fixture;
 mod known_faults;
 mod membership;

@@ -93,20 +93,28 @@ pub struct RemoveArguments {
 impl RemoveArguments {
     /// Deletes the data.
     pub async fn run(self) -> Result<()> {
-        let (client, address) = (self.connection.create_client()?, &self.address);
-        match address.names() {
-            [namespace] if self.recursive => {
-                client.delete_namespace(namespace.as_str()).await.map(drop)?
-            }
-            [_] => bail!("'{address}' is a namespace; pass --recursive to delete all its groups"),
-            [_, _] => address.resolve_group(&client)?.delete().await?,
-            _ => {
-                let (group, name) = address.resolve_object(&client)?;
-                group.commit().delete(name).await?;
-            }
-        }
-        Ok(())
+        delete_address(&self.connection.create_client()?, &self.address, self.recursive).await
     }
+}
+
+/// Deletes what `address` names. A namespace needs `is_recursive`.
+pub async fn delete_address(
+    client: &tiermem_client::Client,
+    address: &Address,
+    is_recursive: bool,
+) -> Result<()> {
+    match address.names() {
+        [namespace] if is_recursive => {
+            client.delete_namespace(namespace.as_str()).await.map(drop)?
+        }
+        [_] => bail!("'{address}' is a namespace; pass --recursive to delete all its groups"),
+        [_, _] => address.resolve_group(client)?.delete().await?,
+        _ => {
+            let (group, name) = address.resolve_object(client)?;
+            group.commit().delete(name).await?;
+        }
+    }
+    Ok(())
 }
 
 /// The arguments of `stat`.

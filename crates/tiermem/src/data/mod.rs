@@ -8,7 +8,7 @@ mod prefetch;
 mod trace;
 
 pub use explain::ExplainArguments;
-pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments};
+pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments, delete_address};
 pub use object::{GetArguments, PutArguments};
 pub use overrides::OverrideArguments;
 pub use prefetch::PrefetchArguments;

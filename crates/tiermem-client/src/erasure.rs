@@ -1,0 +1,53 @@
+//! Forces the erasure of deleted groups and namespaces.
+
+use std::time::Duration;
+
+use crate::api::{EraseRequest, EraseResponse};
+use crate::retry::{RetryState, Semantics};
+use crate::shard_map::Target;
+use crate::{Client, Result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Client {
+    /// Erases every group and namespace that was deleted before the call from all files and from
+    /// DRAM, and waits for that. It needs the admin role.
+    ///
+    /// Each poll that is not the last passes what remains to `report_progress`. The timeout of the
+    /// client applies to one poll, so the wait has no limit while a node or the archive is down.
+    /// Dropping the future ends only the wait.
+    pub async fn erase(&self, mut report_progress: impl FnMut(&[String])) -> Result<EraseResponse> {
+        let request = EraseRequest { token: rand::random_range(1..=u64::MAX) };
+        loop {
+            let state = RetryState::new(Semantics::Read, None);
+            let poll = self.call_unary(Target::AnyNode, state, |attempt| async move {
+                attempt.create_admin_stub().erase(request).await
+            });
+            let response: EraseResponse = poll.await?;
+            if response.pending.is_empty() {
+                return Ok(response);
+            }
+            report_progress(&response.pending);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// As [`Self::erase`], but after `max_wait` it fails with `Unavailable`, naming what remains.
+    pub async fn erase_within(
+        &self,
+        max_wait: Duration,
+        mut report_progress: impl FnMut(&[String]),
+    ) -> Result<EraseResponse> {
+        let mut remaining = String::from("no node has answered");
+        let erase = self.erase(|pending| {
+            remaining = pending.join("; ");
+            report_progress(pending);
+        });
+        let result = tokio::time::timeout(max_wait, erase).await;
+        result.unwrap_or_else(|_| {
+            Err(crate::Error::unavailable(format!(
+                "the erasure is not complete after {max_wait:?}, and continues: {remaining}"
+            )))
+        })
+    }
+}

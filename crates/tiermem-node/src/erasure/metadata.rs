@@ -1,0 +1,64 @@
+//! The last step of a pass: rewrites the index and the Raft log without what has been removed.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+
+use tiermem_proto::{Error, Result};
+use tiermem_storage::StorageError;
+use tiermem_storage::log::LogWrite;
+
+use super::wait_until_done;
+use crate::holder::list_data_shards;
+use crate::node::Node;
+use crate::raft_host::has_surplus_keyspaces;
+
+/// Removes all entries that the replicas have applied, and all rows that they have deleted.
+pub(super) async fn erase_metadata(node: &Node) -> Result<()> {
+    let (state, environment) = (&node.holder.erasure, &node.environment);
+    let shards = list_data_shards(node).into_iter();
+    let floors: BTreeMap<_, _> = shards.map(|s| (s.id, s.get_view().applied.index)).collect();
+    state.progress.lock().log_floors = floors.clone();
+    let mut truncations = Vec::new();
+    let describe_wait = || {
+        truncations.clear();
+        for shard in list_data_shards(node) {
+            let (Some(floor), first_index) =
+                (floors.get(&shard.id), shard.get_view().first_log_index)
+            else {
+                continue;
+            };
+            if first_index <= *floor {
+                return Ok(Some(format!("truncates the Raft log of shard {}", shard.id)));
+            }
+            state.progress.lock().log_floors.remove(&shard.id);
+            truncations.push((shard.id, LogWrite::TruncateBefore(first_index - 1)));
+        }
+        let has_surplus =
+            node.check_index(has_surplus_keyspaces(&*environment.index.snapshot()))?;
+        Ok(has_surplus
+            .then(|| "waits until it has received, split or removed a replica".to_owned()))
+    };
+    wait_until_done(node, describe_wait).await?;
+
+    state.set_activity("rewrites its index");
+    stop_unless_transient(node, environment.index.purge().await)?;
+    state.set_activity("rewrites its Raft log");
+    // The event loop has queued the same truncations, but they may not have been written yet.
+    stop_unless_transient(node, environment.log.write(&truncations, true).await)?;
+    stop_unless_transient(node, environment.log.purge().await)?;
+
+    let Some(path) = &environment.quarantine_path else { return Ok(()) };
+    match tokio::fs::remove_dir_all(path).await {
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            Err(Error::unavailable(format!("cannot delete {}: {error}", path.display())))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn stop_unless_transient(node: &Node, result: Result<(), StorageError>) -> Result<()> {
+    match result {
+        Err(error @ (StorageError::Full(_) | StorageError::Unavailable(_))) => Err(error.into()),
+        result => node.check_index(result),
+    }
+}

@@ -1,0 +1,267 @@
+//! Removes the bytes and names of deleted groups and namespaces from this node.
+//!
+//! A pass erases everything that was deleted before it began. Each node runs three within
+//! `erasure.deadline`, and one for each `Admin.Erase`. It does not wait for the archive, which the
+//! shard leaders erase; see `migration::pack_erasure`.
+//!
+//! Invariants:
+//! - A pass deletes no segment itself. It has the live payloads moved out, and waits until
+//!   `holder::reclaim` has deleted the file under the deletion rule.
+//! - A pass can be interrupted at any step. Only its end is recorded, so the next one repeats it.
+
+mod metadata;
+mod replicas;
+mod segments;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+pub(crate) use replicas::load_hashes;
+pub(crate) use segments::request_evacuation;
+use tiermem_control::NodeState;
+use tiermem_proto::{Error, Result, ShardId, api, codec};
+use tiermem_shard::erasure::get_erasure;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::holder::list_data_shards;
+use crate::node::{CALL_TIMEOUT, Node};
+use crate::peer::MemberRequest;
+
+/// The key, in the index of the node, of the start time of the last complete pass.
+const PASS_TIME_KEY: &[u8] = b"\0e";
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The wall clock may jump, so a sleep until the next pass is cut into pieces.
+const MAX_SLEEP: Duration = Duration::from_secs(600);
+/// A token that has not been polled for this long is forgotten.
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The progress of erasure on one node.
+#[derive(Default)]
+pub(crate) struct ErasureState {
+    progress: Mutex<Progress>,
+    request: Notify,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The number of the pass that each call of `Admin.Erase` waits for, and its latest poll.
+    tokens: BTreeMap<u64, (u64, Instant)>,
+    requested_pass: u64,
+    started_pass: u64,
+    finished_pass: u64,
+    /// What the running pass does or waits for.
+    activity: String,
+    /// The log of each shard must be truncated through this index.
+    log_floors: BTreeMap<ShardId, u64>,
+    /// What the leader of each shard on this node waits for in the archive.
+    archive_activities: BTreeMap<ShardId, String>,
+}
+
+impl ErasureState {
+    /// The index through which the log of `shard` must be truncated, whatever its retention.
+    pub fn get_log_floor(&self, shard: ShardId) -> Option<u64> {
+        self.progress.lock().log_floors.get(&shard).copied()
+    }
+
+    pub fn set_archive_activity(&self, shard: ShardId, activity: String) {
+        self.progress.lock().archive_activities.insert(shard, activity);
+    }
+
+    /// Returns the number of a new pass and whether it is forced, if it is forced or `is_due`.
+    fn start_pass(&self, is_due: bool) -> Option<(u64, bool)> {
+        let mut progress = self.progress.lock();
+        let is_forced = progress.requested_pass > progress.finished_pass;
+        progress.started_pass += u64::from(is_forced || is_due);
+        (is_forced || is_due).then_some((progress.started_pass, is_forced))
+    }
+
+    fn set_activity(&self, activity: impl Into<String>) {
+        self.progress.lock().activity = activity.into();
+    }
+}
+
+/// Runs the passes of `node`.
+pub(crate) async fn run(node: Arc<Node>) {
+    let (state, interval) = (&node.holder.erasure, node.config.erasure.compute_pass_interval());
+    // A new node has nothing to erase. The offset keeps the passes of all nodes apart.
+    if let Ok(None) = load_pass_time(&node) {
+        let offset_us = node.draw_random() % (interval.as_micros() as u64 / 2).max(1);
+        store_pass_time(&node, node.get_unix_time_us().saturating_sub(offset_us));
+    }
+    let mut retry_delay = POLL_INTERVAL;
+    while let Ok(age) = measure_pass_age(&node) {
+        let Some((number, is_forced)) = state.start_pass(age >= interval) else {
+            let _ = tokio::time::timeout((interval - age).min(MAX_SLEEP), state.request.notified())
+                .await;
+            continue;
+        };
+        let start_time_us = node.get_unix_time_us();
+        let result = run_pass(&node, is_forced).await;
+        state.progress.lock().log_floors.clear();
+        match result {
+            Ok(()) => {
+                store_pass_time(&node, start_time_us);
+                state.progress.lock().finished_pass = number;
+                retry_delay = POLL_INTERVAL;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "an erasure pass failed");
+                state.set_activity(format!("retries after an error: {error}"));
+                sleep(retry_delay).await;
+                retry_delay = (2 * retry_delay).min(MAX_SLEEP).min(interval);
+            }
+        }
+    }
+}
+
+async fn run_pass(node: &Arc<Node>, is_forced: bool) -> Result<()> {
+    replicas::synchronize(node, is_forced).await?;
+    let deletions = replicas::Deletions::load(node).await?;
+    replicas::wait_for_collection(node).await?;
+    replicas::redact_results(node).await?;
+    segments::erase_segments(node, &deletions).await?;
+    segments::erase_dram(node, &deletions).await?;
+    // The log keeps its last truncated entry, so that entry must hold no name.
+    replicas::synchronize(node, is_forced).await?;
+    metadata::erase_metadata(node).await?;
+    deletions.confirm(node).await;
+    Ok(())
+}
+
+/// Polls until `describe_wait` returns `None`, and publishes what it returns until then.
+async fn wait_until_done(
+    node: &Node,
+    mut describe_wait: impl FnMut() -> Result<Option<String>>,
+) -> Result<()> {
+    while let Some(activity) = describe_wait()? {
+        node.holder.erasure.set_activity(activity);
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn load_pass_time(node: &Node) -> Result<Option<u64>> {
+    let row = node.check_index(node.environment.index.snapshot().get(PASS_TIME_KEY))?;
+    node.check_index(row.map(|row| Ok(codec::decode(&row)?)).transpose())
+}
+
+fn store_pass_time(node: &Node, time_us: u64) {
+    let row = (Bytes::from_static(PASS_TIME_KEY), Some(codec::encode(&time_us).into()));
+    node.environment.index.write(vec![row]);
+}
+
+/// The time since the last complete pass began.
+fn measure_pass_age(node: &Node) -> Result<Duration> {
+    Ok(measure_age(node, load_pass_time(node)?.unwrap_or_default()))
+}
+
+/// The wall-clock time since `time_us`. A time in the future counts too, so that a clock that was
+/// set back delays no erasure.
+pub(crate) fn measure_age(node: &Node, time_us: u64) -> Duration {
+    Duration::from_micros(node.get_unix_time_us().abs_diff(time_us))
+}
+
+fn describe_node_activity(node: &Node) -> String {
+    let progress = node.holder.erasure.progress.lock();
+    let is_running = progress.started_pass > progress.finished_pass;
+    format!(
+        "node {} {}",
+        node.info.name,
+        if is_running { &progress.activity } else { "starts a pass" }
+    )
+}
+
+fn describe_archive_activity(node: &Node, shard: ShardId) -> String {
+    let progress = node.holder.erasure.progress.lock();
+    let activity =
+        progress.archive_activities.get(&shard).filter(|_| node.get_led_shard(shard).is_ok());
+    let detail = activity.map_or(String::new(), |activity| format!(": {activity}"));
+    format!("shard {shard} erases its packs in the archive{detail}")
+}
+
+/// One message for each part of `node` that has missed `erasure.deadline`.
+pub(crate) fn describe_overdue_erasures(node: &Node) -> Vec<String> {
+    let deadline = node.config.erasure.deadline;
+    let mut activities = Vec::new();
+    if load_pass_time(node).is_ok_and(|time| time.is_some_and(|t| measure_age(node, t) > deadline))
+    {
+        activities.push(describe_node_activity(node));
+    }
+    for shard in list_data_shards(node).iter().filter(|shard| shard.get_leadership().is_ok()) {
+        let record = get_erasure(&shard.take_snapshot().rows).unwrap_or_default();
+        if record.archive_wait_start_us.is_some_and(|time| measure_age(node, time) > deadline) {
+            activities.push(describe_archive_activity(node, shard.id));
+        }
+    }
+    let describe = |activity| format!("erasure is behind its deadline of {deadline:?}: {activity}");
+    activities.into_iter().map(describe).collect()
+}
+
+/// Requests a pass that begins after the first call with `token`, and lists what that pass and the
+/// shards of this node still wait for.
+pub(crate) fn poll_node(node: &Node, token: u64) -> Result<Vec<String>> {
+    let state = &node.holder.erasure;
+    let is_finished = {
+        let (mut progress, now) = (state.progress.lock(), Instant::now());
+        progress.tokens.retain(|_, (_, poll_time)| now - *poll_time < TOKEN_TIMEOUT);
+        let number = progress.tokens.get(&token).map_or(progress.started_pass + 1, |entry| entry.0);
+        progress.tokens.insert(token, (number, now));
+        progress.requested_pass = progress.requested_pass.max(number);
+        progress.finished_pass >= number
+    };
+    let mut pending = Vec::new();
+    if !is_finished {
+        state.request.notify_one();
+        pending.push(describe_node_activity(node));
+    }
+    for shard in list_data_shards(node) {
+        let record = node.check_index(get_erasure(&shard.take_snapshot().rows))?;
+        if record.archive_count < record.forced_count {
+            pending.push(describe_archive_activity(node, shard.id));
+        }
+    }
+    Ok(pending)
+}
+
+impl crate::NodeService {
+    /// Serves `Admin.Erase`.
+    pub async fn erase(&self, token: u64) -> Result<api::EraseResponse> {
+        if token == 0 {
+            return Err(Error::invalid_argument("token is 0; it must be a random nonzero number"));
+        }
+        Ok(poll_cluster(self.get_node()?, token).await)
+    }
+}
+
+/// Polls every node, because a former member of a shard has its bytes too.
+async fn poll_cluster(node: &Arc<Node>, token: u64) -> api::EraseResponse {
+    let map = node.cluster.get_map_with_lost_nodes();
+    let (lost, others): (Vec<_>, Vec<_>) =
+        map.nodes.iter().partition(|(_, peer)| matches!(peer.state, NodeState::Lost { .. }));
+    let polls = others.into_iter().map(|(id, peer)| async move {
+        let name = &peer.info.name;
+        node.call(*id, MemberRequest::Erase { token }, CALL_TIMEOUT).await.unwrap_or_else(|_| {
+            vec![format!(
+                "node {name} is unreachable; start it, or destroy its disk and run \
+                 `tiermem node declare-lost {name}`"
+            )]
+        })
+    });
+    let pending: BTreeSet<String> = join_all(polls).await.into_iter().flatten().collect();
+    let mut pending = Vec::from_iter(pending);
+    // The message of a leader extends that of its followers.
+    pending.dedup_by(|later, earlier| {
+        let is_extension = later.starts_with(earlier.as_str());
+        if is_extension {
+            std::mem::swap(later, earlier);
+        }
+        is_extension
+    });
+    let lost_nodes = lost.into_iter().map(|(_, peer)| peer.info.name.clone()).collect();
+    api::EraseResponse { pending, lost_nodes }
+}

@@ -1,0 +1,180 @@
+//! The steps of a pass that concern the rows of the replicas on this node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tiermem_proto::{GroupKey, KeyRange, Result, ShardId};
+use tiermem_shard::erasure::{self, ErasureStep, get_erasure, get_garbage_queue};
+use tiermem_shard::{Command, query};
+use tiermem_storage::index::Keyspace;
+use tokio::time::sleep;
+
+use super::{POLL_INTERVAL, wait_until_done};
+use crate::holder::{list_data_shards, propose};
+use crate::node::Node;
+
+const RESULT_PAGE_LENGTH: usize = 64;
+const DELETION_PAGE_LENGTH: u64 = 4096;
+
+async fn propose_step(node: &Arc<Node>, shard: ShardId, step: ErasureStep) -> Result<()> {
+    propose(node, shard, Command::Erasure(step)).await.map(drop)
+}
+
+/// Waits until this node has each replica that the map gives it, and each of its replicas has
+/// applied an entry that was proposed during the call.
+pub(super) async fn synchronize(node: &Arc<Node>, is_forced: bool) -> Result<()> {
+    let token = node.draw_random();
+    loop {
+        let map = node.get_map();
+        let assigned = map.data_shards().filter(|(_, shard)| shard.replicas.contains(&node.id));
+        let mut lagging: BTreeSet<ShardId> = assigned.map(|(id, _)| id).collect();
+        for shard in list_data_shards(node) {
+            let record = node.check_index(get_erasure(&shard.take_snapshot().rows))?;
+            match record.nodes.get(&node.id).is_some_and(|progress| progress.token == token) {
+                true => lagging.remove(&shard.id),
+                false => lagging.insert(shard.id),
+            };
+        }
+        let Some(first) = lagging.first() else { return Ok(()) };
+        let activity = format!("waits for a leader of shard {first}, and catches up with it");
+        node.holder.erasure.set_activity(activity);
+        let step = ErasureStep::Synchronize { node: node.id, token, is_forced };
+        let results =
+            join_all(lagging.iter().map(|id| propose_step(node, *id, step.clone()))).await;
+        sleep(POLL_INTERVAL * if results.iter().all(Result::is_ok) { 1 } else { 4 }).await;
+    }
+}
+
+/// Waits until `get_range` of each replica starts at or above its present end.
+async fn wait_for_progress(
+    node: &Node,
+    activity: &str,
+    get_range: fn(&Keyspace) -> tiermem_storage::Result<std::ops::Range<u64>>,
+) -> Result<()> {
+    let mut ends = BTreeMap::new();
+    let describe_wait = || {
+        let mut wait = None;
+        for shard in list_data_shards(node) {
+            let range = node.check_index(get_range(&shard.take_snapshot().rows))?;
+            if range.start < *ends.entry(shard.id).or_insert(range.end) {
+                wait = Some(format!("waits until shard {} has {activity}", shard.id));
+            }
+        }
+        Ok(wait)
+    };
+    wait_until_done(node, describe_wait).await
+}
+
+/// Waits until no migration can copy a deleted group any more, and its rows are gone.
+pub(super) async fn wait_for_collection(node: &Node) -> Result<()> {
+    wait_for_progress(node, "ended its running migrations", |rows| {
+        let shard = query::get_shard(rows)?;
+        let end = shard.counter + 1;
+        Ok(shard.open_attempts.first().map_or(end, |epoch| epoch.0)..end)
+    })
+    .await?;
+    // The entry of a namespace queues those of its groups, which queue no further ones.
+    for _ in 0..2 {
+        wait_for_progress(node, "removed the rows of deleted groups", |rows| {
+            get_garbage_queue(rows)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+/// Blanks the messages of the recorded refusals. They are not stored by group, so it takes all.
+pub(super) async fn redact_results(node: &Arc<Node>) -> Result<()> {
+    node.holder.erasure.set_activity("removes names from the results of refused requests");
+    for shard in list_data_shards(node) {
+        let mut cursor = None;
+        loop {
+            let rows = shard.take_snapshot().rows;
+            let keys = erasure::list_unredacted_results(&rows, &mut cursor, RESULT_PAGE_LENGTH);
+            drop(rows);
+            let keys = node.check_index(keys)?;
+            if !keys.is_empty() {
+                propose_step(node, shard.id, ErasureStep::RedactResults(keys)).await?;
+            }
+            if cursor.is_none() {
+                break;
+            }
+            node.segments.scheduler().acquire_cpu_step().await;
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(())
+}
+
+/// The deletions that one pass erases.
+pub(super) struct Deletions {
+    counts: BTreeMap<ShardId, u64>,
+    hashes: BTreeSet<u64>,
+}
+
+impl Deletions {
+    /// Reads those that this node has not confirmed.
+    pub async fn load(node: &Node) -> Result<Self> {
+        let mut deletions = Self { counts: BTreeMap::new(), hashes: BTreeSet::new() };
+        for shard in list_data_shards(node) {
+            let rows = shard.take_snapshot().rows;
+            let record = node.check_index(get_erasure(&rows))?;
+            let erased_count = record.nodes.get(&node.id).map_or(0, |own| own.erased_count);
+            let sequences = erased_count..record.deletion_count;
+            deletions.hashes.extend(load_hashes(node, &rows, sequences).await?);
+            deletions.counts.insert(shard.id, record.deletion_count);
+        }
+        Ok(deletions)
+    }
+
+    /// Selects those of `groups` whose copies on this node must go. Those of a group that exists
+    /// again may belong to its predecessor. Without a replica, the node cannot tell, and has no
+    /// use for the copies either.
+    pub fn select_erased<'a>(
+        &self,
+        node: &Node,
+        groups: impl IntoIterator<Item = &'a GroupKey>,
+    ) -> Result<Vec<&'a GroupKey>> {
+        let mut replicas: Vec<(KeyRange, Keyspace)> = Vec::new();
+        for rows in list_data_shards(node).iter().map(|shard| shard.take_snapshot().rows) {
+            replicas.push((node.check_index(query::get_shard(&rows))?.range, rows));
+        }
+        let mut erased = Vec::new();
+        for group in groups {
+            let is_live = match replicas.iter().find(|(range, _)| range.contains(group.as_bytes()))
+            {
+                Some((_, rows)) => node.check_index(query::get_group(rows, group))?.is_some(),
+                None => false,
+            };
+            if !is_live || erasure::hash_group_scopes(group).iter().any(|h| self.hashes.contains(h))
+            {
+                erased.push(group);
+            }
+        }
+        Ok(erased)
+    }
+
+    /// Lets the shards forget the deletions. After a failure, the next pass covers them again.
+    pub async fn confirm(self, node: &Arc<Node>) {
+        let confirmations = self.counts.into_iter().map(|(shard, count)| {
+            propose_step(node, shard, ErasureStep::ConfirmNode { node: node.id, count })
+        });
+        join_all(confirmations).await;
+    }
+}
+
+/// Reads the hashes of the deletions with `sequences`, and lets other tasks run in between.
+pub(crate) async fn load_hashes(
+    node: &Node,
+    rows: &Keyspace,
+    sequences: std::ops::Range<u64>,
+) -> Result<BTreeSet<u64>> {
+    let mut hashes = BTreeSet::new();
+    for start in sequences.clone().step_by(DELETION_PAGE_LENGTH as usize) {
+        let end = sequences.end.min(start + DELETION_PAGE_LENGTH);
+        hashes.extend(node.check_index(erasure::list_deletions(rows, start..end))?);
+        tokio::task::yield_now().await;
+    }
+    Ok(hashes)
+}

@@ -1,0 +1,119 @@
+//! The steps of a pass that concern payloads: in segments and in DRAM.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tiermem_proto::{FileId, GroupKey, Result, SegmentId, ShardId};
+use tiermem_shard::Command;
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::{DirectoryEntry, StorageError};
+use tokio::time::{Instant, sleep};
+
+use super::POLL_INTERVAL;
+use super::replicas::Deletions;
+use crate::holder::{list_data_shards, propose};
+use crate::node::Node;
+use crate::peer::{MemberRequest, Response};
+
+const PRIORITY: Priority = Priority::Demotion;
+const MAX_RUNNING_COUNT: usize = 64;
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The groups that are looked up before other tasks run.
+const GROUP_PAGE_LENGTH: usize = 256;
+
+fn list_groups(entries: Vec<DirectoryEntry>) -> Vec<GroupKey> {
+    Vec::from_iter(BTreeSet::from_iter(entries.into_iter().map(|entry| entry.group)))
+}
+
+/// Asks the shard leaders to move the live payloads of `entries` out of `file`. The caller repeats
+/// the request until the file has gone.
+pub(crate) async fn request_evacuation(
+    node: &Arc<Node>,
+    file: FileId,
+    entries: Vec<DirectoryEntry>,
+) {
+    let (map, mut shards) = (node.get_map(), BTreeMap::<ShardId, Vec<GroupKey>>::new());
+    for group in list_groups(entries) {
+        shards.entry(map.find_shard(group.as_bytes())).or_default().push(group);
+    }
+    let requests = shards.into_iter().map(|(shard, groups)| {
+        node.call_leader::<Response>(shard, MemberRequest::Evacuate { shard, file, groups })
+    });
+    join_all(requests).await;
+}
+
+/// Returns once no segment file has a payload or a name of `deletions`.
+pub(super) async fn erase_segments(node: &Arc<Node>, deletions: &Deletions) -> Result<()> {
+    node.holder.erasure.set_activity("searches its segments");
+    // A segment that opens after the listing has only later writes.
+    let listed = node.segments.list_segments();
+    node.segments.seal_open_segments().await?;
+    let mut remaining = BTreeMap::<SegmentId, Option<Instant>>::new();
+    for segment in listed {
+        if needs_erasure(node, deletions, segment.id).await? {
+            remaining.insert(segment.id, None);
+        }
+    }
+    while !remaining.is_empty() {
+        node.holder.erasure.set_activity(format!(
+            "waits until the shards have moved the live payloads out of {} segments and released them",
+            remaining.len()
+        ));
+        for (segment, request_time) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
+            if request_time.is_none_or(|time| time.elapsed() >= RETRY_INTERVAL) {
+                evacuate_segment(node, *segment).await?;
+                *request_time = Some(Instant::now());
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+        let existing: BTreeSet<_> = node.segments.list_segments().iter().map(|s| s.id).collect();
+        remaining.retain(|segment, _| existing.contains(segment));
+    }
+    Ok(node.segments.erase_deleted_segments().await?)
+}
+
+async fn needs_erasure(node: &Node, deletions: &Deletions, segment: SegmentId) -> Result<bool> {
+    let entries = match node.segments.read_complete_directory(segment, PRIORITY).await {
+        Ok(Some(entries)) => entries,
+        // The file may have a torn write, or the bytes of the segment that used it before.
+        Ok(None) | Err(StorageError::Corrupt(_)) => return Ok(true),
+        Err(StorageError::NotFound(_)) => return Ok(false),
+        Err(error) => return Err(error.into()),
+    };
+    for groups in list_groups(entries).chunks(GROUP_PAGE_LENGTH) {
+        if !deletions.select_erased(node, groups)?.is_empty() {
+            return Ok(true);
+        }
+        node.segments.scheduler().acquire_cpu_step().await;
+        tokio::task::yield_now().await;
+    }
+    Ok(false)
+}
+
+async fn evacuate_segment(node: &Arc<Node>, segment: SegmentId) -> Result<()> {
+    let file = FileId::Segment(segment);
+    match node.segments.read_directory(segment, PRIORITY).await {
+        Ok(entries) => request_evacuation(node, file, entries).await,
+        Err(StorageError::NotFound(_)) => {}
+        // Repair finds the groups in a file without its directory.
+        Err(StorageError::Corrupt(_)) => {
+            let shards = list_data_shards(node).into_iter();
+            join_all(shards.map(|shard| propose(node, shard.id, Command::MarkDamaged(vec![file]))))
+                .await;
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(())
+}
+
+/// A deletion evicts its groups at once. This drops their move history, and the copies that a
+/// concurrent read or promotion has added since.
+pub(super) async fn erase_dram(node: &Node, deletions: &Deletions) -> Result<()> {
+    for groups in node.dram.list_known_groups().chunks(GROUP_PAGE_LENGTH) {
+        deletions.select_erased(node, groups)?.into_iter().for_each(|g| node.dram.forget_group(g));
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}

@@ -1,0 +1,175 @@
+//! Removes the bytes and names of deleted groups from the archive.
+//!
+//! The index does not know where the dead payloads of a group are, so the leader reads the
+//! directories of the packs that the archive lists, once in its term. It has the live payloads moved
+//! out of each pack that names a deleted group, and waits until `packs` has deleted it under the
+//! deletion rule. Only the end of a pass is recorded, so a new leader repeats it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use tiermem_proto::{FileId, PackId, Result, ShardId};
+use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
+use tiermem_shard::{Command, ShardRecord, query};
+use tiermem_storage::StorageError;
+use tokio::time::{Instant, sleep};
+
+use super::engine::{Engine, RETRY_DELAY};
+use crate::erasure::{load_hashes, measure_age, request_evacuation};
+
+const REQUEST_CONCURRENCY: usize = 8;
+const MAX_RUNNING_COUNT: usize = 8;
+/// The longest pause before a request is repeated. The first is `RETRY_DELAY`.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// The hashes of the groups and namespaces in each pack; `None` if its directory is corrupt.
+type Contents = BTreeMap<PackId, Option<Box<[u64]>>>;
+
+impl Engine {
+    pub(super) async fn run_pack_erasure(&self) {
+        let (mut contents, mut delay) = (Contents::new(), RETRY_DELAY);
+        loop {
+            sleep(delay).await;
+            delay = match self.erase_packs_if_due(&mut contents).await {
+                Ok(()) => RETRY_DELAY,
+                Err(error) => {
+                    self.report_activity(format!("retries after an error: {error}"));
+                    (2 * delay).min(MAX_RETRY_DELAY)
+                }
+            };
+        }
+    }
+
+    fn report_activity(&self, activity: String) {
+        self.node.holder.erasure.set_archive_activity(self.shard.id, activity);
+    }
+
+    fn get_shard_record(&self) -> Result<ShardRecord> {
+        self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))
+    }
+
+    async fn propose_erasure_step(&self, step: ErasureStep) -> Result<()> {
+        self.shard.propose(&Command::Erasure(step)).await.map(drop)
+    }
+
+    async fn erase_packs_if_due(&self, contents: &mut Contents) -> Result<()> {
+        let (node, rows) = (&self.node, self.shard.take_snapshot().rows);
+        let ErasureRecord {
+            deletion_count,
+            forced_count,
+            archive_count,
+            archive_wait_start_us,
+            ..
+        } = node.check_index(get_erasure(&rows))?;
+        if archive_count == deletion_count {
+            return Ok(());
+        }
+        let start_time_us = node.get_unix_time_us();
+        let Some(wait_start_us) = archive_wait_start_us else {
+            let step = ErasureStep::StartArchiveWait { time_us: start_time_us };
+            return self.propose_erasure_step(step).await;
+        };
+        let is_due =
+            measure_age(node, wait_start_us) >= node.config.erasure.compute_pass_interval();
+        if !is_due && forced_count <= archive_count {
+            return Ok(());
+        }
+        let hashes = load_hashes(node, &rows, archive_count..deletion_count).await?;
+        drop(rows);
+
+        // An attempt that begins after a deletion does not see its group.
+        let last_epoch = self.get_shard_record()?.counter;
+        while self.get_shard_record()?.open_attempts.first().is_some_and(|e| e.0 <= last_epoch) {
+            self.report_activity("waits for running migrations".to_owned());
+            sleep(RETRY_DELAY).await;
+        }
+        self.report_activity("reads their directories".to_owned());
+        self.read_contents(contents, last_epoch).await?;
+        let is_affected = |content: &[u64]| content.iter().any(|hash| hashes.contains(hash));
+        let affected =
+            contents.iter().filter(|(_, content)| content.as_deref().is_none_or(is_affected));
+        self.evacuate_packs(affected.map(|(pack, _)| *pack).collect()).await?;
+        let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
+        self.propose_erasure_step(step).await
+    }
+
+    /// Makes `contents` describe the packs in which this shard may have had groups at `last_epoch`.
+    async fn read_contents(&self, contents: &mut Contents, last_epoch: u64) -> Result<()> {
+        let mut packs = BTreeSet::new();
+        for (shard, last_epoch) in self.list_pack_writers(last_epoch)? {
+            let listed = self.node.packs.list_packs(shard).await?.into_iter();
+            packs.extend(listed.map(|(pack, _)| pack).filter(|pack| pack.epoch.0 <= last_epoch));
+        }
+        contents.retain(|pack, _| packs.remove(pack));
+        let read = |pack| async move { (pack, self.node.packs.read_directory(pack).await) };
+        let mut directories = stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY);
+        while let Some((pack, directory)) = directories.next().await {
+            let content = match directory {
+                Ok(entries) => {
+                    let hashes = entries.iter().flat_map(|entry| hash_group_scopes(&entry.group));
+                    Some(BTreeSet::from_iter(hashes).into_iter().collect())
+                }
+                Err(StorageError::NotFound(_)) => continue,
+                Err(StorageError::Corrupt(_)) => None,
+                Err(error) => return Err(error.into()),
+            };
+            contents.insert(pack, content);
+            self.node.segments.scheduler().acquire_cpu_step().await;
+        }
+        Ok(())
+    }
+
+    /// The shards that may have packed groups of this one, each with its last epoch that did.
+    fn list_pack_writers(&self, last_epoch: u64) -> Result<Vec<(ShardId, u64)>> {
+        let mut writers = vec![(self.shard.id, last_epoch)];
+        if let Some(lineage) = self.get_shard_record()?.lineage {
+            let map = self.node.get_map();
+            let relatives = map.data_shards().filter(|(id, shard)| {
+                *id != self.shard.id && shard.range.overlaps(&lineage.root_range)
+            });
+            writers.extend(relatives.map(|(id, _)| (id, lineage.split_counter)));
+        }
+        Ok(writers)
+    }
+
+    /// Returns once none of `packs` exists.
+    async fn evacuate_packs(&self, mut packs: Vec<PackId>) -> Result<()> {
+        let (mut delay, mut progress_time) = (RETRY_DELAY, Instant::now());
+        while !packs.is_empty() {
+            self.report_activity(format!("{} must be rewritten or deleted", packs.len()));
+            let running = packs.split_off(packs.len().saturating_sub(MAX_RUNNING_COUNT));
+            for pack in running {
+                if self.evacuate_pack(pack).await? {
+                    packs.push(pack);
+                } else {
+                    progress_time = Instant::now();
+                }
+            }
+            if !packs.is_empty() {
+                sleep(delay).await;
+                delay = (progress_time.elapsed() / 2).clamp(RETRY_DELAY, MAX_RETRY_DELAY);
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts to empty `pack`, and returns whether it still exists.
+    async fn evacuate_pack(&self, pack: PackId) -> Result<bool> {
+        let file = FileId::Pack(pack);
+        match self.node.packs.read_directory(pack).await {
+            Ok(entries) => request_evacuation(&self.node, file, entries).await,
+            Err(StorageError::NotFound(_)) => return Ok(false),
+            // Repair finds the groups in a file without its directory.
+            Err(StorageError::Corrupt(_)) => {
+                self.shard.propose(&Command::MarkDamaged(vec![file])).await?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+        if self.node.check_index(query::get_file(&self.shard.take_snapshot().rows, file))?.is_none()
+        {
+            self.schedule_orphan_sweep();
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,32 @@
+//! Bytes that no directory lists: those of deleted segments, in spare files and in the unwritten
+//! part of reused ones, and those of torn writes.
+
+use tiermem_proto::SegmentId;
+
+use super::SegmentStore;
+use super::catalog::Catalog;
+use super::scan::Scanner;
+use crate::scheduler::Priority;
+use crate::{DirectoryEntry, Result};
+
+impl SegmentStore {
+    /// As [`Self::read_directory`], but `None` unless the entries account for the whole file.
+    pub async fn read_complete_directory(
+        &self,
+        segment: SegmentId,
+        priority: Priority,
+    ) -> Result<Option<Vec<DirectoryEntry>>> {
+        let length = self.get_closed_length(segment)?;
+        let mut scanner = Scanner::new(&self.files, segment, length, priority);
+        let result = scanner.read_stored_directory().await;
+        self.finish_read(segment, result)
+    }
+
+    /// Returns once no file has bytes of a segment that was deleted before the call. Closing a
+    /// segment truncates its file.
+    pub async fn erase_deleted_segments(&self) -> Result<()> {
+        self.files.stop_if_fatal(self.files.reclaim_spares(Catalog::take_spare).await)?;
+        self.seal_open_segments().await?;
+        self.files.stop_if_fatal(self.files.disk.sync_directory().await)
+    }
+}

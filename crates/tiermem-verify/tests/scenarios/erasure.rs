@@ -1,0 +1,187 @@
+//! Erasure under migrations, crashes and outages.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier};
+use tiermem_storage::disk::Disk;
+use tiermem_storage::index::Direction;
+use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
+
+use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+
+/// Lists the kinds of storage that have the key of `group`. Each payload is stored with it.
+async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static str>> {
+    let (namespace, name) = scenario.workload.name_group(group);
+    let key = GroupKey::new(DEFAULT_TENANT, &namespace, &name);
+    let mut contents: Vec<(&str, Bytes)> = Vec::new();
+    for storage in scenario.cluster.list_machines().iter().map(|machine| machine.get_storage()) {
+        for (file, length) in storage.disk.list_files().await? {
+            contents
+                .extend(storage.disk.read(file, 0, length as usize).await.map(|c| ("segments", c)));
+        }
+        for row in storage.get_index().snapshot().scan(&[], &[0xFF], Direction::Forward) {
+            let (key, value) = row?;
+            contents.extend([("index", key), ("index", value)]);
+        }
+        let entries = storage.get_log().load()?.into_values().flat_map(|log| log.entries);
+        contents.extend(entries.map(|entry| ("log", entry.data)));
+    }
+    let archive = &scenario.cluster.archive;
+    for object in archive.list_objects() {
+        contents.push(("archive", archive.objects().get(&object.location).await?.bytes().await?));
+    }
+    let key = key.as_bytes();
+    contents.retain(|(_, content)| content.windows(key.len()).any(|part| part == key));
+    let kinds: std::collections::BTreeSet<_> = contents.into_iter().map(|(kind, _)| kind).collect();
+    Ok(kinds.into_iter().collect())
+}
+
+/// Polls the erasure through the first running node.
+async fn poll_erasure(scenario: &Scenario) -> Vec<String> {
+    let machines = scenario.cluster.list_machines();
+    let Some(service) = machines.iter().find_map(|machine| machine.get_service()) else {
+        return vec!["no node runs".into()];
+    };
+    service.erase(1).await.map_or_else(|error| vec![error.message], |response| response.pending)
+}
+
+async fn erase_group(scenario: &Scenario, group: usize) -> Result<()> {
+    let result =
+        wait_until("it is erased", 120, async || poll_erasure(scenario).await.is_empty()).await;
+    let pending = poll_erasure(scenario).await;
+    result.with_context(|| format!("pending: {pending:?}"))?;
+    let kinds = find_group(scenario, group).await?;
+    ensure!(kinds.is_empty(), "group {group} remains in {kinds:?}");
+    Ok(())
+}
+
+fn create_options() -> ClusterOptions {
+    let mut options = ClusterOptions::new(0);
+    options.config.policy.upload_delay = Duration::from_secs(2);
+    options.config.cluster.log_retention = bytesize::ByteSize::mib(8);
+    options
+}
+
+/// Writes four groups that share their segments and their packs.
+async fn write_warm_groups(scenario: &Scenario) -> Result<()> {
+    scenario.write_turns().await?;
+    sleep_seconds(10).await;
+    let kinds = find_group(scenario, 0).await?;
+    ensure!(kinds == ["archive", "index", "log", "segments"], "kinds: {kinds:?}");
+    Ok(())
+}
+
+#[test]
+fn group_that_is_deleted_during_a_move_is_erased() -> Result<()> {
+    for step in ["Move.before_begin", "Move.after_begin", "Move.after_copy"] {
+        run_script(async |scenario| {
+            scenario.write_turns().await?;
+            let breakpoint = scenario.breakpoints.set(step);
+            scenario.spawn_move(0, Tier::Archive);
+            let hit = breakpoint.wait_for_hit().await?;
+            scenario.delete_group(0).await?;
+            ensure!(scenario.stat_group(0).await?.version == 0, "the group is visible");
+            if step != "Move.before_begin" {
+                poll_erasure(scenario).await;
+                sleep_seconds(30).await;
+                let pending = poll_erasure(scenario).await.join("; ");
+                ensure!(pending.contains("running migrations"), "pending: {pending}");
+            }
+            drop(hit);
+            erase_group(scenario, 0).await
+        })
+        .with_context(|| format!("step={step}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn erasure_survives_a_crash_at_any_time_under_load() -> Result<()> {
+    for delay_ms in (0..20_000).step_by(2500) {
+        run_script_with_options(create_options(), async |scenario| {
+            write_warm_groups(scenario).await?;
+            scenario.move_group(1, Tier::Archive).await?;
+            scenario.delete_group(0).await?;
+            poll_erasure(scenario).await;
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            let leader = scenario.find_leader()?;
+            scenario.cluster.power_off(leader);
+            for _ in 0..10 {
+                scenario.write_turn(2).await?;
+            }
+            let pending = poll_erasure(scenario).await.join("; ");
+            ensure!(
+                pending.contains(&format!("node-{leader} is unreachable")),
+                "pending: {pending}"
+            );
+            scenario.cluster.power_on(leader);
+            erase_group(scenario, 0).await
+        })
+        .with_context(|| format!("delay_ms={delay_ms}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn deleted_group_leaves_within_the_deadline() -> Result<()> {
+    for delay_seconds in [0, 15, 30] {
+        let mut options = create_options();
+        options.config.erasure.deadline = Duration::from_secs(120);
+        run_script_with_options(options, async |scenario| {
+            write_warm_groups(scenario).await?;
+            sleep_seconds(delay_seconds).await;
+            scenario.delete_group(0).await?;
+            sleep_seconds(20).await;
+            let leader = scenario.find_leader()?;
+            scenario.cluster.power_off(leader);
+            scenario.cluster.power_on(leader);
+            sleep_seconds(100).await;
+            let kinds = find_group(scenario, 0).await?;
+            ensure!(kinds.is_empty(), "the group remains in {kinds:?}");
+            Ok(())
+        })
+        .with_context(|| format!("delay_seconds={delay_seconds}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn archive_outage_delays_only_packs_and_is_reported() -> Result<()> {
+    let mut options = create_options();
+    options.config.erasure.deadline = Duration::from_secs(120);
+    run_script_with_options(options, async |scenario| {
+        write_warm_groups(scenario).await?;
+        scenario
+            .cluster
+            .archive
+            .set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
+        scenario.delete_group(0).await?;
+        sleep_seconds(130).await;
+        let kinds = find_group(scenario, 0).await?;
+        ensure!(kinds == ["archive"], "kinds: {kinds:?}");
+        let scrubs = scenario.cluster.collect_statuses().into_iter().filter_map(|node| node.scrub);
+        let problems: Vec<_> = scrubs.flat_map(|scrub| scrub.problems).collect();
+        ensure!(matches!(&problems[..], [text] if text.contains("deadline")), "{problems:?}");
+        scenario.cluster.heal();
+        erase_group(scenario, 0).await
+    })
+}
+
+#[test]
+fn erasure_under_random_load_loses_nothing() -> Result<()> {
+    let mut options = create_options();
+    options.config.erasure.deadline = Duration::from_secs(15);
+    run_script_with_options(options, async |scenario| {
+        scenario.spawn_load();
+        scenario.spawn_load();
+        for machine in 0..5 {
+            sleep_seconds(15).await;
+            scenario.cluster.power_off(machine);
+            scenario.wait_until_healthy().await?;
+        }
+        wait_until("a pass ends", 120, async || poll_erasure(scenario).await.is_empty()).await
+    })
+}

@@ -1,0 +1,54 @@
+//! `erase`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+
+use crate::address::Address;
+use crate::connection::Connection;
+use crate::output::{escape_text, print_diagnostic, print_line};
+
+/// The arguments of `erase`.
+#[derive(Args)]
+pub struct EraseArguments {
+    /// Group or namespace to delete first
+    #[arg(value_name = "NAMESPACE[/GROUP]")]
+    address: Option<Address>,
+    /// Confirm the deletion of a whole namespace
+    #[arg(short, long, requires = "address")]
+    recursive: bool,
+    /// Fail if the erasure is not complete after this time, such as 10m [default: no limit]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    max_wait: Option<Duration>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl EraseArguments {
+    /// Deletes the data, and reports the progress of the erasure until it is complete.
+    pub async fn run(self) -> Result<()> {
+        let client = self.connection.create_client()?;
+        if let Some(address) = &self.address {
+            if address.names().len() > 2 {
+                bail!("'{address}' is an object; erasure covers whole groups and namespaces");
+            }
+            crate::data::delete_address(&client, address, self.recursive).await?;
+        }
+        let mut previous = BTreeSet::new();
+        let report_progress = |pending: &[String]| {
+            let current = BTreeSet::from_iter(pending.iter().cloned());
+            for activity in current.difference(&previous) {
+                print_diagnostic(format_args!("waiting: {}", escape_text(activity)));
+            }
+            previous = current;
+        };
+        let result =
+            client.erase_within(self.max_wait.unwrap_or(Duration::MAX), report_progress).await;
+        for name in result.context("cannot confirm the erasure")?.lost_nodes {
+            print_diagnostic(format_args!("warning: node {name:?} is lost; destroy its disk"));
+        }
+        print_line("erased")
+    }
+}

@@ -1,0 +1,216 @@
+//! The bytes and names of deleted groups and namespaces leave the disks of all processes.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tiermem_client::{Bytes, Group, Put, Tier};
+
+use crate::support::command::{CommandLine, expect_failure};
+use crate::support::files::find_files;
+use crate::support::{TIMEOUT, TestCluster, generate_data, wait_until};
+
+// No marker repeats four bytes of anything else, so LZ4 stores its first occurrence literally.
+const NAMESPACE: &str = "q7Zk2WmX9vRb4TyH";
+const GROUP: &str = "J5nP8cLd3GsV6fQa";
+const OBJECT: &str = "x1Ue0KwM7hYo2BiC";
+const METADATA: &str = "D4rN9tSj6EgA3pFz";
+const PAYLOAD: &str = "m8Ol5IuR1yWq7XcT";
+const OVERWRITTEN_PAYLOAD: &str = "V2bH6aZe0kJn4dLs";
+const MARKERS: [&str; 6] = [NAMESPACE, GROUP, OBJECT, METADATA, PAYLOAD, OVERWRITTEN_PAYLOAD];
+const SURVIVOR_COUNT: u64 = 6;
+
+async fn start_cluster(deadline: Duration) -> TestCluster {
+    TestCluster::start_with(|config| {
+        // Segments are small, so that their files are reused.
+        config.nvme.capacity = ByteSize::mib(64);
+        config.policy.upload_delay = Duration::from_secs(2);
+        config.erasure.deadline = deadline;
+    })
+    .await
+}
+
+/// The files of all nodes and of the archive that have `marker`, as text or as part of a key.
+fn find_marker(cluster: &TestCluster, marker: &str) -> Vec<PathBuf> {
+    let key_encoding: Vec<u8> = marker.bytes().map(|byte| byte + 1).collect();
+    let encodings = [marker.as_bytes(), &key_encoding];
+    encodings.iter().flat_map(|bytes| find_files(cluster.data_directory(), bytes)).collect()
+}
+
+fn find_all_markers(cluster: &TestCluster) -> Vec<(&'static str, PathBuf)> {
+    let find = |marker| find_marker(cluster, marker).into_iter().map(move |path| (marker, path));
+    MARKERS.into_iter().flat_map(find).collect()
+}
+
+/// Waits until the search finds each marker in each kind of file that stores it.
+async fn assert_markers_are_found(cluster: &TestCluster, has_log: bool) {
+    let archive = cluster.archive().unwrap().data_directory();
+    let classify = |path: PathBuf| {
+        let has_component = |name: &&str| path.components().any(|part| part.as_os_str() == *name);
+        let kind = ["segments", "index", "log"].into_iter().find(has_component);
+        if path.starts_with(archive) { Some("archive") } else { kind }
+    };
+    let everywhere = &["segments", "archive", "index", "log"][..];
+    let (payload_files, metadata_files) = everywhere.split_at(2);
+    let expected_kinds = [everywhere, everywhere, metadata_files, metadata_files, payload_files];
+    for (marker, expected) in MARKERS.into_iter().zip(expected_kinds) {
+        let list_kinds = async || -> BTreeSet<_> {
+            find_marker(cluster, marker).into_iter().filter_map(classify).collect()
+        };
+        wait_until(&format!("{marker} is in {expected:?}"), list_kinds, |kinds| {
+            expected.iter().all(|kind| kinds.contains(kind) || (*kind == "log" && !has_log))
+        })
+        .await;
+    }
+    assert!(!find_marker(cluster, OVERWRITTEN_PAYLOAD).is_empty());
+}
+
+fn create_value(marker: &str, seed: u64) -> Bytes {
+    [marker.as_bytes(), &generate_data(seed, 20_000)].concat().into()
+}
+
+fn create_survivor(cluster: &TestCluster, seed: u64) -> (Group, Bytes) {
+    (cluster.client.group("shared", format!("survivor-{seed}")), generate_data(seed, 400_000))
+}
+
+fn list_marked_groups(cluster: &TestCluster) -> [Group; 5] {
+    let names = [
+        ("shared", GROUP),
+        ("shared", "created-again"),
+        (NAMESPACE, "cold"),
+        (NAMESPACE, "warm"),
+        (NAMESPACE, "hot"),
+    ];
+    names.map(|(namespace, name)| cluster.client.group(namespace, name))
+}
+
+async fn put_marked(group: &Group, value: Bytes) {
+    group.commit().put_with(OBJECT, Put::new(value).metadata("owner", METADATA)).await.unwrap();
+}
+
+/// Puts marked groups on all tiers. They share files with much larger survivors, so that
+/// compaction has no reason to rewrite those files.
+async fn write_data(cluster: &TestCluster) {
+    let marked = list_marked_groups(cluster);
+    let write_marked =
+        marked.iter().map(|group| put_marked(group, create_value(OVERWRITTEN_PAYLOAD, 1)));
+    let write_survivors = (0..SURVIVOR_COUNT).map(async |seed| {
+        let (group, data) = create_survivor(cluster, seed);
+        group.commit().put("state", data).await.unwrap();
+    });
+    tokio::join!(
+        futures::future::join_all(write_marked),
+        futures::future::join_all(write_survivors)
+    );
+    for round in 0..2 {
+        for group in &marked {
+            let stat = async || group.stat().await.unwrap();
+            wait_until("the group is uploaded", stat, |stat| stat.fresh_bytes == 0).await;
+        }
+        for group in marked.iter().filter(|_| round == 0) {
+            put_marked(group, create_value(PAYLOAD, 2)).await;
+        }
+    }
+    create_survivor(cluster, 0).0.move_to(Tier::Archive).await.unwrap();
+    for (group, tier) in marked[2..].iter().zip([Tier::Archive, Tier::Nvme, Tier::Dram]) {
+        group.move_to(tier).await.unwrap();
+    }
+}
+
+/// Deletes the marked groups, of which two have just been written.
+async fn delete_data(cluster: &TestCluster) {
+    let marked = list_marked_groups(cluster);
+    // The recorded result of a refused commit quotes the name of the object.
+    let error =
+        marked[0].commit().if_object_version(OBJECT, u64::MAX).delete(OBJECT).await.unwrap_err();
+    assert!(error.message.contains(OBJECT), "{error}");
+    for group in [&marked[0], &marked[4]] {
+        group.commit().append("trace", [create_value(PAYLOAD, 3)]).await.unwrap();
+    }
+    marked[0].delete().await.unwrap();
+    marked[1].delete().await.unwrap();
+    cluster.client.delete_namespace(NAMESPACE).await.unwrap();
+    for group in &marked {
+        assert_eq!(group.get(OBJECT).await.unwrap(), None);
+    }
+    marked[1].commit().put("state", "successor").await.unwrap();
+}
+
+/// Reads the survivors from their durable copies.
+async fn verify_survivors(cluster: &mut TestCluster) {
+    cluster.kill_all();
+    cluster.launch_healthy().await;
+    for seed in 0..SURVIVOR_COUNT {
+        let (group, data) = create_survivor(cluster, seed);
+        assert_eq!(group.get("state").await.unwrap(), Some(data), "seed {seed}");
+    }
+    let successor = list_marked_groups(cluster)[1].get("state").await.unwrap();
+    assert_eq!(successor.unwrap(), "successor");
+}
+
+#[tokio::test]
+async fn erase_removes_all_markers_and_keeps_other_data() {
+    let mut cluster = start_cluster(Duration::from_secs(86_400)).await;
+    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    write_data(&cluster).await;
+    assert_markers_are_found(&cluster, true).await;
+    // This moves the rows to the compressed level of the index, where the search must see them.
+    cluster.client.erase_within(TIMEOUT, |_| {}).await.unwrap();
+    delete_data(&cluster).await;
+    assert_markers_are_found(&cluster, false).await;
+
+    assert_eq!(command_line.get_text(&["erase", "--max-wait=120s"]).await, "erased\n");
+    assert_eq!(find_all_markers(&cluster), []);
+    verify_survivors(&mut cluster).await;
+    assert_eq!(find_all_markers(&cluster), []);
+    expect_failure(command_line.run(&["erase", "shared"], b"").await, &["--recursive"]);
+    expect_failure(command_line.run(&["erase", "a/b/c"], b"").await, &["is an object"]);
+}
+
+#[tokio::test]
+async fn erase_names_what_is_down_and_survives_restarts() {
+    let mut cluster = start_cluster(Duration::from_secs(86_400)).await;
+    write_data(&cluster).await;
+    assert_markers_are_found(&cluster, true).await;
+    cluster.node_mut(1).kill();
+    cluster.archive_mut().unwrap().kill();
+    // The node then has the deleted groups as live rows, and a copy of them in its quarantine.
+    let directory = cluster.node(1).data_directory().to_owned();
+    std::fs::create_dir(directory.join("quarantine")).unwrap();
+    std::fs::write(directory.join("quarantine/table"), METADATA).unwrap();
+    let marked = list_marked_groups(&cluster);
+    for group in &marked[..2] {
+        group.delete().await.unwrap();
+    }
+    marked[1].commit().put("state", "successor").await.unwrap();
+
+    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let output = command_line.run(&["erase", NAMESPACE, "-r", "--max-wait=20s"], b"").await;
+    let unreachable = format!("node {} is unreachable", cluster.node(1).name());
+    expect_failure(output, &["not complete", &unreachable, "packs in the archive"]);
+
+    let client = cluster.client.clone();
+    let restart_all = async {
+        cluster.launch_healthy().await;
+        cluster.kill_all();
+        cluster.launch_healthy().await;
+    };
+    tokio::join!(client.erase_within(2 * TIMEOUT, |_| {}), restart_all).0.unwrap();
+    assert_eq!(find_all_markers(&cluster), []);
+    verify_survivors(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn markers_leave_without_a_command() {
+    let mut cluster = start_cluster(Duration::from_secs(45)).await;
+    write_data(&cluster).await;
+    assert_markers_are_found(&cluster, false).await;
+    delete_data(&cluster).await;
+    let search = async || {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        find_all_markers(&cluster)
+    };
+    wait_until("no file has a marker", search, Vec::is_empty).await;
+    verify_survivors(&mut cluster).await;
+}
