@@ -24,6 +24,7 @@ const FILE_PAGE_LENGTH: usize = 256;
 pub(crate) struct State {
     pub scrub: scrub::ScrubState,
     pub erasure: crate::erasure::ErasureState,
+    pub unreadable_payloads: crate::migration::UnreadablePayloads,
     check_request: Notify,
 }
 

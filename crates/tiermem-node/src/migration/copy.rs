@@ -77,7 +77,12 @@ impl Engine {
             cached.into_iter().map(|data| Ok(data.unwrap_or_default())).collect();
         let fetch_run = |indexes: Vec<usize>| async move {
             let run: Vec<_> = indexes.iter().map(|index| payloads[*index]).collect();
-            (self.node.fetch_payloads(&run, priority).await, indexes)
+            match run.first() {
+                Some((_, first)) if priority == Priority::Repair && is_only_in_archive(first) => {
+                    (self.salvage_payloads(&run).await, indexes)
+                }
+                _ => (self.node.fetch_payloads(&run, priority).await, indexes),
+            }
         };
         let mut fetches = stream::iter(runs).map(fetch_run).buffer_unordered(TRANSFER_CONCURRENCY);
         while let Some((values, indexes)) = fetches.next().await {

@@ -44,12 +44,14 @@ mod queue;
 mod rebuild;
 mod repair;
 mod resources;
+mod salvage;
 mod touches;
 
 use std::sync::Arc;
 
 use engine::{Engine, TICK};
 pub(crate) use resources::{Counters, MemoryBudget};
+pub(crate) use salvage::UnreadablePayloads;
 use tiermem_placement::Policy;
 use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
 use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord};

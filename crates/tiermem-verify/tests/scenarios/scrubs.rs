@@ -101,8 +101,19 @@ fn damaged_cold_pack_is_reported_until_it_is_restored() -> Result<()> {
         wait_until("the pack is reported", 30, async || has_problem(scenario, path)).await?;
         sleep_seconds(30).await;
         ensure!(has_problem(scenario, path) && !scenario.cluster.is_healthy());
+        let mut remaining = scenario.list_locations(0);
+        remaining.retain(|copy| copy.file == location.file);
+        ensure!(remaining == [location], "intact payloads remain in the pack: {remaining:?}");
+        let count_requests = || {
+            let nodes = scenario.cluster.collect_statuses().into_iter();
+            nodes.filter_map(|node| node.archive_traffic).map(|t| t.get_requests).sum::<u64>()
+        };
+        let previous_count = count_requests();
+        sleep_seconds(60).await;
+        let request_count = count_requests() - previous_count;
+        ensure!(request_count <= 10, "the repair sent {request_count} requests in a minute");
         scenario.cluster.flip_pack_bit(location)?;
-        wait_until("the report ends", 120, async || !has_problem(scenario, path)).await
+        wait_until("the report ends", 200, async || !has_problem(scenario, path)).await
     })
 }
 

@@ -157,8 +157,8 @@ async fn erase_removes_all_markers_and_keeps_other_data() {
     assert_markers_are_found(&cluster, true).await;
     // This moves the rows to the compressed level of the index, where the search must see them.
     cluster.client.erase_within(TIMEOUT, |_| {}).await.unwrap();
-    delete_data(&cluster).await;
     assert_markers_are_found(&cluster, false).await;
+    delete_data(&cluster).await;
 
     assert_eq!(command_line.get_text(&["erase", "--max-wait=120s"]).await, "erased\n");
     assert_eq!(find_all_markers(&cluster), []);
