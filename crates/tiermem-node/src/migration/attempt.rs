@@ -119,7 +119,9 @@ impl Engine {
         deferred.extend(jobs.extract_if(.., is_blocked).map(|job| job.group));
         claims.groups.extend(jobs.iter().map(|job| (job.group.clone(), (batch_id, job.purpose))));
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
-        let may_upload = jobs.iter().any(Job::needs_upload);
+        // A demotion without fresh payloads uploads too, if it finds an archive copy corrupt.
+        let is_demotion = |job: &Job| job.target == Some(tiermem_shard::DurableTier::Archive);
+        let may_upload = jobs.iter().any(|job| job.needs_upload() || is_demotion(job));
         ClaimGuard { engine: self, batch_id, groups, epoch: None, completed_count: 0, may_upload }
     }
 
