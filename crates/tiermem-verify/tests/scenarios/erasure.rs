@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
-use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier};
+use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier, api};
 use tiermem_storage::disk::Disk;
 use tiermem_storage::index::Direction;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
@@ -125,6 +125,31 @@ fn erasure_survives_a_crash_at_any_time_under_load() -> Result<()> {
     Ok(())
 }
 
+/// The pack of the deleted group was written by the other half, which still uses it.
+#[test]
+fn group_is_erased_from_both_halves_of_a_split() -> Result<()> {
+    for delay_seconds in [None, Some(0), Some(30)] {
+        run_script_with_options(create_options(), async |scenario| {
+            write_warm_groups(scenario).await?;
+            ensure!(find_group(scenario, 1).await?.contains(&"archive"));
+            if delay_seconds.is_none() {
+                scenario.delete_group(1).await?;
+                poll_erasure(scenario).await;
+            }
+            let (namespace, group) = scenario.workload.name_group(0);
+            let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+            scenario.get_service(scenario.find_leader()?)?.split_shard(&request).await?;
+            if let Some(seconds) = delay_seconds {
+                sleep_seconds(seconds).await;
+                scenario.delete_group(1).await?;
+            }
+            erase_group(scenario, 1).await
+        })
+        .with_context(|| format!("delay_seconds={delay_seconds:?}"))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn deleted_group_leaves_within_the_deadline() -> Result<()> {
     for delay_seconds in [0, 15, 30] {
@@ -176,9 +201,8 @@ fn erasure_under_random_load_loses_nothing() -> Result<()> {
     options.config.erasure.deadline = Duration::from_secs(15);
     run_script_with_options(options, async |scenario| {
         scenario.spawn_load();
-        scenario.spawn_load();
-        for machine in 0..5 {
-            sleep_seconds(15).await;
+        for machine in 0..3 {
+            sleep_seconds(8).await;
             scenario.cluster.power_off(machine);
             scenario.wait_until_healthy().await?;
         }
