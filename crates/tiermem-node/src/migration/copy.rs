@@ -78,8 +78,8 @@ impl Engine {
         let fetch_run = |indexes: Vec<usize>| async move {
             let run: Vec<_> = indexes.iter().map(|index| payloads[*index]).collect();
             match run.first() {
-                Some((_, first)) if priority == Priority::Repair && is_only_in_archive(first) => {
-                    (self.salvage_payloads(&run).await, indexes)
+                Some((_, first)) if is_only_in_archive(first) => {
+                    (self.salvage_payloads(&run, priority).await, indexes)
                 }
                 _ => (self.node.fetch_payloads(&run, priority).await, indexes),
             }
