@@ -104,9 +104,13 @@ fn damaged_cold_pack_is_reported_until_it_is_restored() -> Result<()> {
         let mut remaining = scenario.list_locations(0);
         remaining.retain(|copy| copy.file == location.file);
         ensure!(remaining == [location], "intact payloads remain in the pack: {remaining:?}");
-        let count_requests = || {
+        // The scrub reads the new pack of the intact payloads.
+        let count_requests = || -> u64 {
             let nodes = scenario.cluster.collect_statuses().into_iter();
-            nodes.filter_map(|node| node.archive_traffic).map(|t| t.get_requests).sum::<u64>()
+            let count = |node: api::NodeStatus| {
+                node.archive_traffic?.get_requests.checked_sub(node.scrub?.archive_request_count)
+            };
+            nodes.filter_map(count).sum()
         };
         let previous_count = count_requests();
         sleep_seconds(60).await;
