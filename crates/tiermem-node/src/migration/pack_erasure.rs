@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt};
-use tiermem_proto::{FileId, PackId, Result, ShardId};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
 use tiermem_shard::{Command, ShardRecord, query};
 use tiermem_storage::StorageError;
@@ -19,8 +19,11 @@ use super::engine::{Engine, RETRY_DELAY};
 use crate::erasure::{load_hashes, measure_age, request_evacuation};
 
 const REQUEST_CONCURRENCY: usize = 8;
-const MAX_RUNNING_COUNT: usize = 8;
-/// The longest pause before a request is repeated. The first is `RETRY_DELAY`.
+const MAX_RUNNING_COUNT: usize = 128;
+/// The bounds of the time between two requests to empty one pack, each of which costs a GET.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
+/// The longest pause before a listing or a failed pass is repeated. The first is `RETRY_DELAY`.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// The hashes of the groups and namespaces in each pack; `None` if its directory is corrupt.
@@ -89,18 +92,14 @@ impl Engine {
         let is_affected = |content: &[u64]| content.iter().any(|hash| hashes.contains(hash));
         let affected =
             contents.iter().filter(|(_, content)| content.as_deref().is_none_or(is_affected));
-        self.evacuate_packs(affected.map(|(pack, _)| *pack).collect()).await?;
+        self.evacuate_packs(affected.map(|(pack, _)| *pack).collect(), last_epoch).await?;
         let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
         self.propose_erasure_step(step).await
     }
 
-    /// Makes `contents` describe the packs in which this shard may have had groups at `last_epoch`.
+    /// Makes `contents` describe the packs of [`Self::list_candidate_packs`].
     async fn read_contents(&self, contents: &mut Contents, last_epoch: u64) -> Result<()> {
-        let mut packs = BTreeSet::new();
-        for (shard, last_epoch) in self.list_pack_writers(last_epoch)? {
-            let listed = self.node.packs.list_packs(shard).await?.into_iter();
-            packs.extend(listed.map(|(pack, _)| pack).filter(|pack| pack.epoch.0 <= last_epoch));
-        }
+        let mut packs = self.list_candidate_packs(last_epoch).await?;
         contents.retain(|pack, _| packs.remove(pack));
         let read = |pack| async move { (pack, self.node.packs.read_directory(pack).await) };
         let mut directories = stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY);
@@ -120,8 +119,9 @@ impl Engine {
         Ok(())
     }
 
-    /// The shards that may have packed groups of this one, each with its last epoch that did.
-    fn list_pack_writers(&self, last_epoch: u64) -> Result<Vec<(ShardId, u64)>> {
+    /// Lists the packs that may have the groups that this shard had at `last_epoch`. Before a
+    /// split, its relatives packed them.
+    async fn list_candidate_packs(&self, last_epoch: u64) -> Result<BTreeSet<PackId>> {
         let mut writers = vec![(self.shard.id, last_epoch)];
         if let Some(lineage) = self.get_shard_record()?.lineage {
             let map = self.node.get_map();
@@ -130,36 +130,50 @@ impl Engine {
             });
             writers.extend(relatives.map(|(id, _)| (id, lineage.split_counter)));
         }
-        Ok(writers)
+        let mut packs = BTreeSet::new();
+        for (shard, last_epoch) in writers {
+            let listed = self.node.packs.list_packs(shard).await?.into_iter();
+            packs.extend(listed.map(|(pack, _)| pack).filter(|pack| pack.epoch.0 <= last_epoch));
+        }
+        Ok(packs)
     }
 
-    /// Returns once none of `packs` exists.
-    async fn evacuate_packs(&self, mut packs: Vec<PackId>) -> Result<()> {
-        let (mut delay, mut progress_time) = (RETRY_DELAY, Instant::now());
-        while !packs.is_empty() {
-            self.report_activity(format!("{} must be rewritten or deleted", packs.len()));
-            let running = packs.split_off(packs.len().saturating_sub(MAX_RUNNING_COUNT));
-            for pack in running {
-                if self.evacuate_pack(pack).await? {
-                    packs.push(pack);
-                } else {
-                    progress_time = Instant::now();
+    /// Returns once the archive lists none of `packs`.
+    async fn evacuate_packs(&self, packs: Vec<PackId>, last_epoch: u64) -> Result<()> {
+        // When each request is repeated, and the pause after that.
+        let first_request = (Instant::now(), MIN_REQUEST_INTERVAL);
+        let mut remaining =
+            BTreeMap::from_iter(packs.into_iter().map(|pack| (pack, first_request)));
+        let mut progress_time = Instant::now();
+        while !remaining.is_empty() {
+            self.report_activity(format!("{} must be rewritten or deleted", remaining.len()));
+            let mut due_packs = Vec::new();
+            for (pack, (time, interval)) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
+                if *time <= Instant::now() {
+                    due_packs.push(*pack);
+                    (*time, *interval) =
+                        (Instant::now() + *interval, (2 * *interval).min(MAX_REQUEST_INTERVAL));
                 }
             }
-            if !packs.is_empty() {
-                sleep(delay).await;
-                delay = (progress_time.elapsed() / 2).clamp(RETRY_DELAY, MAX_RETRY_DELAY);
+            let requests = stream::iter(due_packs).map(|pack| self.evacuate_pack(pack));
+            requests.buffered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
+            sleep((progress_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
+            let (listed, previous_count) =
+                (self.list_candidate_packs(last_epoch).await?, remaining.len());
+            remaining.retain(|pack, _| listed.contains(pack));
+            if remaining.len() < previous_count {
+                progress_time = Instant::now();
             }
         }
         Ok(())
     }
 
-    /// Starts to empty `pack`, and returns whether it still exists.
-    async fn evacuate_pack(&self, pack: PackId) -> Result<bool> {
+    /// Starts to empty `pack`.
+    async fn evacuate_pack(&self, pack: PackId) -> Result<()> {
         let file = FileId::Pack(pack);
         match self.node.packs.read_directory(pack).await {
             Ok(entries) => request_evacuation(&self.node, file, entries).await,
-            Err(StorageError::NotFound(_)) => return Ok(false),
+            Err(StorageError::NotFound(_)) => return Ok(()),
             // Repair finds the groups in a file without its directory.
             Err(StorageError::Corrupt(_)) => {
                 self.shard.propose(&Command::MarkDamaged(vec![file])).await?;
@@ -170,6 +184,6 @@ impl Engine {
         {
             self.schedule_orphan_sweep();
         }
-        Ok(true)
+        Ok(())
     }
 }

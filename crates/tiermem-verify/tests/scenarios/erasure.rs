@@ -48,11 +48,15 @@ async fn poll_erasure(scenario: &Scenario) -> Vec<String> {
     service.erase(1).await.map_or_else(|error| vec![error.message], |response| response.pending)
 }
 
-async fn erase_group(scenario: &Scenario, group: usize) -> Result<()> {
+async fn wait_for_erasure(scenario: &Scenario) -> Result<()> {
     let result =
         wait_until("it is erased", 120, async || poll_erasure(scenario).await.is_empty()).await;
     let pending = poll_erasure(scenario).await;
-    result.with_context(|| format!("pending: {pending:?}"))?;
+    result.with_context(|| format!("pending: {pending:?}"))
+}
+
+async fn erase_group(scenario: &Scenario, group: usize) -> Result<()> {
+    wait_for_erasure(scenario).await?;
     let kinds = find_group(scenario, group).await?;
     ensure!(kinds.is_empty(), "group {group} remains in {kinds:?}");
     Ok(())
@@ -206,6 +210,6 @@ fn erasure_under_random_load_loses_nothing() -> Result<()> {
             scenario.cluster.power_off(machine);
             scenario.wait_until_healthy().await?;
         }
-        wait_until("a pass ends", 120, async || poll_erasure(scenario).await.is_empty()).await
+        wait_for_erasure(scenario).await
     })
 }
