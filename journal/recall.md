@@ -86,8 +86,9 @@ days sink after 851 to 852 s. They stay through a change of leader and two slow 
 888 s after the archive became slow. A group of one day never moves.
 
 On real processes (`cargo test -p tiermem --test cluster archive_latency -- --ignored`, one run on an idle
-2-vCPU VM), a group of 30 days sank after 856 s. The test is ignored by default, because it waits for
-the real delays.
+2-vCPU VM), a group of 30 days sank after 856 s, and returned 1,618 s after the archive became slow.
+That is longer than in the simulation, whose new leader had no fast samples in its median. The test is
+ignored by default, because it waits for the real delays.
 
 ## Cost under churn
 

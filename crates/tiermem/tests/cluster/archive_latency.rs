@@ -8,7 +8,7 @@ use crate::support::{TestCluster, generate_data};
 
 const VALUE_BYTES: usize = 128 << 10;
 const DAY: Duration = Duration::from_secs(86_400);
-/// A leader adopts a new archive latency after about 15 minutes.
+/// A leader adopts a new archive latency after 15 to 30 minutes.
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(2400);
 
 async fn wait_for_placement(group: &Group, tier: Tier) {
@@ -25,7 +25,7 @@ async fn wait_for_placement(group: &Group, tier: Tier) {
 }
 
 #[tokio::test]
-#[ignore = "takes 30 minutes, and needs a machine on which the archive has a p99 under 29 ms"]
+#[ignore = "takes 41 minutes, and needs a machine on which the archive has a p99 under 29 ms"]
 async fn month_old_group_sinks_to_fast_archive_and_returns_from_slow_one() {
     let mut cluster = TestCluster::start_with(|config| {
         config.archive.emulator.latency_min = Duration::from_millis(4);
