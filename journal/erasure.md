@@ -1,0 +1,64 @@
+# Erasure
+
+## Problem
+
+A deletion only removed rows. Reading the code showed where the bytes and names stayed:
+
+| Place | Until |
+|---|---|
+| Segments and packs | Compaction, which leaves 8% of garbage in segments for ever |
+| Spare and reused segment files | Their expiry or the close of the new segment; for ever after a crash |
+| Index tables | A compaction reaches them |
+| The Raft log | 8 MiB of later entries; then in the files that raft-engine keeps for reuse |
+| Recorded results of refused requests | The end of the deduplication window; their messages quote names |
+| Keyspaces of replaced snapshots and of split parents | Their background removal |
+| The `quarantine` directory | The next corruption |
+| The move history of the DRAM tier | Its eviction |
+
+## Options
+
+None but the last was built.
+
+| Option | Verdict |
+|---|---|
+| A key for each group, which is destroyed | Names are index keys and must sort. The keys would need erasure themselves, and each turn would pay for encryption. |
+| Rewrite every file that has garbage | Rewrites most of the archive each day. |
+| A coordinator that runs phases across the cluster | One node that is down blocks all, and the deletions of all shards meet in one place. |
+| Each shard drives its members | A node would rewrite its index once for each shard, and former members would be missed. |
+| **Each node runs passes by itself, and shard leaders erase packs** | One rewrite of the index for each pass. The command only polls all nodes. |
+
+## Finding the files
+
+The index has no row for a dead payload, but each file lists the group of every payload. A segment is
+rewritten if it names a group that does not exist. That misses a group that was deleted and created
+again, so a shard also records a hash of each deletion until all members and the archive have
+confirmed it. The files of the successor are then rewritten once too, which is simpler than telling
+the two apart. Known gap: a member whose disk is rolled back to before an erasure that it has
+confirmed finds only the groups that are still absent.
+
+Packs are found by listing the archive, not from file rows. After a split, or an abandoned upload, a
+pack with deleted bytes has no row in the shard that deleted them.
+
+Erasure only asks for evacuation and waits. The existing code deletes files, so the deletion rule
+has no second implementation.
+
+## The log
+
+raft-engine can rewrite both its queues, but it keeps the purged files for reuse, and a reused file
+keeps its old tail until it is closed. Turning reuse off would change the write path of every turn.
+The purge deletes the waiting files before and after the rewrite instead. The engine then logs one
+error for each and creates a new file. The log keeps the last truncated entry for its term, so a pass
+first commits an entry without names.
+
+## What the tests showed
+
+- The pack step first emptied 8 packs at a time. In the simulation, under one client and a 15 s
+  deadline, 61 packs were still left after 120 s, because a pack takes seconds to be released however
+  small it is. With 128 at a time, and a listing in place of one GET for each, the test passes.
+- Names in keys are stored with each byte raised by one, so a search for the plain text finds no
+  group name at all. The test searches both forms.
+- The first version of the test expected the markers of a deleted namespace in segments and packs
+  after the deletion. They had gone already, since no other data shared their files. It now checks
+  before the deletion, and after a first erasure has moved the rows to the compressed level.
+- Each of the three tests on real processes, with 5 nodes and 2.5 MB of data, took under 35 s on a
+  shared machine. The cost of a pass on a large index or during a benchmark has not been measured.
