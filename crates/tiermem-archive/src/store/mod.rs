@@ -284,7 +284,13 @@ impl Store {
         let _key_lock = self.lock_key(key)?;
         let record = bucket.objects.lock().get(key).cloned();
         let record = record.ok_or_else(|| StoreError::NoSuchKey(key.into()))?;
-        Ok((File::open(bucket.directory.join(format_file_name(key)))?, record))
+        match File::open(bucket.directory.join(format_file_name(key))) {
+            // A client would retry any other error for ever, and never repair the lost object.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(StoreError::NoSuchKey(key.into()))
+            }
+            file => Ok((file?, record)),
+        }
     }
 
     /// An absent object is not an error, unless the precondition needs one.

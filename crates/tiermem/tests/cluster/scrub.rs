@@ -72,10 +72,7 @@ async fn damaged_pack_is_rebuilt_or_reported() {
         }
         let path = find_files(&archive, &data[..32]).remove(0);
         if is_deleted {
-            // The archive service lists its directory when it starts.
-            cluster.archive_mut().unwrap().kill();
             std::fs::remove_file(&path).unwrap();
-            cluster.launch().await.unwrap();
         } else {
             flip_byte(&path, 25_000).unwrap();
         }
