@@ -95,7 +95,7 @@ def erase(self: ClientBase, *, timeout: float | timedelta = math.inf) -> Operati
     """Remove all deleted groups and namespaces from every disk now, and wait for that.
 
     It needs the admin role. After `timeout` seconds it raises `UnavailableError`, which names what
-    the erasure still waits for. It returns the names of the lost nodes, whose disks it cannot reach.
+    the erasure still waits for. It returns the names of the lost nodes, which it cannot erase.
     """
     return run_call(self._native.erase(convert_timeout(timeout)))
 
