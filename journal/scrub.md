@@ -59,3 +59,8 @@ After a split, both halves read the packs that they share, because each must mar
 
 It polled every shard each 200 ms for ever. It now sleeps until a replica is opened or its members
 change, and polls only while a check fails.
+
+That alone does not bring an idle node under 2% of a core. Five idle nodes with ten shards used 3.0
+to 4.3% each over 30 s, in the development profile and on a heavily overloaded shared machine. The
+profile is flat: thread wake-ups, timers and socket writes lead it, and no function of `holder` is
+among the first 24. There is no measurement from before the change.
