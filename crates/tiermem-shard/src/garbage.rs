@@ -20,6 +20,8 @@ use crate::{GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, Usage, W
 pub(crate) const INLINE_ROW_BUDGET: usize = 128;
 /// The number of such rows that one `CollectGarbage` removes: a few milliseconds of apply time.
 const COLLECTION_ROW_BUDGET: usize = 1024;
+/// As `COLLECTION_ROW_BUDGET`, after a split. It takes thousands of entries, and turns wait for each.
+const TRIM_ROW_BUDGET: usize = 128;
 /// The number of rows of request results, of up to 4 KiB, that one `CollectGarbage` removes.
 const COLLECTION_REQUEST_BUDGET: usize = 1024;
 
@@ -226,7 +228,8 @@ impl Writer<'_> {
         self.collect_requests()?;
         self.advance_due_cursor()?;
         self.advance_expiry_cursor()?;
-        self.row_budget = COLLECTION_ROW_BUDGET;
+        let is_trimming = self.collector.trimmed_range.is_some();
+        self.row_budget = if is_trimming { TRIM_ROW_BUDGET } else { COLLECTION_ROW_BUDGET };
         while self.row_budget > 0 && self.collector.queue_head < self.collector.queue_tail {
             let sequence = self.collector.queue_head;
             let key = keys::encode_garbage(sequence);

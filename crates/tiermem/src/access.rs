@@ -53,14 +53,14 @@ pub struct QuotaArguments {
     connection: Connection,
 }
 
-/// The arguments of `tenant list` and `token list`.
+/// The arguments of `tenant list`, `token list` and `shard list`.
 #[derive(Args)]
 pub struct ListArguments {
     /// Print JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
     #[command(flatten)]
-    connection: Connection,
+    pub connection: Connection,
 }
 
 /// The subcommands of `token`.

@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use tiermem_client::api::{ReplicaStatus, SplitShardRequest};
 
+use crate::access::ListArguments;
 use crate::address::{Address, escape_name};
 use crate::connection::Connection;
 use crate::output::{escape_text, format_bytes, print_json, print_line, print_table};
@@ -14,22 +15,13 @@ use crate::output::{escape_text, format_bytes, print_json, print_line, print_tab
 /// The length of the namespace hash at the start of a key.
 const HASH_LENGTH: usize = 4;
 
+/// The subcommands of `shard`.
 #[derive(Subcommand)]
 pub enum ShardCommand {
     /// List the shards in key order
     List(ListArguments),
     /// Split a shard in two, and print the ID of the upper half
     Split(SplitArguments),
-}
-
-/// The arguments of `shard list`.
-#[derive(Args)]
-pub struct ListArguments {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    connection: Connection,
 }
 
 /// The arguments of `shard split`.

@@ -36,7 +36,8 @@ pub(super) const KEYSPACE_END: &[u8] = &[0xFF];
 const KEYSPACE_TAG: u8 = 1;
 /// The only row in the keyspace of the control group.
 pub(super) const MAP_KEY: &[u8] = b"m";
-const DELETION_BATCH_ROWS: usize = 4096;
+/// The event loop waits while a batch is written.
+const DELETION_BATCH_ROWS: usize = 256;
 
 /// Names a keyspace. The default one never has rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -147,7 +148,7 @@ pub(super) async fn delete_keyspace(index: &dyn Index, keyspace: KeyspaceId) -> 
         let Some((last_key, _)) = batch.last() else { return Ok(()) };
         start = last_key.clone();
         index.write(batch);
-        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
     }
 }
 

@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn key_halves_the_weight_and_prefers_namespace_boundaries() {
-        let cases: [(&str, &[&[u64]], Option<usize>); 6] = [
+        let cases: [(_, &[&[u64]], _); 6] = [
             ("one namespace", &[&[1, 1, 1, 1]], Some(2)),
             ("uneven groups", &[&[6, 1, 1, 1, 1, 2]], Some(1)),
             ("near boundary", &[&[1, 1, 1, 1, 1, 1], &[1, 1, 1, 1]], Some(6)),
