@@ -133,6 +133,9 @@ impl EventLoop {
 
     fn tick(&mut self) {
         let map = self.node.get_map();
+        for (id, _) in self.replicas.extract_if(.., |_, hosted| hosted.is_stray(&self.node, &map)) {
+            self.node.shards.write().remove(&id);
+        }
         for (id, hosted) in &mut self.replicas {
             hosted.tick(&self.node, &map);
             self.changed.insert(*id);

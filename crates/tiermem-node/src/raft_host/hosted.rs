@@ -24,6 +24,8 @@ use crate::node::Node;
 
 /// A caller stops waiting for a quorum after this many ticks.
 const MAX_WAIT_TICKS: u64 = 200;
+/// Well above the time after which an empty child downloads its state.
+const STRAY_TICKS: u64 = 100;
 /// Bounds the time for which applying blocks the event loop.
 const MAX_DEFERRED_COMMANDS: usize = 32;
 
@@ -96,6 +98,16 @@ impl HostedReplica {
     /// Whether this is a replica of a data shard with state.
     pub fn has_data(&self) -> bool {
         self.shard.id != ShardId::CONTROL && self.row.applied.index > 0
+    }
+
+    /// Whether only a stale message has created this replica. It has neither a state nor a vote,
+    /// so it can be dropped, and the next message creates it again.
+    pub fn is_stray(&self, node: &Node, map: &ClusterMap) -> bool {
+        self.row.applied.index == 0
+            && self.replica.term() == 0
+            && !self.is_downloading
+            && self.tick_count >= STRAY_TICKS
+            && map.shards.get(&self.shard.id).is_some_and(|s| !s.replicas.contains(&node.id))
     }
 
     /// Publishes the range of the stored rows, and adds the shards that it proves to the map.

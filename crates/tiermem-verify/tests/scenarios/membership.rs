@@ -348,3 +348,27 @@ fn holder_without_a_replica_deletes_no_segment_without_a_release() -> Result<()>
         Ok(())
     })
 }
+
+/// An inactive replica would make the node look as if it were still recovering.
+#[test]
+fn replica_that_a_stale_message_created_is_dropped() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+        let (stale, drained) = (followers[0], followers[1]);
+        let image = cluster.capture_image(stale);
+        cluster.add_machine();
+        sleep_seconds(2).await;
+        let service = scenario.get_service(drained)?;
+        service.drain(&cluster.get_machine(drained).name()).await?;
+        let has_no_replica = async || service.get_node_status().replicas.is_empty();
+        wait_until("the node is drained", 60, has_no_replica).await?;
+
+        cluster.restore_image(stale, &image);
+        cluster.partition(&[stale, drained]);
+        cluster.power_on(stale);
+        wait_until("a pre-vote has created a replica", 10, async || !has_no_replica().await)
+            .await?;
+        scenario.wait_until_healthy().await?;
+        wait_until("the replica is dropped", 10, has_no_replica).await
+    })
+}
