@@ -22,6 +22,12 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         pytest_arguments: Vec<String>,
     },
+    /// Run the S3 contract, the demo and a chaos run against SeaweedFS; see docs/archive.md.
+    TestS3 {
+        /// Passed to pytest.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        pytest_arguments: Vec<String>,
+    },
     /// Run rustfmt, clippy, ruff and mypy without changing any source file.
     Lint,
     /// Compare the LangGraph checkpointer with the PostgreSQL saver; see docs/frameworks.md.
@@ -39,6 +45,7 @@ fn main() -> Result<()> {
             test_python(&[])
         }
         Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
+        Task::TestS3 { pytest_arguments } => test_s3(&pytest_arguments),
         Task::Lint => {
             lint_rust()?;
             lint_python()
@@ -53,6 +60,17 @@ fn test_python(pytest_arguments: &[String]) -> Result<()> {
     // Unlike `python -m pytest`, the script imports the installed package and not its source.
     run_command(
         create_python_command("pytest")
+            .args(pytest_arguments)
+            .env("TIERMEM_BINARY", build_binary()?),
+    )
+}
+
+fn test_s3(pytest_arguments: &[String]) -> Result<()> {
+    install_development_requirements()?;
+    run_command(create_cargo_command().args(["build", "--workspace", "--bin", "tiermem-verify"]))?;
+    run_command(
+        create_python_command("pytest")
+            .args(["checks/test_seaweedfs.py", "--capture=no", "--override-ini=pythonpath=tests"])
             .args(pytest_arguments)
             .env("TIERMEM_BINARY", build_binary()?),
     )
@@ -88,9 +106,7 @@ fn lint_rust() -> Result<()> {
 
 /// Needs only the source: the extension module is not built.
 fn lint_python() -> Result<()> {
-    create_virtual_environment()?;
-    let requirements = read_development_requirements()?;
-    run_command(create_python_command("pip").args(["install", "--quiet"]).args(requirements))?;
+    install_development_requirements()?;
     let whole_repository = ["--config", "pyproject.toml", ".."];
     run_command(create_python_command("ruff").arg("check").args(whole_repository))?;
     run_command(create_python_command("ruff").args(["format", "--check"]).args(whole_repository))?;
@@ -110,6 +126,12 @@ fn build_binary() -> Result<PathBuf> {
         .into_iter::<serde_json::Value>()
         .find_map(|message| Some(message.ok()?["executable"].as_str()?.into()))
         .context("cargo build reported no executable")
+}
+
+fn install_development_requirements() -> Result<()> {
+    create_virtual_environment()?;
+    let requirements = read_development_requirements()?;
+    run_command(create_python_command("pip").args(["install", "--quiet"]).args(requirements))
 }
 
 /// Reads the requirements of [`DEVELOPMENT_EXTRAS`].

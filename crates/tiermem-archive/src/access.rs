@@ -3,7 +3,7 @@
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::http::{Extensions, request::Parts};
 use hyper::{HeaderMap, Method, Request, Uri};
-use s3s::auth::SimpleAuth;
+use s3s::auth::{S3Auth, SecretKey};
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse, S3Request, S3Response, S3Result, StdError, s3_error};
@@ -20,6 +20,21 @@ struct Verifier {
     /// Checks the signature of a request head, and runs no operation.
     signatures: S3Service,
     admin_token_hash: Option<SecretHash>,
+}
+
+/// Refuses any other key with the code of Amazon S3, which `SimpleAuth` does not use.
+struct AccessKey {
+    key_id: &'static str,
+    secret: SecretKey,
+}
+
+#[async_trait::async_trait]
+impl S3Auth for AccessKey {
+    async fn get_secret_key(&self, key_id: &str) -> S3Result<SecretKey> {
+        (key_id == self.key_id).then(|| self.secret.clone()).ok_or_else(|| {
+            s3_error!(InvalidAccessKeyId, "the access key ID is not that of archive.credentials")
+        })
+    }
 }
 
 /// Takes every request with a valid signature; the default of [`S3Route`] refuses the others.
@@ -43,7 +58,7 @@ impl AccessControl {
         Self(credentials.map(|credentials| {
             let (key_id, secret) = credentials.derive_archive_keys();
             let mut builder = S3ServiceBuilder::new(SignedRoute);
-            builder.set_auth(SimpleAuth::from_single(key_id, secret.expose()));
+            builder.set_auth(AccessKey { key_id, secret: secret.expose().into() });
             builder.set_route(SignedRoute);
             let admin_token = credentials.get_admin_token();
             let admin_token_hash = admin_token.map(|token| token.get_parts().secret_hash);

@@ -38,7 +38,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Show memory sinking through the tiers on a temporary cluster (about a minute)
-    Demo,
+    Demo(demo::DemoArguments),
     /// Start or reopen a local cluster and stay in the foreground
     Up(up::UpArguments),
     /// Generate credentials, or create a cluster from five or more running nodes
@@ -115,7 +115,7 @@ impl Command {
 
     async fn run(self) -> Result<()> {
         match self {
-            Self::Demo => demo::run_demo().await,
+            Self::Demo(arguments) => demo::run_demo(arguments).await,
             Self::Up(arguments) => arguments.run().await,
             Self::Init(arguments) => arguments.run().await,
             Self::Node(NodeCommand::Run(arguments)) => arguments.run().await,

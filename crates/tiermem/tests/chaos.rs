@@ -34,6 +34,8 @@ async fn guarantees_hold_under_random_faults() {
         round_duration: Duration::from_secs(20),
         node_count: 5,
         faults,
+        archive_url: None,
+        archive_endpoint: None,
     };
     let report = run_chaos(&options).await.unwrap();
     if let Some(failure) = report.failure {

@@ -253,3 +253,25 @@ async fn measure_read_latency() {
         );
     }
 }
+
+#[tokio::test]
+async fn status_404_of_another_http_server_is_not_a_lost_pack() {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        loop {
+            let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            let reply = "HTTP/1.1 404 Not Found\r\nconnection: close\r\n\r\nno route";
+            lines.get_mut().write_all(reply.as_bytes()).await.unwrap();
+        }
+    });
+    let packs = PackStore::new(pack::connect("s3://bucket", Some(&endpoint)).unwrap(), BOOT);
+    let pack = TestPack::new(0, 1, 100);
+    for result in [pack.verify(&packs).await, packs.delete(pack.id).await] {
+        let error = result.unwrap_err();
+        assert!(matches!(error, StorageError::Unavailable(_)), "{error}");
+        assert!(error.to_string().contains("archive.endpoint"), "{error}");
+    }
+}

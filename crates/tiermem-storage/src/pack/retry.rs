@@ -55,6 +55,15 @@ impl From<object_store::Error> for AttemptError {
             NotFound { .. } if contains_any(&["NoSuchBucket"]) => {
                 StorageError::Unavailable(format!("the archive bucket does not exist: {text}"))
             }
+            // Neither is the 404 of a proxy or of a wrong endpoint. A reply to HEAD has no code.
+            NotFound { .. }
+                if contains_any(&["404 Not Found"])
+                    && !contains_any(&["NoSuchKey", "performing HEAD "]) =>
+            {
+                StorageError::Unavailable(format!(
+                    "the reply is 404 without the code NoSuchKey; check archive.endpoint: {text}"
+                ))
+            }
             NotFound { path, .. } => {
                 StorageError::NotFound(format!("pack {path} is not in the archive"))
             }

@@ -96,6 +96,14 @@ pub enum Fault {
     Split,
 }
 
+impl Fault {
+    /// Whether the fault uses the process, the files or the fault API of the bundled service.
+    pub fn needs_bundled_archive(self) -> bool {
+        use Fault::{ArchiveErrors, FullNvme, KillArchive, PackBitFlip, PackTruncation};
+        matches!(self, PackBitFlip | PackTruncation | FullNvme | ArchiveErrors | KillArchive)
+    }
+}
+
 pub(super) struct Nemesis {
     pub testbed: Testbed,
     pub client: Client,
@@ -202,7 +210,9 @@ impl Nemesis {
                     self.sleep(300).await;
                     ensure_running(self.testbed.cluster.node_mut(index)).await?;
                 }
-                ensure_running(self.testbed.get_archive()).await?;
+                if let Some(archive) = self.testbed.cluster.archive_mut() {
+                    ensure_running(archive).await?;
+                }
             }
             Fault::Pause => {
                 let running = nodes.iter().find(|index| cluster.node(**index).is_running());

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -42,6 +42,10 @@ pub struct ChaosOptions {
     pub node_count: usize,
     /// The kinds of fault to inject.
     pub faults: Vec<Fault>,
+    /// `archive.url`. Without it, the run starts the bundled archive service.
+    pub archive_url: Option<String>,
+    /// `archive.endpoint`.
+    pub archive_endpoint: Option<String>,
 }
 
 /// The result of [`run_chaos`].
@@ -79,12 +83,20 @@ struct Run {
 
 /// Runs rounds until the time is up or one fails, and prints the progress.
 pub async fn run_chaos(options: &ChaosOptions) -> Result<ChaosReport> {
+    if let Some(url) = &options.archive_url
+        && let Some(fault) = options.faults.iter().find(|fault| fault.needs_bundled_archive())
+    {
+        bail!("the fault {fault:?} needs the bundled archive service, but archive_url is {url:?}");
+    }
     let mut random = SmallRng::seed_from_u64(options.seed);
+    let mut config = create_config(&mut random);
+    config.archive.url.clone_from(&options.archive_url);
+    config.archive.endpoint.clone_from(&options.archive_endpoint);
     let mut directory = tempfile::TempDir::with_prefix(format!("tiermem-chaos-{}-", options.seed))?;
     let testbed = Testbed::start(ClusterOptions {
         node_count: Some(options.node_count),
         data_directory: Some(directory.path().to_owned()),
-        config: Some(create_config(&mut random)),
+        config: Some(config),
         ..ClusterOptions::new(&options.binary)
     })
     .await?;

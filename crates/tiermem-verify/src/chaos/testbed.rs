@@ -128,7 +128,10 @@ impl Testbed {
         for index in self.list_nodes() {
             ensure_running(self.cluster.node_mut(index)).await?;
         }
-        self.set_archive_faults(&Faults::default()).await
+        if self.cluster.archive().is_some() {
+            self.set_archive_faults(&Faults::default()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the process name and the message of each panic since the previous call.

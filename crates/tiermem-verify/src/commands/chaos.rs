@@ -46,6 +46,13 @@ pub struct Arguments {
     /// The kinds of fault, separated by commas [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// An existing bucket instead of the bundled archive service, with keys from AWS_* variables.
+    /// The faults of that service are left out, and the packs remain in the bucket.
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    archive_url: Option<String>,
+    /// The service of --archive-url, unless it is Amazon S3.
+    #[arg(long, value_name = "URL", requires = "archive_url")]
+    archive_endpoint: Option<String>,
     #[command(flatten)]
     binary: BinaryArgument,
 }
@@ -74,17 +81,20 @@ pub fn print_verdict(passed_count: u64, failures: &[anyhow::Error]) {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let faults = match &arguments.faults[..] {
-        [] => Fault::value_variants(),
-        faults => faults,
-    };
+    let mut faults = arguments.faults.clone();
+    if faults.is_empty() {
+        faults.extend(Fault::value_variants());
+        faults.retain(|fault| arguments.archive_url.is_none() || !fault.needs_bundled_archive());
+    }
     let report = run_until_signal(run_chaos(&ChaosOptions {
         binary: arguments.binary.resolve_path()?,
         seed: arguments.seed,
         duration: arguments.duration,
         round_duration: arguments.round_duration,
         node_count: arguments.nodes.into(),
-        faults: faults.to_vec(),
+        faults,
+        archive_url: arguments.archive_url.clone(),
+        archive_endpoint: arguments.archive_endpoint.clone(),
     }))?;
     let counts = report.fault_counts.iter().map(|(fault, count)| format!("{fault:?} {count}"));
     println!("faults: {}", counts.collect::<Vec<_>>().join(", "));

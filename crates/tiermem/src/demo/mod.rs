@@ -6,13 +6,15 @@
 mod conversation;
 mod report;
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tiermem_client::api::SetTimeScaleRequest;
 use tiermem_client::{Client, Tier};
-use tiermem_launcher::LocalCluster;
+use tiermem_config::Config;
+use tiermem_launcher::{ClusterOptions, LocalCluster};
 use tokio::time::sleep;
 
 use self::conversation::{Conversation, FILE_BYTES};
@@ -46,10 +48,20 @@ const MIGRATION_TIMEOUT: Duration = Duration::from_secs(120);
 const RECLAMATION_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The arguments of `demo`.
+#[derive(clap::Args)]
+pub struct DemoArguments {
+    /// Configuration file; with archive.url, the packs of the demo remain in that bucket
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
 /// Runs the demo. The cluster and its files are removed on every path, also after a signal.
-pub async fn run_demo() -> Result<()> {
+pub async fn run_demo(arguments: DemoArguments) -> Result<()> {
     let interrupted = listen_for_signals()?;
-    let mut cluster = LocalCluster::prepare(create_cluster_options()?)?;
+    let config = arguments.config.map(Config::load).transpose()?;
+    let options = ClusterOptions { config, ..create_cluster_options()? };
+    let mut cluster = LocalCluster::prepare(options)?;
     let result = tokio::select! {
         result = run_scenario(&mut cluster) => result,
         signal = interrupted => Err(signal.into()),
@@ -64,8 +76,9 @@ pub async fn run_demo() -> Result<()> {
 async fn run_scenario(cluster: &mut LocalCluster) -> Result<()> {
     let start_time = Instant::now();
     print_line(format_args!(
-        "Starting {} nodes and the archive service in {}",
+        "Starting {} nodes{} in {}",
         cluster.nodes().len(),
+        if cluster.archive().is_some() { " and the archive service" } else { "" },
         cluster.data_directory().display()
     ))?;
     cluster.launch().await?;
