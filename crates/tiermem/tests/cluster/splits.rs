@@ -120,8 +120,9 @@ async fn measure_latency_during_a_split() {
             client.split_shard(SplitShardRequest { namespace, group, ..Default::default() });
         let trim = async {
             split.await.unwrap();
-            let count_groups = async || client.get_status().await.unwrap().group_count;
-            wait_until("both halves are trimmed", count_groups, |n| *n == expected_count).await;
+            while client.get_status().await.unwrap().group_count != expected_count {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
             println!("{group_count} groups: trimmed after {:.1?}", start.elapsed());
         };
         let measure = async {
