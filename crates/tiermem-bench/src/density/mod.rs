@@ -22,7 +22,7 @@ use crate::host;
 use dataset::{Dataset, GROUP_LENGTH, OBJECT_BYTES, is_in_wave};
 use report::{DensityReport, Restart, Stage, Wave};
 
-const NODE_COUNT: usize = 5;
+const REPLICA_COUNT: usize = 5;
 const TIMEOUT: Duration = Duration::from_secs(300);
 /// The most windows for which a stage waits for the end of compaction and placement work.
 const MAX_SETTLING_WINDOW_COUNT: usize = 20;
@@ -81,8 +81,8 @@ async fn measure_density(
     let status = client.get_status().await?;
     let (node_count, group_count) = (status.nodes.len(), status.group_count);
     ensure!(
-        node_count == NODE_COUNT && group_count == 0,
-        "the cluster has {node_count} nodes and {group_count} groups, expected {NODE_COUNT} and 0"
+        node_count == REPLICA_COUNT && group_count == 0,
+        "the cluster has {node_count} nodes and {group_count} groups, expected {REPLICA_COUNT} and 0"
     );
     client.set_time_scale(SetTimeScaleRequest { time_scale: 0.0 }).await?;
     // One step of the clock makes the groups of the wave due for their upload, and no others.
@@ -215,7 +215,7 @@ async fn measure_wave(
                 object_count,
                 moved_object_count,
                 seconds,
-                objects_per_second_per_node: moved / seconds / NODE_COUNT as f64,
+                objects_per_second_per_node: moved / seconds / REPLICA_COUNT as f64,
                 cpu_us_per_object: cpu_time.as_secs_f64() * 1e6 / moved.max(1.0),
                 recalls,
             });
