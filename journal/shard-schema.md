@@ -64,7 +64,7 @@ queues the rest. While no namespace deletion is queued, a commit skips the names
 queue, the request results and the due-time index are consumed from the front, so the shard row keeps
 a cursor into each, above the tombstones.
 
-A range delete is still linear in the objects that it removes, within one entry.
+[The cost of apply](apply-cost.md) has later changes: trace tails, request buckets and bounded range deletions.
 
 ## Measurements
 
