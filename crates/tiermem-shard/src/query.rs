@@ -132,7 +132,7 @@ pub fn list_expired_groups(
     limit: usize,
 ) -> Result<Vec<(AgingTime, GroupKey)>> {
     let collector = get_shard_row(index)?.collector;
-    if collector.expiry_cursor >= now {
+    if collector.expiry_cursor.time >= now {
         return Ok(Vec::new());
     }
     let end = Key::new(Table::ExpiryTimes).with_integer(now.0);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiermem_proto::{AgingTime, GroupKey, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
@@ -33,10 +34,33 @@ pub(crate) struct Collector {
     pub trimmed_range: Option<tiermem_proto::KeyRange>,
     /// No request result has a lower issue time.
     pub request_cursor_us: u64,
-    /// No entry of the due-time index has a lower time.
-    pub due_cursor: AgingTime,
-    /// No entry of the expiry index has a lower time.
-    pub expiry_cursor: AgingTime,
+    /// No entry of the due-time index is lower.
+    pub due_cursor: TimeCursor,
+    /// No entry of the expiry index is lower.
+    pub expiry_cursor: TimeCursor,
+}
+
+/// A position in an index by time. It includes the group, because many groups may share a time,
+/// and each scan would otherwise step over the tombstones of all that have left it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TimeCursor {
+    pub time: AgingTime,
+    /// A group key, or empty.
+    pub group: Bytes,
+}
+
+impl TimeCursor {
+    /// Moves back, if that is necessary to include the entry of `group` at `time`.
+    pub fn include_entry(&mut self, time: AgingTime, group: &GroupKey) {
+        if (time, group.as_bytes()) < (self.time, &self.group[..]) {
+            *self = Self { time, group: Bytes::copy_from_slice(group.as_bytes()) };
+        }
+    }
+
+    fn select_entries(&self, table: Table) -> RowRange {
+        let start = Key::new(table).with_integer(self.time.0).with_bytes(&self.group);
+        RowRange::of_table(table).starting_at(start)
+    }
 }
 
 /// A namespace with at least one live group in this shard, or with overrides.
@@ -280,14 +304,12 @@ impl Collector {
 
     /// The entries of the due-time index.
     pub fn select_due_times(&self) -> RowRange {
-        let start = Key::new(Table::DueTimes).with_integer(self.due_cursor.0);
-        RowRange::of_table(Table::DueTimes).starting_at(start)
+        self.due_cursor.select_entries(Table::DueTimes)
     }
 
     /// The entries of the expiry index.
     pub fn select_expiry_times(&self) -> RowRange {
-        let start = Key::new(Table::ExpiryTimes).with_integer(self.expiry_cursor.0);
-        RowRange::of_table(Table::ExpiryTimes).starting_at(start)
+        self.expiry_cursor.select_entries(Table::ExpiryTimes)
     }
 
     /// The stored buckets of request results that lie wholly below `floor_us`.

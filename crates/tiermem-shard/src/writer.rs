@@ -3,6 +3,7 @@
 //! The shard row and the file rows are changed in memory and written once. The resulting rows do
 //! not depend on which commands share a writer, because replicas batch them differently.
 
+use bytes::Bytes;
 use serde::Serialize;
 use tiermem_proto::{AgingTime, GroupKey, Membership, PayloadId, codec};
 use tiermem_storage::Result;
@@ -11,7 +12,9 @@ use tiermem_storage::index::{Changes, Savepoint, Transaction};
 use crate::file_cache::FileCache;
 use crate::garbage::INLINE_ROW_BUDGET;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
-use crate::rows::{self, Collector, FORMAT_VERSION, IndexEntries, NamespaceRow, ShardRow};
+use crate::rows::{
+    self, Collector, FORMAT_VERSION, IndexEntries, NamespaceRow, ShardRow, TimeCursor,
+};
 use crate::{GroupRecord, ShardRecord};
 
 pub(crate) struct Writer<'a> {
@@ -132,8 +135,8 @@ impl<'a> Writer<'a> {
                 self.put(&keys::encode_time(table, new_time, group), &created_version);
             }
         }
-        self.collector.due_cursor = self.collector.due_cursor.min(new.due_time);
-        self.collector.expiry_cursor = self.collector.expiry_cursor.min(new.expiry_time);
+        self.collector.due_cursor.include_entry(new.due_time, group);
+        self.collector.expiry_cursor.include_entry(new.expiry_time, group);
         match (old.needs_dram, new.needs_dram) {
             (false, true) => {
                 self.put(&keys::encode_group(Table::DramGroups, group), &created_version)
@@ -154,22 +157,24 @@ impl<'a> Writer<'a> {
 
     /// Moves the cursor of the due-time index past the tombstones at its start.
     pub fn advance_due_cursor(&mut self) -> Result<()> {
-        self.collector.due_cursor = self.find_first_time(&self.collector.select_due_times())?;
+        self.collector.due_cursor = self.find_first_entry(&self.collector.select_due_times())?;
         Ok(())
     }
 
     /// As [`Self::advance_due_cursor`], for the expiry index.
     pub fn advance_expiry_cursor(&mut self) -> Result<()> {
         self.collector.expiry_cursor =
-            self.find_first_time(&self.collector.select_expiry_times())?;
+            self.find_first_entry(&self.collector.select_expiry_times())?;
         Ok(())
     }
 
-    fn find_first_time(&self, entries: &RowRange) -> Result<AgingTime> {
-        Ok(match self.read_rows(entries, 1)?.first() {
-            Some((key, _)) => AgingTime(KeyReader::new(key).read_integer()?),
-            None => AgingTime::NEVER,
-        })
+    fn find_first_entry(&self, entries: &RowRange) -> Result<TimeCursor> {
+        let Some((key, _)) = self.read_rows(entries, 1)?.pop() else {
+            return Ok(TimeCursor { time: AgingTime::NEVER, group: Bytes::new() });
+        };
+        let mut reader = KeyReader::new(&key);
+        let time = AgingTime(reader.read_integer()?);
+        Ok(TimeCursor { time, group: Bytes::copy_from_slice(reader.read_group()?.as_bytes()) })
     }
 
     /// Changes a live group. An absent one is skipped.
