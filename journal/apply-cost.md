@@ -84,7 +84,17 @@ in a burst. Both now stop after each 256 KiB of rows, start the writeback of wha
 I/O scheduler for at most 10 ms. They do not wait if the write buffer is full, if reads visit more than 12 runs,
 or if the log waits for the flush. A compaction filter is the only hook inside a compaction.
 
-PACING
+To isolate the writeback, a probe read 16 KiB with `O_DIRECT` every millisecond beside `measure_apply`, which has no
+scheduler. Three alternating runs of about 25 s:
+
+| | p99.9 of the probe, ms | Maximum, ms | Reads over 5 ms |
+|---|---|---|---|
+| One fsync for each table | 10.8, 5.1, 8.6 | 65, 31, 45 | 25, 20, 23 |
+| Writeback after each step, 32 MiB tables | 2.0, 4.7, 4.4 | 8, 54, 9 | 2, 16, 12 |
+
+I could not show a gain for whole turns. `turn --rate 2000 --groups 5000` on the same VM, with the generator on the
+servers' CPUs, had a recall p99 of 15, 36 and 27 ms with pacing, and 19, 23 and 22 ms without. CPU contention dominates
+that run, and a fifth of the former flush work is left to pace.
 
 ## Range deletions
 

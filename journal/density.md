@@ -1,0 +1,41 @@
+# Density: 50 million entries on a node
+
+## Method
+
+I considered writing rows straight into one index, which takes minutes. It would not have exercised Raft, the
+placement loop or the migration engine, and the one serious defect was in their interplay. `tiermem-bench density`
+therefore loads a real five-node cluster through the API. Names are random hexadecimal, the worst common case for
+compression. Each group of 100 objects is one commit, which favors compression; an earlier measurement with one
+commit for each object, and short names, gave 75 B.
+
+The large run used five 4-vCPU VMs on a shared host, with the code that added the benchmark and without shard splits. It ran once.
+[The manual](../docs/scaling.md#density) has the table. The import took 12 minutes, at 68,000 objects/s.
+
+## What met its target
+
+The index has 81 B an entry, so I did not intern boot IDs or group keys. Resident memory was 1.0 GiB at 17 million
+entries and 1.2 GiB at 50 million, with peaks of 1.5-1.6 GiB. A restarted node has 344 MiB.
+
+## What is uncertain
+
+- The recall ratio of 1.49 is at its limit. The network of the VMs puts 5 ms under both sizes, which lowers the
+  ratio. Background work had not ended at 50 million, which raises it.
+- I meant to limit each node to 2 GiB with its page cache, and found afterwards that the limit had not been in force.
+  A recall that misses the page cache reads index blocks with a blocking call on a runtime thread. That is not measured.
+- A node still used 55% of a core 200 s after the import. Tables were being rewritten during that time; I did not
+  separate compaction from the first evaluation of 100,000 groups. The steady CPU time of the placement loop at this
+  size is not measured.
+
+## The wave was quadratic
+
+The wave began at 10,000 objects/s for each node and fell to under 3,000. Median recall latency rose from 33 to 66 ms.
+Five minutes after the measurement, two Raft groups had no leader and 730,000 group migrations had been abandoned.
+
+The shard row keeps a cursor into the due-time index, above its tombstones, and each relocation advances it. The cursor
+held only a time. The benchmark stops the aging clock, so all groups of the wave have the same due time, and each
+relocation scanned the tombstones of all groups that had already moved, in the event loop. An import with one
+`last_access_time` does the same in production. The cursor now includes the group. I found this by reading the code,
+not from a profile.
+
+The restart was measured during those stalls: the node listened after 0.6 s with an empty page cache, its first replica
+was active after 5.3 s, and its last after 10.5 s.
