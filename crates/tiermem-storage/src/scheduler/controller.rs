@@ -37,7 +37,7 @@ const MIN_RATE_FACTOR: f64 = 0.75;
 const MIN_FLOOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// A disk request has stalled if it takes this multiple of the median of its baseline, and `MIN_STALL`.
 const STALL_FACTOR: u32 = 20;
-const MIN_STALL: Duration = Duration::from_millis(20);
+const MIN_STALL: Duration = Duration::from_millis(40);
 /// A window has stalls if this fraction of the operations of one class have stalled.
 const STALL_FRACTION: f64 = 0.05;
 /// A window is quiet if recent background traffic is below this fraction of the floor, and
