@@ -101,7 +101,13 @@ impl History {
         let reads = || self.select_operations(OperationKind::MonthOldRead, period.clone());
         let slow_reads = || reads().filter(|read| read.latency > MONTH_OLD_REQUIREMENT);
         let get_offset_s = |read: &Operation| (read.start_time - kill_time).as_secs_f64();
+        let window_count = (period.end - kill_time).div_duration_f64(WINDOW) as usize + 1;
+        let mut slow_month_old_read_counts = vec![0; window_count];
+        for read in slow_reads() {
+            slow_month_old_read_counts[(get_offset_s(read) / WINDOW.as_secs_f64()) as usize] += 1;
+        }
         FailureReport {
+            slow_month_old_read_counts,
             resume_ms: stalls[0].max(stalls[1]),
             month_old_read_count: reads().count(),
             slow_month_old_read_count: slow_reads().count(),
@@ -137,6 +143,8 @@ pub struct FailureReport {
     resume_ms: f64,
     month_old_read_count: usize,
     slow_month_old_read_count: usize,
+    /// The same for each `WINDOW` after the kill.
+    slow_month_old_read_counts: Vec<usize>,
     last_slow_month_old_read_s: Option<f64>,
     last_month_old_read_s: Option<f64>,
 }
