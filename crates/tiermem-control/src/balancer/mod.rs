@@ -86,7 +86,7 @@ struct Observation {
     change: (u64, Duration),
 }
 
-/// The state of the loop during one term. Its times count from any fixed origin.
+/// The state of the loop. Its times count from any fixed origin.
 pub struct Balancer {
     options: BalancerOptions,
     observations: BTreeMap<ShardId, Observation>,

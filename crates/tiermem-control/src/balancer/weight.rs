@@ -11,8 +11,9 @@ use std::ops::{Add, Sub};
 
 use tiermem_proto::{KeyRange, NodeId, ShardId};
 
-/// Two nodes that differ by less than this share of the mean are in balance.
-const TOLERANCE: f64 = 0.1;
+/// Two nodes that differ by less than this share of the mean are in balance. It exceeds one of the
+/// ten replicas of a node, so the node that has given one away does not take another in return.
+const TOLERANCE: f64 = 0.15;
 
 /// The size, the bytes and the request rate of a shard or a node. The size counts shards and their
 /// share of the hash space, so it does not depend on measurements.

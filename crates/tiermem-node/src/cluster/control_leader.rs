@@ -35,28 +35,30 @@ impl FailureDetector {
     }
 }
 
-/// The state of one period of leadership. It counts its own rounds instead of reading a clock, so a
-/// leader that was paused does not blame the other nodes.
+/// It counts the rounds in which this node leads instead of reading a clock, so a leader that was
+/// paused does not blame the other nodes. Silence adds up over its terms, or frequent elections in
+/// an overloaded cluster would keep a dead node from ever being replaced.
 struct ControlLeader {
     node: Arc<Node>,
     balancer: Balancer,
     now: Duration,
+    /// The time at which this node last became the leader.
+    election_time: Duration,
     /// For each node, the time of its latest heartbeat, or of the first round that knew it.
     contact_times: BTreeMap<NodeId, Duration>,
 }
 
 pub(super) async fn run(node: Arc<Node>) {
-    let mut state = None;
+    let mut leader = ControlLeader::new(node.clone());
     loop {
         node.activity.sleep_until_tick(ROUND_INTERVAL).await;
         let senders = std::mem::take(&mut *node.failure_detector.senders.lock());
         let reports = std::mem::take(&mut *node.failure_detector.reports.lock());
         let control = node.get_shard(ShardId::CONTROL);
         let Some(control) = control.filter(|shard| shard.get_leader() == Some(node.id)) else {
-            state = None;
+            leader.election_time = leader.now;
             continue;
         };
-        let leader = state.get_or_insert_with(|| ControlLeader::new(node.clone()));
         leader.now += ROUND_INTERVAL;
         reports.into_values().for_each(|report| leader.balancer.record_report(report, leader.now));
         if let Err(error) = leader.run_round(&control, senders).await {
@@ -83,7 +85,12 @@ impl ControlLeader {
             max_moves_per_node: config.max_moves_per_node,
             balance_interval: config.balance_interval,
         });
-        Self { node, balancer, now: Duration::ZERO, contact_times: BTreeMap::new() }
+        let now = Duration::ZERO;
+        Self { node, balancer, now, election_time: now, contact_times: BTreeMap::new() }
+    }
+
+    fn compute_max_silence(&self) -> Duration {
+        MAX_MISSED_HEARTBEATS * compute_heartbeat_interval(&self.node)
     }
 
     /// Each step plans on the map that the previous one has left.
@@ -95,7 +102,7 @@ impl ControlLeader {
         propose_commands(control, self.plan_registry_changes(senders)).await?;
         propose_commands(control, self.node.get_map().plan_growth_splits(SHARDS_PER_NODE.into()))
             .await?;
-        let max_silence = MAX_MISSED_HEARTBEATS * compute_heartbeat_interval(&self.node);
+        let max_silence = self.compute_max_silence();
         let contacts =
             self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_silence);
         let responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
@@ -107,6 +114,8 @@ impl ControlLeader {
     fn plan_registry_changes(&mut self, mut senders: BTreeMap<NodeId, NodeInfo>) -> Vec<Command> {
         let node = &self.node;
         let (map, lost) = (node.get_map(), node.cluster.get_lost_nodes());
+        // The nodes need some heartbeats to find a new leader.
+        let is_established = self.now - self.election_time > 2 * self.compute_max_silence();
         let mut commands = Vec::new();
         for (&id, record) in &map.nodes {
             let contact_time = self.contact_times.entry(id).or_insert(self.now);
@@ -120,6 +129,7 @@ impl ControlLeader {
                     commands.push(Command::Register(info));
                 }
             } else if record.state == NodeState::Up
+                && is_established
                 && self.now - *contact_time > node.config.cluster.failure_timeout
             {
                 commands.push(Command::MarkDown(id));
