@@ -19,6 +19,8 @@ pub const ZIPF_EXPONENT: f64 = 0.9;
 const BLOB_READ_PROBABILITY: f64 = 0.05;
 const BLOB_WRITE_PROBABILITY: f64 = 0.02;
 const UNTIMED_CONCURRENCY: usize = 64;
+/// The groups whose history is read at once. One generator may serve dozens of nodes.
+const HISTORY_CONCURRENCY: usize = 256;
 
 /// The random choices of one turn.
 #[derive(Clone, Copy, Debug)]
@@ -107,11 +109,12 @@ impl<S: Store> Workload<S> {
 
     /// Reads the whole trace and every blob of each group, which verifies all acknowledged commits.
     pub async fn verify_histories(self: &Arc<Self>) -> Result<()> {
-        self.visit_groups(|workload, group_index| async move {
+        let verify = |(group_index, workload): (usize, Arc<Self>)| async move {
             let result = workload.verify_history(group_index).await;
             result.with_context(|| format!("the final read of group {group_index} failed"))
-        })
-        .await
+        };
+        let groups = (0..self.groups.len()).zip(std::iter::repeat(self.clone()));
+        run_concurrently(HISTORY_CONCURRENCY, groups.map(verify)).await
     }
 
     async fn verify_history(&self, group_index: usize) -> Result<()> {
