@@ -218,6 +218,9 @@ impl SegmentStore {
             let mut payloads = vec![Bytes::new(); extents.len()];
             let mut results = stream::iter(reads).buffer_unordered(READ_CONCURRENCY);
             while let Some((start, data, indexes)) = results.try_next().await? {
+                // Slices would keep the gaps in memory, for as long as the whole read takes.
+                let used_bytes: usize = indexes.iter().map(|i| extents[*i].size as usize).sum();
+                let is_sparse = used_bytes < data.len() / 2;
                 for index in indexes {
                     let extent = &extents[index];
                     let range =
@@ -225,7 +228,10 @@ impl SegmentStore {
                     if data.get(range.clone()).map(compute_checksum) != Some(extent.checksum) {
                         return Err(create_extent_error(segment, extent, "fails its checksum"));
                     }
-                    payloads[index] = data.slice(range);
+                    payloads[index] = match is_sparse {
+                        true => Bytes::copy_from_slice(&data[range]),
+                        false => data.slice(range),
+                    };
                 }
             }
             Ok(payloads)
