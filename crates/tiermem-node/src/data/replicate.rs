@@ -69,6 +69,11 @@ impl Node {
         payloads: Vec<(GroupKey, PayloadRecord)>,
         priority: Priority,
     ) -> Result<Vec<Location>> {
+        let bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let _permit = match priority {
+            Priority::Repair => Some(self.migration_memory.reserve_repair_bytes(bytes).await),
+            _ => None,
+        };
         let references: Vec<_> = payloads.iter().map(|(group, record)| (group, record)).collect();
         let values = self.fetch_payloads(&references, priority).await;
         let mut writes = Vec::with_capacity(payloads.len());

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tiermem_proto::{Tier, api};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::node::Node;
+
+const REPAIR_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 struct Totals {
@@ -60,9 +62,20 @@ impl Counters {
 pub(crate) struct MemoryBudget {
     pub(super) uploads: Semaphore,
     pub(super) promotions: Semaphore,
+    /// The copies that this node receives for repairs. A call keeps running after its caller has
+    /// given up and retried, so only the recipient can bound them.
+    repairs: Semaphore,
     /// Held while a demotion reads a pack from local copies. Packs that shared the disk would all
     /// be complete together, and their uploads would compete with recalls in one burst.
     pub(super) pack_read_lock: tokio::sync::Mutex<()>,
+}
+
+impl MemoryBudget {
+    /// Waits until this node may fetch `bytes` for a repair.
+    pub async fn reserve_repair_bytes(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let permit = self.repairs.acquire_many(bytes.min(REPAIR_BYTES) as u32).await;
+        permit.expect("the pool is never closed")
+    }
 }
 
 impl Default for MemoryBudget {
@@ -70,6 +83,7 @@ impl Default for MemoryBudget {
         Self {
             uploads: Semaphore::new(96 << 20),
             promotions: Semaphore::new(64 << 20),
+            repairs: Semaphore::new(REPAIR_BYTES as usize),
             pack_read_lock: Default::default(),
         }
     }
