@@ -57,6 +57,11 @@ class TestArchiveService(S3Contract):
     def bucket(self, request: pytest.FixtureRequest) -> Bucket:
         return Bucket.create(create_client(**request.getfixturevalue(request.param)))
 
+    def test_checksum_that_nodes_send_is_verified(self, bucket: Bucket) -> None:
+        """It is not part of the contract, because SeaweedFS 4.18 ignores this header."""
+        with expect_error(400, "BadDigest"):
+            bucket.put_object("pack", b"data", ChecksumCRC64NVME="A" * 11 + "=")
+
 
 def test_client_needs_the_keys_and_the_ca(tls_options: dict[str, Any]) -> None:
     with expect_error(403, "SignatureDoesNotMatch"):

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 use object_store::{path::Path, prefix::PrefixStore};
@@ -84,13 +84,14 @@ fn install_crypto_provider() {
 
 fn open_bucket(builder: AmazonS3Builder, url: &str) -> Result<Arc<dyn ObjectStore>> {
     let (bucket, prefix) = parse_bucket_url(url)?;
-    // `PackStore` owns timeouts and retries. Signing the body would hash each pack on a runtime
-    // thread, and the pack has its own checksums.
+    // `PackStore` owns timeouts and retries. Signing the body would run SHA-256 over each pack on a
+    // runtime thread. A new pack is not read back, so the service must verify a CRC of the upload.
     let store = builder
         .with_bucket_name(bucket)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
         .with_unsigned_payload(true)
+        .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_disable_bulk_delete(true)
         .build()
         .map_err(|error| {
