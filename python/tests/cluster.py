@@ -23,6 +23,9 @@ class Cluster:
     endpoints: str
     node_pids: list[int]
     node_commands: list[list[str]]
+    dashboard_urls: list[str]
+    archive_endpoint: str
+    directory: Path
 
 
 def find_base_port() -> int:
@@ -55,10 +58,12 @@ def run_cluster(configuration: str = "", arguments: Sequence[str] = ()) -> Itera
                 assert is_starting, f"the cluster did not start:\n{log_path.read_text()}"
                 time.sleep(0.05)
             manifest = json.loads(manifest_path.read_text())
-            pids, commands = (
-                [node[key] for node in manifest["nodes"]] for key in ("pid", "command")
+            pids, commands, urls = (
+                [node[key] for node in manifest["nodes"]]
+                for key in ("pid", "command", "dashboard_url")
             )
-            yield Cluster(",".join(manifest["endpoints"]), pids, commands)
+            endpoints, archive = ",".join(manifest["endpoints"]), manifest["archive"]["endpoint"]
+            yield Cluster(endpoints, pids, commands, urls, archive, Path(directory))
         finally:
             process.send_signal(signal.SIGTERM)
             process.wait(timeout=60)

@@ -1,6 +1,6 @@
 //! The life cycle of a local cluster.
 
-use std::net::TcpListener;
+use std::net::UdpSocket;
 use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub struct LocalCluster {
     // Fields drop in this order, so the processes exit before their directory is released.
     nodes: Vec<Process>,
     archive: Option<Process>,
-    reservations: Vec<TcpListener>,
+    reservations: Vec<UdpSocket>,
     directory: Directory,
     layout: Layout,
     options: ClusterOptions,
@@ -156,9 +156,15 @@ impl LocalCluster {
                 "command": process.command(),
             })
         };
+        let describe_node = |node: &Process| {
+            let mut description = describe(node);
+            description["dashboard_url"] = self.get_dashboard_url(node).into();
+            description
+        };
         let manifest = json!({
+            "dashboard_url": self.get_dashboard_url(&self.nodes[0]),
             "endpoints": self.endpoints(),
-            "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>(),
+            "nodes": self.nodes.iter().map(describe_node).collect::<Vec<_>>(),
             "archive": self.archive.as_ref().map(describe),
         });
         self.directory.write_json(MANIFEST_FILE, manifest)
@@ -217,6 +223,12 @@ impl LocalCluster {
     /// The gRPC endpoints of all nodes, as `HOST:PORT`.
     pub fn endpoints(&self) -> Vec<String> {
         self.nodes.iter().map(Process::endpoint).collect()
+    }
+
+    /// The URL at which `node` serves the dashboard, and below it the metrics and health checks.
+    pub fn get_dashboard_url(&self, node: &Process) -> String {
+        let scheme = if self.options.credentials_directory.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}/", node.http_address())
     }
 
     /// All nodes, by index.

@@ -16,8 +16,8 @@ pub struct ClusterOptions {
     pub node_count: Option<usize>,
     /// `None` selects a temporary directory, which is deleted with the cluster.
     pub data_directory: Option<PathBuf>,
-    /// The node with index `i` listens on `base_port + 4 * i` and the next port, and the archive
-    /// on `base_port + 3`. `None` selects `default_base_port` for a new cluster.
+    /// The node with index `i` listens on `base_port + 4 * i` and the next two ports, and the
+    /// archive on `base_port + 3`. `None` selects `default_base_port` for a new cluster.
     pub base_port: Option<u16>,
     /// The base port of a new cluster without `base_port`. `None` selects random free ports.
     pub default_base_port: Option<u16>,

@@ -1,13 +1,13 @@
-//! Port assignment. Each node owns a block of four ports: gRPC, peers, a reservation, and in the
-//! first block the archive service.
+//! Port assignment. Each node owns a block of four ports: gRPC, peers, HTTP, and in the first
+//! block the archive service.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 
 use crate::error::{LaunchError, Result};
 
 const BLOCK_LENGTH: u16 = 4;
 pub(crate) const PEER_OFFSET: u16 = 1;
-const RESERVATION_OFFSET: u16 = 2;
+pub(crate) const HTTP_OFFSET: u16 = 2;
 pub(crate) const ARCHIVE_OFFSET: u16 = 3;
 /// Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 const RANDOM_BLOCKS: std::ops::Range<u16> = 10_000 / BLOCK_LENGTH..30_000 / BLOCK_LENGTH;
@@ -34,14 +34,14 @@ pub(crate) fn get_block(base_port: u16, index: usize) -> Result<u16> {
     }
 }
 
-/// Finds a free block. While the returned listener lives, no other launcher selects the block,
-/// even if its node is stopped.
-pub(crate) fn reserve_random_block() -> Result<(u16, TcpListener)> {
+/// Finds a free block. While the returned UDP socket holds its first port number, no other launcher
+/// selects the block, even if its node is stopped.
+pub(crate) fn reserve_random_block() -> Result<(u16, UdpSocket)> {
     let try_block = |_| {
         let port = rand::random_range(RANDOM_BLOCKS) * BLOCK_LENGTH;
-        let reservation = bind_port(port + RESERVATION_OFFSET)?;
+        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
         let is_free = |offset| bind_port(port + offset).is_some();
-        [0, PEER_OFFSET, ARCHIVE_OFFSET].into_iter().all(is_free).then_some((port, reservation))
+        (0..BLOCK_LENGTH).all(is_free).then_some((port, reservation))
     };
     (0..MAX_ATTEMPT_COUNT).find_map(try_block).ok_or_else(|| {
         LaunchError::InvalidOptions(format!("found no free ports in {MAX_ATTEMPT_COUNT} attempts"))

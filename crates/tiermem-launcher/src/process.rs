@@ -13,7 +13,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{LaunchError, Result, describe_io};
-use crate::ports::{PEER_OFFSET, format_address};
+use crate::ports::{HTTP_OFFSET, PEER_OFFSET, format_address};
 
 /// If this environment variable is set, a server exits when its standard input closes. The
 /// launcher holds the other end, so no server outlives it. On Linux, the server also requests
@@ -63,6 +63,11 @@ impl Process {
     /// The `HOST:PORT` on which a node accepts connections from other nodes.
     pub fn peer_address(&self) -> String {
         format_address(self.specification.port + PEER_OFFSET)
+    }
+
+    /// The `HOST:PORT` on which a node serves HTTP.
+    pub fn http_address(&self) -> String {
+        format_address(self.specification.port + HTTP_OFFSET)
     }
 
     /// The directory that holds all state of the server.

@@ -53,6 +53,12 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
 }
 
 pub(crate) fn describe_node(service: &NodeService) -> api::NodeStatus {
+    service.node.get().inspect(|node| node.activity.record_demand());
+    observe_node(service)
+}
+
+/// As [`describe_node`], but idle replicas stay idle, and so notice a failure later.
+pub(crate) fn observe_node(service: &NodeService) -> api::NodeStatus {
     let (info, config) = (&service.options.info, &service.options.config);
     let mut status = api::NodeStatus {
         name: info.name.clone(),
@@ -68,7 +74,6 @@ pub(crate) fn describe_node(service: &NodeService) -> api::NodeStatus {
         ..api::NodeStatus::default()
     };
     let Some(node) = service.node.get() else { return status };
-    node.activity.record_demand();
     let mut migrations = node.migration_counters.get_status(node);
     for shard in node.list_shards() {
         if let Ok(leadership) = shard.get_leadership() {

@@ -32,6 +32,8 @@ pub struct Policy {
 impl Policy {
     /// The archive p99 that applies until a measurement contradicts it.
     pub const DEFAULT_ARCHIVE_P99: Duration = Duration::from_millis(200);
+    /// The latency targets within `hot_window`, within `recall_window`, and after it.
+    pub const DEFAULT_TARGETS: [Duration; 3] = [HOT_TARGET, RECALL_TARGET, IDLE_TARGET];
 
     /// Derives the policy from `config`.
     pub fn new(config: &Config) -> Self {

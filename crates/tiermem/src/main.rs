@@ -8,6 +8,7 @@ mod connection;
 mod data;
 mod demo;
 mod erase;
+mod logging;
 mod output;
 mod server;
 mod shard;
@@ -15,14 +16,11 @@ mod signal;
 mod status;
 mod up;
 
-use std::io::{self, IsTerminal};
 use std::num::NonZero;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 /// The worker threads of every command that is not a server.
 const CLIENT_WORKER_THREADS: usize = 2;
@@ -143,30 +141,9 @@ impl Command {
     }
 }
 
-/// The storage engines report each recovery at `info`. Two of their warnings do not apply:
-/// - `lsm_tree::tree`: filter blocks may not fit into a cache shard. The index pins them in memory.
-/// - `pipe_builder`: the log ends in a broken batch, as after any crash. The log store itself
-///   reports the loss of a synced batch.
-const DEPENDENCY_DIRECTIVES: &str = "lsm_tree=warn,lsm_tree::tree=error,raft_engine=warn,\
-                                     raft_engine::file_pipe_log::pipe_builder=error";
-
-fn install_logger(default_level: LevelFilter) {
-    let directives = std::env::var(EnvFilter::DEFAULT_ENV).ok().filter(|text| !text.is_empty());
-    let directives =
-        directives.unwrap_or_else(|| format!("{default_level},{DEPENDENCY_DIRECTIVES}"));
-    let filter =
-        EnvFilter::builder().with_default_directive(default_level.into()).parse_lossy(directives);
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(io::stderr().is_terminal())
-        .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .init();
-}
-
 fn run_command(command: Command) -> Result<()> {
     let server = command.get_server_arguments();
-    install_logger(if server.is_some() { LevelFilter::INFO } else { LevelFilter::WARN });
+    logging::install_logger(server.map(|server| server.log_format));
     if server.is_some() {
         allocator::retain_freed_memory();
     }

@@ -14,6 +14,7 @@ use tiermem_launcher::SUPERVISED_VARIABLE;
 use tiermem_node::server::{NodeServer, ServerOptions};
 use tiermem_security::{Credentials, DIRECTORY_VARIABLE, check_listen_address};
 
+use crate::logging::{FORMAT_VARIABLE, LogFormat};
 use crate::output::print_line;
 use crate::signal::listen_for_signals;
 
@@ -38,6 +39,9 @@ pub struct ServerArguments {
     /// Worker threads [default: one for each CPU, at most 8]
     #[arg(long, value_name = "COUNT")]
     worker_threads: Option<NonZero<usize>>,
+    /// Format of the log on standard error
+    #[arg(long, value_name = "FORMAT", env = FORMAT_VARIABLE, default_value = "text")]
+    pub log_format: LogFormat,
 }
 
 impl ServerArguments {
@@ -67,7 +71,7 @@ pub struct NodeArguments {
     /// Name of the node, unique in the cluster
     #[arg(long)]
     name: String,
-    /// Address of the gRPC API; the next port accepts connections from other nodes
+    /// Address of the gRPC API; the next port is for other nodes, and the one after it for HTTP
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
     #[arg(value_parser = resolve_address)]
     listen: SocketAddr,
@@ -94,9 +98,10 @@ impl NodeArguments {
     pub async fn run(self) -> Result<()> {
         let (mut config, credentials) = self.server.prepare_process(self.listen)?;
         let archive_addresses = self.select_archive(&mut config.archive)?;
+        let (name, zone) = (self.name, self.zone.unwrap_or_default());
         let node = NodeServer::bind(ServerOptions {
-            name: self.name,
-            zone: self.zone.unwrap_or_default(),
+            name: name.clone(),
+            zone: zone.clone(),
             data_directory: self.server.data_dir,
             listen_address: self.listen,
             advertise_host: self.server.advertise_host,
@@ -107,6 +112,7 @@ impl NodeArguments {
             credentials,
         })
         .await?;
+        tracing::info!(name, zone, address = %self.listen, "the node has started");
         Ok(node.serve(announce_readiness(self.listen)?).await?)
     }
 

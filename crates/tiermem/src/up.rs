@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use tiermem_config::Config;
 use tiermem_launcher::{ClusterOptions, LaunchError, LocalCluster};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::logging::{FORMAT_VARIABLE, LogFormat};
 use crate::output::print_diagnostic;
 use crate::signal::listen_for_signals;
 
@@ -37,6 +38,9 @@ pub struct UpArguments {
     /// Worker threads of each node [default: its share of the CPUs, from 2 to 4]
     #[arg(long, value_name = "COUNT")]
     worker_threads: Option<std::num::NonZero<usize>>,
+    /// Format of the logs of the servers
+    #[arg(long, value_name = "FORMAT", env = FORMAT_VARIABLE, default_value = "text")]
+    log_format: LogFormat,
 }
 
 /// Returns the options of a temporary cluster that runs this executable.
@@ -48,6 +52,7 @@ impl UpArguments {
     /// Runs the cluster until SIGINT or SIGTERM.
     pub async fn run(self) -> Result<()> {
         let interrupted = listen_for_signals()?;
+        let log_format = self.log_format.to_possible_value().expect("no variant is skipped");
         let mut cluster = LocalCluster::prepare(ClusterOptions {
             node_count: self.nodes,
             data_directory: Some(self.data_dir),
@@ -56,6 +61,7 @@ impl UpArguments {
             config: self.config.map(Config::load).transpose()?,
             credentials_directory: self.credentials,
             worker_threads: self.worker_threads.map(usize::from),
+            environment: vec![(FORMAT_VARIABLE.into(), log_format.get_name().into())],
             ..create_cluster_options()?
         })?;
         let result = tokio::select! {
@@ -82,10 +88,12 @@ async fn supervise_cluster(cluster: &mut LocalCluster) -> Result<()> {
     cluster.write_manifest()?;
     print_diagnostic(format_args!(
         "{} nodes are healthy; data and logs are in {}\n\
+         Dashboard: {}\n\
          export TIERMEM_ENDPOINTS={}\n\
          Press Ctrl-C to stop.",
         cluster.nodes().len(),
         cluster.data_directory().display(),
+        cluster.get_dashboard_url(cluster.node(0)),
         cluster.endpoints().join(","),
     ));
     while child_exits.recv().await.is_some() {

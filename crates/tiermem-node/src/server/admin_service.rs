@@ -93,8 +93,12 @@ impl Admin for Gateway {
 }
 
 fn describe_process(service: &NodeService) -> NodeStatus {
+    add_cpu_time(service.get_node_status())
+}
+
+pub(super) fn add_cpu_time(status: NodeStatus) -> NodeStatus {
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    NodeStatus { cpu_time_us: cpu_time.as_micros() as u64, ..service.get_node_status() }
+    NodeStatus { cpu_time_us: cpu_time.as_micros() as u64, ..status }
 }
 
 async fn collect_cluster_status(

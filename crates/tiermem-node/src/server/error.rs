@@ -20,7 +20,7 @@ pub enum ServerError {
     Listen {
         /// The address that could not be bound.
         address: SocketAddr,
-        /// `client` or `peer`.
+        /// `client`, `peer` or `HTTP`.
         port_name: &'static str,
         /// The error of the operating system.
         cause: io::Error,

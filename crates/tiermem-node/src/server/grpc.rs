@@ -25,6 +25,7 @@ use tower::util::MapResponseLayer;
 use super::ServerError;
 use super::access::{AccessControl, Metering, Principal};
 use super::authentication::Authentication;
+use super::monitoring::RequestMetrics;
 use super::security::Security;
 use crate::NodeService;
 
@@ -43,6 +44,7 @@ pub(super) struct Gateway {
     /// Has the admin role, so it must only be used through [`Gateway::get_forwarder`].
     forwarder: Client,
     pub access: Arc<AccessControl>,
+    pub request_metrics: Arc<RequestMetrics>,
     /// For calls to the gRPC API of other nodes.
     pub client_credentials: ClientCredentials,
 }
@@ -67,7 +69,8 @@ impl Gateway {
         let forwarder = Client::new(&local_endpoint.to_string(), options)
             .map_err(|error| ServerError::InvalidOptions(error.message))?;
         let access = Arc::new(AccessControl::new(security.credentials.as_ref()));
-        Ok(Self { service: RwLock::new(service), forwarder, access, client_credentials })
+        let (service, request_metrics) = (RwLock::new(service), Arc::default());
+        Ok(Self { service, forwarder, access, request_metrics, client_credentials })
     }
 
     /// The client that takes the requests of `tenant` to the leader of their shard.

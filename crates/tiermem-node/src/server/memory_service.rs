@@ -13,6 +13,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::access::{Metering, Principal};
 use super::grpc::{Effect, Gateway, convert_receive_error, run_until_stopped};
+use super::monitoring::{Measured, Operation};
 use crate::{CommitUpload, DataStream, NodeService};
 
 /// A move takes as long as its group is large, so the deadline of the caller is the real limit.
@@ -38,7 +39,7 @@ fn attach_request_id(error: Error, request_id: Option<api::RequestId>) -> Error 
 
 impl Gateway {
     /// Authorizes `request`, runs `run_locally`, and then `forward` if this node does not lead and `request` allows it.
-    async fn dispatch<Message, T, Forwarded: Future<Output = Result<T>>>(
+    async fn dispatch<Message, T: Measured, Forwarded: Future<Output = Result<T>>>(
         &self,
         request: Request<Message>,
         effect: Effect,
@@ -46,11 +47,13 @@ impl Gateway {
         run_locally: impl AsyncFnOnce(&NodeService, &str, &Message) -> Result<T>,
         forward: impl FnOnce(Client, Message) -> Forwarded,
     ) -> Result<T> {
-        let (service, principal) = self.authorize(&request, metering)?;
+        let mut timer = self.request_metrics.start_timer(T::OPERATION);
+        let (service, principal) = timer.check(self.authorize(&request, metering))?;
         let (may_forward, message) = (allows_forwarding(&request), request.into_inner());
         let tenant = principal.get_tenant();
         let result =
             run_until_stopped(&service, effect, run_locally(&service, tenant, &message)).await;
+        let result = timer.record(result);
         if may_forward && is_not_leader(&result) {
             let forwarder = self.get_forwarder(tenant)?;
             // Boxed, so that the common path does not carry the state of a whole client call.
@@ -98,15 +101,16 @@ impl Memory for Gateway {
                 Error::invalid_argument("the commit stream must begin with `header`").into()
             );
         };
-        self.access.admit(&service, &principal, Metering::for_commit(&header))?;
+        let mut timer = self.request_metrics.start_timer(Operation::CommitStream);
+        timer.check(self.access.admit(&service, &principal, Metering::for_commit(&header)))?;
         let parts = self.check_each_part(service.clone(), principal.clone(), parts);
         let (tenant, request_id) = (principal.get_tenant(), header.request_id);
         let commit = async {
-            let upload = service.begin_commit(tenant, &header);
+            let upload = timer.check(service.begin_commit(tenant, &header));
             if may_forward && is_not_leader(&upload) {
                 return self.get_forwarder(tenant)?.commit_stream(header, parts).await;
             }
-            let result = receive_upload(upload?, parts).await;
+            let result = timer.record(receive_upload(upload?, parts).await);
             if may_forward && is_not_leader(&result) {
                 return Err(Error::unavailable("the leader changed during the commit stream"));
             }

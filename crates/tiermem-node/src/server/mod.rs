@@ -13,6 +13,7 @@ mod directory;
 mod error;
 mod grpc;
 mod memory_service;
+mod monitoring;
 mod network;
 mod options;
 mod pipeline_service;
@@ -32,11 +33,13 @@ pub use tiermem_storage::is_recovering_metadata;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::boot::{Boot, Host};
 use self::directory::DataDirectory;
 pub use self::error::ServerError;
 use self::grpc::Gateway;
+use self::monitoring::Monitor;
 pub use self::options::ServerOptions;
 use self::security::Security;
 
@@ -51,11 +54,13 @@ pub struct NodeServer {
     boot: Boot,
     gateway: Arc<Gateway>,
     client_listener: TcpListener,
+    http_listener: TcpListener,
+    monitor: Arc<Monitor>,
     host: Host,
 }
 
 impl NodeServer {
-    /// Locks the data directory, binds both ports, and recovers the stored state.
+    /// Locks the data directory, binds the ports, and recovers the stored state.
     pub async fn bind(options: ServerOptions) -> Result<Self, ServerError> {
         let node_options = options.resolve()?;
         let security = Security::new(&options)?;
@@ -64,6 +69,7 @@ impl NodeServer {
         let client_listener = bind_listener(options.listen_address, "client").await?;
         let peer_listener =
             Arc::new(bind_listener(options.get_peer_listen_address(), "peer").await?);
+        let http_listener = bind_listener(options.get_http_listen_address(), "HTTP").await?;
         let host = Host { options: node_options, directory, peer_listener, archive, security };
         let boot = host.start_boot().await?;
         let gateway = Arc::new(Gateway::new(
@@ -71,12 +77,14 @@ impl NodeServer {
             options.get_local_endpoint(),
             &host.security,
         )?);
-        Ok(Self { boot, gateway, client_listener, host })
+        let monitor = Monitor::new(gateway.clone(), &host.security)?;
+        Ok(Self { boot, gateway, client_listener, http_listener, monitor, host })
     }
 
     /// Serves clients until `shutdown` completes or the node fails.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
-        let Self { mut boot, gateway, client_listener, host } = self;
+        let Self { mut boot, gateway, client_listener, http_listener, monitor, host } = self;
+        let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run(http_listener)));
         let stop_grpc = CancellationToken::new();
         let _stop_grpc_on_drop = stop_grpc.clone().drop_guard();
         let mut grpc = tokio::spawn(grpc::serve(
@@ -116,6 +124,8 @@ impl NodeServer {
             }
         };
         stop_grpc.cancel();
+        monitor.abort();
+        let _ = monitor.await;
         if tokio::time::timeout(DRAIN_TIMEOUT, &mut grpc).await.is_err() {
             grpc.abort();
             let _ = grpc.await;

@@ -15,6 +15,8 @@ use super::ServerError;
 use crate::NodeOptions;
 
 const MAX_NODE_NAME_BYTES: usize = 255;
+const PEER_PORT_OFFSET: u16 = 1;
+const HTTP_PORT_OFFSET: u16 = 2;
 
 /// The options of [`NodeServer::bind`](super::NodeServer::bind).
 #[derive(Clone, Debug)]
@@ -25,7 +27,8 @@ pub struct ServerOptions {
     pub zone: String,
     /// Holds all state of the node. It is created if it is absent.
     pub data_directory: PathBuf,
-    /// The address of the gRPC API. The next port accepts connections from other nodes.
+    /// The address of the gRPC API. The next port accepts connections from other nodes, and the
+    /// one after it serves the dashboard, the metrics and the health checks.
     pub listen_address: SocketAddr,
     /// The host at which others reach this node. The default is that of `listen_address`.
     pub advertise_host: Option<String>,
@@ -70,6 +73,7 @@ impl ServerOptions {
             None => listen_address.to_string(),
         };
         let mut peer_address = derive_peer_address(&endpoint)?;
+        derive_http_address(&endpoint)?;
         if let Some(address) = &self.advertise_peer_address {
             let (host, port) = split_address(address)?;
             peer_address = format!("{host}:{port}");
@@ -115,7 +119,12 @@ impl ServerOptions {
 
     /// The address of the peer port. The options must be valid.
     pub(super) fn get_peer_listen_address(&self) -> SocketAddr {
-        SocketAddr::new(self.listen_address.ip(), self.listen_address.port() + 1)
+        SocketAddr::new(self.listen_address.ip(), self.listen_address.port() + PEER_PORT_OFFSET)
+    }
+
+    /// The address of the HTTP port, on the host that `Security::new` has checked.
+    pub(super) fn get_http_listen_address(&self) -> SocketAddr {
+        SocketAddr::new(self.listen_address.ip(), self.listen_address.port() + HTTP_PORT_OFFSET)
     }
 
     /// The address at which this process reaches its own gRPC API.
@@ -131,9 +140,19 @@ impl ServerOptions {
 
 /// Computes the peer address of the node whose gRPC API is at `endpoint`.
 pub(super) fn derive_peer_address(endpoint: &str) -> Result<String, String> {
-    match split_address(endpoint)? {
-        (_, u16::MAX) => Err(format!("address {endpoint:?} leaves no next port for other nodes")),
-        (host, port) => Ok(format!("{host}:{}", port + 1)),
+    offset_address(endpoint, PEER_PORT_OFFSET, "other nodes")
+}
+
+/// Computes the HTTP address of the node whose gRPC API is at `endpoint`.
+pub(super) fn derive_http_address(endpoint: &str) -> Result<String, String> {
+    offset_address(endpoint, HTTP_PORT_OFFSET, "HTTP")
+}
+
+fn offset_address(endpoint: &str, offset: u16, purpose: &str) -> Result<String, String> {
+    let (host, port) = split_address(endpoint)?;
+    match port.checked_add(offset) {
+        Some(port) => Ok(format!("{host}:{port}")),
+        None => Err(format!("address {endpoint:?} leaves no next port for {purpose}")),
     }
 }
 

@@ -14,6 +14,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::access::{AccessControl, Metering, Principal};
 use super::grpc::Gateway;
+use super::monitoring::{Operation, RequestMetrics};
 use crate::{NodeService, data};
 
 /// A stream with this many unanswered calls is not read further.
@@ -29,7 +30,8 @@ impl Pipeline for Gateway {
     ) -> Result<Response<Self::RunStream>, Status> {
         let (service, principal) = self.authorize(&request, Metering::Exempt)?;
         let tasks = service.environment.tasks.clone();
-        let caller = Arc::new(Caller { service, principal, access: self.access.clone() });
+        let (access, metrics) = (self.access.clone(), self.request_metrics.clone());
+        let caller = Arc::new(Caller { service, principal, access, metrics });
         let responses = (request.into_inner())
             .map_ok(move |request| caller.clone().answer_request(request))
             .try_buffer_unordered(MAX_CONCURRENT_CALLS);
@@ -43,6 +45,7 @@ struct Caller {
     service: Arc<NodeService>,
     principal: Principal,
     access: Arc<AccessControl>,
+    metrics: Arc<RequestMetrics>,
 }
 
 impl Caller {
@@ -57,17 +60,21 @@ impl Caller {
 
     /// The calls are boxed, because the queue of the stream would move their large states.
     async fn run_call(&self, call: Option<Call>) -> Result<CallResult> {
-        let Self { service, principal, access } = self;
+        let Self { service, principal, access, metrics } = self;
         let tenant = principal.get_tenant();
         match call.ok_or_else(|| Error::invalid_argument("the request has no call"))? {
             Call::Commit(request) => {
-                access.admit(service, principal, Metering::for_commit(&request))?;
-                Box::pin(service.commit(tenant, &request)).await.map(CallResult::Commit)
+                let mut timer = metrics.start_timer(Operation::Commit);
+                timer.check(access.admit(service, principal, Metering::for_commit(&request)))?;
+                timer
+                    .record(Box::pin(service.commit(tenant, &request)).await)
+                    .map(CallResult::Commit)
             }
             Call::Read(request) => {
-                access.admit(service, principal, Metering::Counted)?;
-                let read = data::read_small(service.get_node()?, tenant, &request);
-                Box::pin(read).await.map(CallResult::Read)
+                let mut timer = metrics.start_timer(Operation::Read);
+                timer.check(access.admit(service, principal, Metering::Counted))?;
+                let read = data::read_small(timer.check(service.get_node())?, tenant, &request);
+                timer.record(Box::pin(read).await).map(CallResult::Read)
             }
         }
     }

@@ -24,7 +24,7 @@ struct TestNode {
 }
 
 impl TestNode {
-    /// Starts a node on a free pair of ports.
+    /// Starts a node on free ports.
     async fn create(root: &Path, name: String, archive_address: SocketAddr) -> Self {
         let mut options = ServerOptions {
             data_directory: root.join(&name),

@@ -35,8 +35,8 @@ async fn invalid_options_fail_before_anything_is_created() {
 #[tokio::test]
 async fn busy_port_is_named() {
     let _permit = acquire_cluster_permit().await;
-    // The ports of the archive, of the API of node-2, and of the peers of node-3.
-    for offset in [3, 4, 9] {
+    // The ports of the archive, of the API of node-2, and of the peers and HTTP of node-3.
+    for offset in [3, 4, 9, 10] {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(5));
         let address = ports.format_address(offset);
         let _listener = TcpListener::bind(&address).unwrap();

@@ -5,7 +5,7 @@ pub mod files;
 pub mod workload;
 
 use std::fmt::Debug;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::ops::{Deref, DerefMut};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -137,18 +137,19 @@ pub fn assert_contains(text: &str, expected_parts: &[&str]) {
 /// Consecutive free ports, which no launcher selects at random while this value lives.
 pub struct PortRange {
     pub base_port: u16,
-    _reservations: Vec<TcpListener>,
+    _reservations: Vec<UdpSocket>,
 }
 
 impl PortRange {
-    /// Finds the ports for `node_count` nodes. A node never uses the third port of its four.
+    /// Finds the ports for `node_count` nodes. UDP sockets reserve them, as in the launcher.
     pub fn reserve(node_count: u16) -> Self {
         loop {
             let base_port = rand::random_range(2500..7400) * 4;
             let ports = base_port..base_port + 4 * node_count;
-            let listeners = ports.map(|port| TcpListener::bind(("127.0.0.1", port)));
-            if let Ok(listeners) = listeners.collect::<Result<Vec<_>, _>>() {
-                let reservations = listeners.into_iter().skip(2).step_by(4).collect();
+            let sockets = ports.clone().step_by(4).map(|port| UdpSocket::bind(("127.0.0.1", port)));
+            if let Ok(reservations) = sockets.collect()
+                && ports.into_iter().all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+            {
                 return Self { base_port, _reservations: reservations };
             }
         }

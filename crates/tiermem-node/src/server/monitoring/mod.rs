@@ -1,0 +1,87 @@
+//! The HTTP port of a node: Prometheus metrics, health checks and the dashboard. Invariants:
+//! - No request changes the cluster, touches a group or wakes an idle replica.
+//! - No metric has a label whose values depend on shards, nodes, tenants or the names of users.
+//! - A node samples only itself. Nodes exchange samples only while a dashboard is open, and the
+//!   size of an exchange does not depend on the number of shards.
+
+mod explain;
+mod exposition;
+mod history;
+mod listener;
+mod overview;
+mod readiness;
+mod requests;
+mod routes;
+mod sample;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use tiermem_proto::{Error, Result};
+use tiermem_security::{Acceptor, SecurityError};
+use tokio::net::TcpListener;
+
+use self::history::{History, SAMPLE_INTERVAL_SECONDS};
+use self::overview::Collector;
+use self::readiness::Readiness;
+pub(super) use self::requests::{Measured, Operation, RequestMetrics};
+use self::sample::Sample;
+use super::grpc::Gateway;
+use super::security::Security;
+
+/// The monitoring state of a process. It outlives the boots of the node.
+pub(super) struct Monitor {
+    gateway: Arc<Gateway>,
+    acceptor: Acceptor,
+    has_credentials: bool,
+    readiness: Readiness,
+    history: Mutex<History>,
+    /// Locked for a whole collection, so that concurrent viewers share its result.
+    collector: tokio::sync::Mutex<Collector>,
+}
+
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+impl Monitor {
+    pub fn new(gateway: Arc<Gateway>, security: &Security) -> Result<Arc<Self>, SecurityError> {
+        let acceptor = security.identity.as_ref().map(|identity| identity.create_acceptor());
+        Ok(Arc::new(Self {
+            gateway,
+            acceptor: acceptor.transpose()?.unwrap_or_default(),
+            has_credentials: security.credentials.is_some(),
+            readiness: Readiness::default(),
+            history: Mutex::default(),
+            collector: Collector::new(security).into(),
+        }))
+    }
+
+    /// Samples the node and serves `listener`, until the future is dropped.
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::join!(self.record_history(), listener::serve(self.clone(), listener));
+    }
+
+    /// Samples at multiples of the interval in Unix time, so that the samples of all nodes align.
+    async fn record_history(self: &Arc<Self>) {
+        loop {
+            let now = get_unix_time();
+            let time = (now.as_secs() / SAMPLE_INTERVAL_SECONDS + 1) * SAMPLE_INTERVAL_SECONDS;
+            tokio::time::sleep(Duration::from_secs(time) - now).await;
+            if let Ok(sample) = self.take_sample().await {
+                self.history.lock().record(time, &sample);
+            }
+        }
+    }
+
+    /// Counting the migration backlog reads the index, so it stays off the threads of requests.
+    async fn take_sample(self: &Arc<Self>) -> Result<Sample> {
+        let (monitor, service) = (self.clone(), self.gateway.get_service()?);
+        let sample = tokio::task::spawn_blocking(move || {
+            let is_ready = monitor.readiness.check(&service).is_ok();
+            Sample::take(&service, &monitor.gateway.request_metrics, is_ready)
+        });
+        sample.await.map_err(|error| Error::unavailable(format!("cannot sample the node: {error}")))
+    }
+}
