@@ -3,7 +3,7 @@
 ## Method
 
 I considered writing rows straight into one index, which takes minutes. It would not have exercised Raft, the
-placement loop or the migration engine, and the one serious defect was in their interplay. `tiermem-bench density`
+placement loop or the migration engine, and the worst result came from their interplay. `tiermem-bench density`
 therefore loads a real five-node cluster through the API. Names are random hexadecimal, the worst common case for
 compression. Each group of 100 objects is one commit, which favors compression; an earlier measurement with one
 commit for each object, and short names, gave 75 B.
@@ -26,7 +26,7 @@ entries and 1.2 GiB at 50 million, with peaks of 1.5-1.6 GiB. A restarted node h
   separate compaction from the first evaluation of 100,000 groups. The steady CPU time of the placement loop at this
   size is not measured.
 
-## The wave was quadratic
+## The wave slows recalls
 
 The wave began at 10,000 objects/s for each node and fell to under 3,000. Median recall latency rose from 33 to 66 ms.
 Five minutes after the measurement, two Raft groups had no leader and 730,000 group migrations had been abandoned.
@@ -37,5 +37,18 @@ relocation scanned the tombstones of all groups that had already moved, in the e
 `last_access_time` does the same in production. The cursor now includes the group. I found this by reading the code,
 not from a profile.
 
-The restart was measured during those stalls: the node listened after 0.6 s with an empty page cache, its first replica
+**That fix does not explain the latency.** With 4 million entries and all five nodes on one 8-vCPU VM, one run each:
+
+| | Wave, objects/s a node | Recall p99 in the wave | Recall p99 before it |
+|---|---|---|---|
+| Before | 5,855 | 68-107 ms | 1.8-3.7 ms |
+| After, with other changes of the same half hour | 5,843 | 85-131 ms | 2.5-9.7 ms |
+
+At that size a shard has 1,200 groups in the wave, not 15,000, so the scan was short anyway. Whether it caused the decay
+and the lost leaders at 50 million is untested. The wave runs at seven times the required rate and is CPU work, which
+the scheduler, counting bytes, may undercharge. That is a guess. The same two runs gave p99 ratios of 0.44 and 2.48
+against 200,000 entries, so 2 s windows on a shared host say nothing about the ratio. Without load, a killed node was
+serving again after 0.5-0.6 s, and an idle one used 4% of a core at both sizes.
+
+The restart at 50 million was measured during those stalls: the node listened after 0.6 s with an empty page cache, its first replica
 was active after 5.3 s, and its last after 10.5 s.
