@@ -46,7 +46,10 @@ not from a profile.
 
 At that size a shard has 1,200 groups in the wave, not 15,000, so the scan was short anyway. Whether it caused the decay
 and the lost leaders at 50 million is untested. The wave runs at seven times the required rate and is CPU work, which
-the scheduler, counting bytes, may undercharge. That is a guess. The same two runs gave p99 ratios of 0.44 and 2.48
+the scheduler, counting bytes, may undercharge. That is a guess. A profile of a smaller wave supports it: the eight CPUs
+were 80-85% busy, with compaction and row lookups in front and no symbol above 5%.
+
+The same two runs gave p99 ratios of 0.44 and 2.48
 against 200,000 entries, so 2 s windows on a shared host say nothing about the ratio. Without load, a killed node was
 serving again after 0.5-0.6 s, and an idle one used 4% of a core at both sizes.
 
