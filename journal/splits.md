@@ -65,3 +65,42 @@ most shared packs in time, at the cost of one rewrite.
   for a younger pack. Reading the code found this; the check now confirms the leadership.
 - **Trimming at full speed.** See below.
 
+## Latency during a split
+
+`cargo test -p tiermem --test cluster measure_latency -- --ignored --nocapture` fills one namespace with
+groups of 10 objects (22 rows a group), and splits it in the middle while one client on each side reads
+and commits. All figures are single runs of the dev profile, with five nodes on one machine. Each cell
+is p50 / p99 / max of a turn in milliseconds, for the upper half.
+
+| Groups | Before | The second of the split | The next 20 s | Trimmed after |
+|---|---|---|---|---|
+| **1,024 rows an entry; a shared 32-core machine with a load near 50** | | | | |
+| 1,000 | 12 / 27 / 34 | 13 / 120 / 271 | 9 / 27 / 40 | 0.9 s |
+| 10,000 | 11 / 25 / 40 | 24 / 64 / 76 | 14 / 93 / 204 | 4.6 s |
+| 100,000 | 8 / 29 / 52 | 12 / 65 / 73 | 77 / 176 / 218 | 88 s |
+| **128 rows an entry; a virtual machine with 8 cores** | | | | |
+| 1,000 | 7 / 12 / 16 | 9 / 29 / 77 | 8 / 16 / 36 | 1.1 s |
+| 10,000 | 7 / 15 / 21 | 10 / 35 / 45 | 7 / 44 / 64 | 9.7 s |
+| 100,000 | 6 / 12 / 15 | 8 / 27 / 46 | 18 / 58 / 82 | over 120 s |
+
+The split itself does not grow with the shard: the slowest turn waits for one index flush and one
+election. An earlier run of the second variant, while the load was still being compacted, had 287 ms.
+
+The trim did grow, faster than the shard. Turns wait behind each entry, so I first made the entries
+smaller. But the time for each entry also rose with the size. Due times are rounded, so thousands of
+groups share one, and the cursor of the due-time index held only a time: each entry stepped over the
+tombstones of all groups trimmed so far. The cursor now includes the group.
+
+## Checks
+
+- The random simulation ran 12,500 seeds with 20,608 splits, and failed once, on the child with a leader
+  and no quorum. After the fix, 4,800 other seeds with 7,652 splits passed.
+- Four chaos runs of 3 minutes had 65 splits among their faults. 14 rounds passed. One did not count as
+  healthy, because a stale message had left an empty replica on a node that the shard had moved off. Such
+  a replica is now dropped after 5 s if it has no vote.
+
+## Limits
+
+- A shard splits again only after its trim, so a shard that is both huge and busy spreads slowly.
+- The default limits are estimates from the target size of a cluster, and were not tuned.
+- Shards never merge.
