@@ -82,11 +82,16 @@ is p50 / p99 / max of a turn in milliseconds, for the upper half.
 | 1,000 | 7 / 12 / 16 | 9 / 29 / 77 | 8 / 16 / 36 | 1.1 s |
 | 10,000 | 7 / 15 / 21 | 10 / 35 / 45 | 7 / 44 / 64 | 9.7 s |
 | 100,000 | 6 / 12 / 15 | 8 / 27 / 46 | 18 / 58 / 82 | over 120 s |
+| **The same, with the group in the due-time cursor (the product)** | | | | |
+| 1,000 | 4 / 6 / 12 | 6 / 20 / 75 | 4 / 7 / 19 | 0.8 s |
+| 10,000 | 4 / 8 / 14 | 5 / 20 / 38 | 5 / 16 / 52 | 5.1 s |
+| 100,000 | 4 / 5 / 16 | 11 / 38 / 152 | 7 / 31 / 53 | 62 s |
 
-The split itself does not grow with the shard: the slowest turn waits for one index flush and one
-election. An earlier run of the second variant, while the load was still being compacted, had 287 ms.
+The slowest turn of a split waits for one index flush and one election. It took 38 to 287 ms over all
+runs (287 in an earlier run of the second variant), with no steady trend by size. I attribute the spread
+to the unflushed rows of the preceding load, but did not measure that apart.
 
-The trim did grow, faster than the shard. Turns wait behind each entry, so I first made the entries
+At first the trim grew faster than the shard. Turns wait behind each entry, so I first made the entries
 smaller. But the time for each entry also rose with the size. Due times are rounded, so thousands of
 groups share one, and the cursor of the due-time index held only a time: each entry stepped over the
 tombstones of all groups trimmed so far. The cursor now includes the group.
