@@ -102,7 +102,7 @@ tombstones of all groups trimmed so far. The cursor now includes the group.
   and no quorum. After the fix, 4,800 other seeds with 7,652 splits passed.
 - Four chaos runs of 3 minutes had 65 splits among their faults. 14 rounds passed. One did not count as
   healthy, because a stale message had left an empty replica on a node that the shard had moved off. Such
-  a replica is now dropped after 5 s if it has no vote.
+  a replica is now dropped after 5 s if it has no vote. Two further runs, with 23 splits, passed all 6 rounds.
 
 ## Limits
 
