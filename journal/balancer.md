@@ -57,6 +57,9 @@ The necessary number is ten replicas for each new node.
 - A zone rule without a limit gives the first node of a new zone a replica of every shard. Moves for
   zones now stop at 1.5 times the mean, so a cluster with very uneven zones keeps some shards with
   three replicas in one zone.
+- The first chaos run with joins never became healthy. A message that was in flight during a removal
+  had created the replica again, empty, and the status listed it as inactive for ever. Moves had been
+  too rare to show that. Such a replica is now dropped.
 
 ## Not done
 

@@ -61,8 +61,31 @@ The overloaded run on 50 machines found these faults:
 | Observation | Cause | Change |
 |---|---|---|
 | Two destroyed machines were marked down after 83 s, with a timeout of 20 s | Three nodes were control leader in turn, and each election restarted the timeout | Silence adds up over a node's terms |
-| During the repair, two neighbors of those machines reached 3.8 GB; one was killed, and the final read failed | Not confirmed by a heap profile. Repair copies had no memory limit on their recipient, abandoned calls kept running, and each small payload kept its whole read range alive | A limit of 16 MiB on the recipient, and copies out of sparse ranges |
+| During the repair, two neighbors of those machines reached 3.8 GB; one was killed, and the final read failed | I blamed the repair: its copies had no memory limit on their recipient, and each small payload kept its whole read range alive. The next run showed that this is at most a part; see below | A limit of 16 MiB on the recipient, and copies out of sparse ranges |
 | A join caused three more moves between old nodes | A difference of one replica in ten was at the tolerance of 10% | 15% |
-| The join downloaded 43 MB from the archive | Not established; reads from a slow holder are hedged to the archive | None |
+| The join downloaded 43 MB from the archive | My guess was hedged reads; see below | |
 
 The join and a drain together copied 2.08 GB, where two mean nodes hold 2.4 GB.
+
+## Two-core machines
+
+[The manual](../docs/scaling.md#machines) has the figures. With the changes above, the two destroyed
+machines were marked down after 20 s, and the final read was complete. A second core lowered the median
+recall from about 60 ms to 9 ms, and raised the CPU time of a turn from 3.1 to 5.2 ms.
+
+- The drain downloaded 98 MB, which is exactly the warm share of one node, so it was no hedging. The new
+  member fetches the copies, and it ranks a holder from which it has not heard below the archive. Followers
+  never hear from each other. The simulated test had missed that because it counted the flows that the
+  engine intended, not the bytes that the archive served. The successor of a running node now asks that
+  node first. That change has been checked only in the simulation.
+- Memory grew on every node, not only near the repair: from 0.4 GB to a median of 2.0 GB in 160 s, which
+  is about the rate at which a node receives payloads. That also explains the kill on one-core machines.
+  I did not find the cause. The index's caches account for up to 1.2 GiB.
+- An idle node used 2.7% of a core on these VMs against 1.0% locally, with the same figure for 10 and 50
+  machines. I measured it only 8 to 18 s after `init`, and more polling loops had been added by then.
+
+## What I would do next
+
+Find the memory growth. Then cut the messages of a turn: a read could ask two followers instead of four,
+and appends to the other two could wait for the next tick. After a restart, a node also asks every shard
+of the cluster to release its old segments, which is the one cost left that grows with shards times nodes.

@@ -51,7 +51,9 @@ impl Node {
         let mut progress: Vec<Progress> = (payloads.iter())
             .map(|(_, payload)| {
                 let mut untried = payload.locations.clone();
-                untried.sort_by_key(|location| std::cmp::Reverse(self.rank_location(location)));
+                untried.sort_by_key(|location| {
+                    std::cmp::Reverse(self.rank_location(location, priority))
+                });
                 Progress {
                     untried,
                     holder: None,
@@ -136,13 +138,24 @@ impl Node {
     }
 
     /// Lower is faster.
-    fn rank_location(&self, location: &Location) -> u8 {
+    fn rank_location(&self, location: &Location, priority: Priority) -> u8 {
         match location.holder() {
             Some(holder) if holder == self.id => 0,
             Some(holder) if self.get_peer_health(holder).is_responsive => 1,
+            Some(holder) if priority == Priority::Repair && self.is_successor_of(holder) => 1,
             None => 2,
             Some(_) => 3,
         }
+    }
+
+    /// Whether this node replaces `holder` in a shard, and `holder` is running. Followers do not
+    /// hear from each other, so its copies would otherwise be read from the archive.
+    fn is_successor_of(&self, holder: NodeId) -> bool {
+        use tiermem_control::{NodeState, ReplicaMove};
+        let (map, change) = (self.get_map(), ReplicaMove { source: holder, target: self.id });
+        let state = map.nodes.get(&holder).map(|node| node.state);
+        matches!(state, Some(NodeState::Up | NodeState::Draining))
+            && map.shards.values().any(|shard| shard.moves.contains(&change))
     }
 
     async fn read_source(

@@ -13,7 +13,8 @@ use crate::fixture::{
 const SHARD_COUNT: u32 = 12;
 
 fn run_on_many_shards(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
-    let options = ClusterOptions { shard_count: SHARD_COUNT, ..ClusterOptions::new(0) };
+    let mut options = ClusterOptions { shard_count: SHARD_COUNT, ..ClusterOptions::new(0) };
+    options.config.dram.capacity = bytesize::ByteSize(0);
     run_script_with_options(options, async |scenario| {
         for group in 0..GROUP_COUNT {
             for _ in 0..4 {
@@ -39,10 +40,9 @@ fn count_held_bytes(scenario: &Scenario, machine: usize) -> u64 {
 /// The relocated bytes, and the bytes from and to the archive.
 fn count_moved_bytes(scenario: &Scenario) -> (u64, u64) {
     let count_node = |node: api::NodeStatus| {
-        let migrations = node.migrations.unwrap_or_default();
-        let flows = migrations.flows.iter();
-        let archive_flows = flows.filter(|f| [f.source(), f.target()].contains(&Tier::Archive));
-        (migrations.relocated_bytes, archive_flows.map(|flow| flow.bytes).sum::<u64>())
+        let traffic = node.archive_traffic.unwrap_or_default();
+        let archive_bytes = traffic.downloaded_bytes + traffic.uploaded_bytes;
+        (node.migrations.unwrap_or_default().relocated_bytes, archive_bytes)
     };
     let counts = scenario.cluster.collect_statuses().into_iter().map(count_node);
     counts.fold((0, 0), |total, count| (total.0 + count.0, total.1 + count.1))
