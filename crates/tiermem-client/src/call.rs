@@ -36,7 +36,7 @@ pub(crate) struct Progress {
     pub last_time: Option<Instant>,
     /// The upload waits for its source, which is not the cluster's delay.
     pub is_waiting_for_source: bool,
-    /// The upload has not sent its `End` part, so it cannot have an effect.
+    /// The request is queued, or the upload has not sent its `End` part, so it has no effect.
     pub is_incomplete: bool,
 }
 
@@ -45,6 +45,8 @@ pub(crate) struct Progress {
 pub(crate) struct Attempt {
     pub route: Route,
     pub request_id: Option<RequestId>,
+    /// An attempt that is still queued at this time is not sent: its reply would come too late.
+    pub send_deadline: Instant,
     pub progress: Arc<Mutex<Progress>>,
     /// The tenant that the client has selected instead of that of its token.
     pub tenant: Option<HeaderValue>,
@@ -166,6 +168,7 @@ impl Client {
             let attempt = Attempt {
                 route,
                 request_id: state.request_id,
+                send_deadline: deadline - self.options.timeout / 10,
                 progress: Arc::default(),
                 tenant: self.selected_tenant.clone(),
             };
@@ -182,6 +185,11 @@ impl Client {
                     }
                     ErrorKind::TierFull | ErrorKind::QuotaExceeded | ErrorKind::RateLimited => {
                         backoff = REJECTED_WRITE_BACKOFF
+                    }
+                    _ if error.detail.retry_after_ms > 0 => {
+                        let delay = Duration::from_millis(error.detail.retry_after_ms.into());
+                        let max_factor = f64::from(2 << attempt_index.min(3));
+                        backoff = delay.mul_f64(rand::random_range(1.0..=max_factor));
                     }
                     _ => {}
                 }

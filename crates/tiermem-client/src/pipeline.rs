@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::{Stream, stream};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
@@ -21,14 +21,24 @@ use crate::call::Attempt;
 use crate::peer::describe_status;
 use crate::retry::Failure;
 
+/// Half of what a node admits, and enough to saturate it.
+const MAX_CALLS_IN_FLIGHT: usize = 256;
+
 type Reply = oneshot::Sender<Result<CallResult, Status>>;
 /// The calls that have been sent, by ID.
 type PendingCalls = Arc<Mutex<HashMap<u64, Reply>>>;
 
 /// The stream of one connection. It opens with the first call, and again after a failure.
-#[derive(Default)]
 pub(crate) struct Pipeline {
     stream: Mutex<Option<OpenStream>>,
+    /// Further calls wait in the client, where they cost the node nothing.
+    window: Semaphore,
+}
+
+impl Default for Pipeline {
+    fn default() -> Self {
+        Self { stream: Mutex::default(), window: Semaphore::new(MAX_CALLS_IN_FLIGHT) }
+    }
 }
 
 struct OpenStream {
@@ -52,7 +62,7 @@ impl Attempt {
         }
     }
 
-    /// Returns `None` if the data is too large for the pipeline.
+    /// Returns `None` if the read is too large or too slow for the pipeline.
     pub async fn send_pipelined_read(
         &self,
         request: ReadRequest,
@@ -64,6 +74,7 @@ impl Attempt {
     }
 
     async fn send_pipelined(&self, call: Call) -> Result<CallResult, Failure> {
+        let _permit = self.wait_for_window().await?;
         let (reply, response) = oneshot::channel();
         {
             let mut slot = self.route.connection.pipeline.stream.lock();
@@ -76,6 +87,23 @@ impl Attempt {
             Ok(Err(status)) => Err(self.classify_status(status)),
             Err(_) => Err(Failure::NoReply("the stream was closed".into())),
         }
+    }
+
+    /// Until then, the attempt counts as not sent.
+    async fn wait_for_window(&self) -> Result<SemaphorePermit<'_>, Failure> {
+        let window = &self.route.connection.pipeline.window;
+        if let Ok(permit) = window.try_acquire() {
+            return Ok(permit);
+        }
+        self.progress.lock().is_incomplete = true;
+        let Ok(permit) = tokio::time::timeout_at(self.send_deadline, window.acquire()).await else {
+            return Err(Failure::NotSent(format!(
+                "{} is overloaded: {MAX_CALLS_IN_FLIGHT} calls of this client wait for it",
+                self.route.connection.peer.address
+            )));
+        };
+        self.progress.lock().is_incomplete = false;
+        Ok(permit.expect("the semaphore is never closed"))
     }
 
     fn open_stream(&self) -> OpenStream {

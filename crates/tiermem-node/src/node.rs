@@ -19,7 +19,7 @@ use tiermem_storage::{StorageError, Tasks};
 use tokio::time::Instant;
 
 use crate::cluster::{ClusterRecord, ClusterView, FailureDetector};
-use crate::data::{CopyBatches, PackPins};
+use crate::data::{CopyBatches, LoadLimiter, PackPins};
 use crate::peer::{MemberRequest, PeerRequest, Request, Response};
 use crate::raft_host::{Inbox, Shard, SnapshotSessions};
 use crate::{Environment, NodeOptions, cluster, holder, migration, raft_host};
@@ -52,6 +52,7 @@ pub(crate) struct Node {
     pub packs: PackStore,
     pub pack_pins: PackPins,
     pub copy_batches: CopyBatches,
+    pub load_limiter: LoadLimiter,
     pub holder: holder::State,
     pub migration_counters: migration::Counters,
     pub migration_memory: migration::MemoryBudget,
@@ -101,6 +102,7 @@ impl Node {
             tasks,
             pack_pins: PackPins::default(),
             copy_batches: CopyBatches::default(),
+            load_limiter: LoadLimiter::default(),
             holder: holder::State::default(),
             migration_counters: migration::Counters::default(),
             migration_memory: migration::MemoryBudget::default(),

@@ -4,6 +4,7 @@ mod commit;
 mod copy_batch;
 mod fetch;
 mod group;
+mod load;
 mod overrides;
 mod pins;
 mod read;
@@ -16,6 +17,7 @@ pub(crate) use group::{
     create_absent_group_error, describe_group, explain, list_groups, list_namespaces, move_group,
     prefetch, stat,
 };
+pub(crate) use load::LoadLimiter;
 pub(crate) use overrides::{get_overrides, set_overrides};
 pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;

@@ -57,7 +57,7 @@ pub(crate) async fn read_inline(
     Ok(read(node, tenant, request, LargeData::Inline).await?.0)
 }
 
-/// Returns a `streamed` response without data if the data is too large for a shared stream.
+/// Returns a `streamed` response without data if the read is too large or slow for a shared stream.
 pub(crate) async fn read_small(
     node: &Arc<Node>,
     tenant: &str,
@@ -84,6 +84,7 @@ async fn read(
     let start_time = Instant::now();
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
     let shard = node.find_led_shard(&group)?;
+    let mut permit = Some(node.load_limiter.admit(tenant)?);
     let touch_time = (!request.no_touch).then(|| node.get_aging_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time };
     for _ in 0..MAX_RESTARTS {
@@ -103,7 +104,8 @@ async fn read(
             }
         };
         let data_bytes = measure_slices(&slices);
-        if large_data == LargeData::Omitted && data_bytes > SMALL_READ_BYTES {
+        let needs_archive = slices.iter().any(|slice| migration::is_only_in_archive(&slice.payload));
+        if large_data == LargeData::Omitted && (data_bytes > SMALL_READ_BYTES || needs_archive) {
             return Ok((api::ReadResponse { streamed: true, ..Default::default() }, None));
         }
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
@@ -114,8 +116,10 @@ async fn read(
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;
         // The latency of other reads depends on their size or on the archive, not on interference.
-        let is_latency_signal = data_bytes <= CHUNK_BYTES
-            && !slices.iter().any(|slice| migration::is_only_in_archive(&slice.payload));
+        let is_latency_signal = data_bytes <= CHUNK_BYTES && !needs_archive;
+        // Reads that wait for a slow archive must not take the slots of commits and local reads.
+        permit.take_if(|_| needs_archive);
+        permit.iter_mut().for_each(|permit| permit.charge_bytes(data_bytes));
         if let Some(parts) = reader.fetch(slices).await? {
             if is_latency_signal {
                 node.segments

@@ -13,6 +13,7 @@ use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tokio::sync::oneshot;
 
 use super::commit::{self, PreparedCommit};
+use super::load::LoadPermit;
 use super::pins::Pin;
 use crate::migration;
 use crate::node::Node;
@@ -66,6 +67,7 @@ pub struct CommitUpload {
     cached_bytes: usize,
     pin: Option<Arc<Pin>>,
     quota: Option<CommitQuota>,
+    permit: LoadPermit,
 }
 
 impl CommitUpload {
@@ -78,6 +80,7 @@ impl CommitUpload {
         let group = GroupKey::new(tenant, &request.namespace, &request.group);
         let mut upload = Self {
             shard: node.find_led_shard(&group)?,
+            permit: node.load_limiter.admit(tenant)?,
             quota: CommitQuota::find(&node, tenant),
             node,
             group,
@@ -113,6 +116,8 @@ impl CommitUpload {
     fn receive(&mut self, value_index: usize, data: Bytes) {
         self.values[value_index].size += data.len() as u64;
         self.received_bytes += data.len();
+        let buffered_bytes = self.received_bytes + self.in_flight.len() * BATCH_BYTES;
+        self.permit.charge_bytes((buffered_bytes + self.batch.size) as u64);
         if !data.is_empty() {
             self.received.push_back((value_index, data));
         }
@@ -166,7 +171,7 @@ impl CommitUpload {
         }
         let counting =
             self.quota.take().map(|quota| (quota, self.group.clone(), self.sum_data_bytes()));
-        let Self { node, shard, group, header, values, cached, pin: _pin, .. } = self;
+        let Self { node, shard, group, header, values, cached, pin: _pin, permit: _permit, .. } = self;
         reach_failpoint(node.id, "Commit.after_copies").await;
         let commit = PreparedCommit { group, request, header, values, cached };
         match counting {

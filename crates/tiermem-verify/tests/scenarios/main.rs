@@ -16,6 +16,7 @@ mod erasure;
 mod fixture;
 mod known_faults;
 mod membership;
+mod overload;
 mod overrides;
 mod placement;
 mod planted_bugs;

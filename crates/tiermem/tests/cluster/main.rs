@@ -11,6 +11,7 @@ mod failures;
 mod grpc;
 mod membership;
 mod migration;
+mod overload;
 mod placement;
 mod scrub;
 mod servers;
