@@ -1,28 +1,55 @@
-//! Spaces the fsyncs of a group commit while several writers share it.
+//! Spaces the fsyncs of a group commit in proportion to the rate of its writes.
+//!
+//! An fsync costs the same CPU time for one write as for many. See `journal/turn-throughput.md`.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// An fsync costs the same CPU time for one write as for many. See `journal/turn-throughput.md`.
-const SHARED_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// The period over which the rate is measured.
+const WINDOW: Duration = Duration::from_millis(50);
+/// The interval between two batches for each write in a window: 1 ms at 2,000 writes a second.
+const INTERVAL_PER_WRITE: Duration = Duration::from_micros(10);
+/// The resolution of the timer. A shorter interval is not waited for.
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_INTERVAL: Duration = Duration::from_millis(3);
 
-/// Decides when the next batch starts. A lone writer never waits.
-#[derive(Debug, Default)]
+/// Decides when the next batch starts. Below 2,000 writes a second, no batch waits.
+#[derive(Debug)]
 pub struct BatchPacer {
-    next_start: Option<Instant>,
+    window_start: Instant,
+    window_write_count: usize,
+    interval: Duration,
+    next_start: Instant,
+}
+
+impl Default for BatchPacer {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self { window_start: now, window_write_count: 0, interval: Duration::ZERO, next_start: now }
+    }
 }
 
 impl BatchPacer {
     /// Records that a batch with `write_count` writes starts now.
     pub fn record_batch(&mut self, write_count: usize) {
-        self.next_start = (write_count > 1).then(|| Instant::now() + SHARED_BATCH_INTERVAL);
+        let now = Instant::now();
+        let elapsed = now - self.window_start;
+        if elapsed >= WINDOW {
+            let writes_per_window =
+                self.window_write_count as f64 * WINDOW.div_duration_f64(elapsed);
+            let interval = INTERVAL_PER_WRITE.mul_f64(writes_per_window).min(MAX_INTERVAL);
+            self.interval = if interval < MIN_INTERVAL { Duration::ZERO } else { interval };
+            (self.window_start, self.window_write_count) = (now, 0);
+        }
+        self.window_write_count += write_count;
+        self.next_start = now + self.interval;
     }
 
     /// Waits until the next batch may start.
     pub async fn wait_for_next_batch(&self) {
-        if let Some(start) = self.next_start.filter(|start| *start > Instant::now()) {
-            tokio::time::sleep_until(start).await;
+        if self.next_start > Instant::now() {
+            tokio::time::sleep_until(self.next_start).await;
         }
     }
 }
@@ -32,13 +59,16 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_shared_batches_are_spaced() {
+    async fn interval_follows_the_rate() {
         let mut pacer = BatchPacer::default();
-        for (write_count, expected) in [(1, Duration::ZERO), (2, SHARED_BATCH_INTERVAL)] {
-            let start = Instant::now();
+        let cases = [(99, 0), (200, 2), (10_000, 3), (1, 0)];
+        for (write_count, expected_ms) in cases {
             pacer.record_batch(write_count);
+            tokio::time::sleep_until(pacer.window_start + WINDOW).await;
+            pacer.record_batch(0);
+            let start = Instant::now();
             pacer.wait_for_next_batch().await;
-            assert_eq!(start.elapsed(), expected, "write_count={write_count}");
+            assert_eq!(start.elapsed().as_millis(), expected_ms, "write_count={write_count}");
         }
     }
 }

@@ -34,7 +34,7 @@ pub(crate) use workload::{Turn, Workload, ZIPF_EXPONENT};
 #[derive(Debug, clap::Args)]
 pub struct TurnArguments {
     /// Closed loop: the number of clients that each run one turn at a time
-    #[arg(long, value_name = "COUNT", default_value = "128")]
+    #[arg(long, value_name = "COUNT", default_value = "512")]
     concurrency: NonZeroUsize,
     /// Open loop: the mean number of turns that start each second
     #[arg(long, conflicts_with = "concurrency", value_parser = parse_rate)]

@@ -40,9 +40,11 @@ impl LoadLimiter {
     pub(super) fn admit(&self, tenant: &str) -> Result<LoadPermit> {
         let mut load = self.0.lock();
         let known = load.tenant_slot_counts.get_key_value(tenant);
-        let (tenant, own_count) = known.map_or_else(|| (tenant.into(), 0), |(k, v)| (k.clone(), *v));
+        let (tenant, own_count) =
+            known.map_or_else(|| (tenant.into(), 0), |(k, v)| (k.clone(), *v));
         let share = SLOT_LIMIT.div_ceil(load.tenant_slot_counts.len().max(1));
-        if load.slot_count >= SLOT_LIMIT && own_count >= share || load.slot_count >= HARD_SLOT_LIMIT {
+        if load.slot_count >= SLOT_LIMIT && own_count >= share || load.slot_count >= HARD_SLOT_LIMIT
+        {
             let mut error = Error::unavailable(format!(
                 "the node is overloaded: {} of its {SLOT_LIMIT} request slots are in use, \
                  {own_count} of them by tenant {tenant:?}",

@@ -104,7 +104,8 @@ async fn read(
             }
         };
         let data_bytes = measure_slices(&slices);
-        let needs_archive = slices.iter().any(|slice| migration::is_only_in_archive(&slice.payload));
+        let needs_archive =
+            slices.iter().any(|slice| migration::is_only_in_archive(&slice.payload));
         if large_data == LargeData::Omitted && (data_bytes > SMALL_READ_BYTES || needs_archive) {
             return Ok((api::ReadResponse { streamed: true, ..Default::default() }, None));
         }

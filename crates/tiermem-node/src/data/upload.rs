@@ -171,7 +171,8 @@ impl CommitUpload {
         }
         let counting =
             self.quota.take().map(|quota| (quota, self.group.clone(), self.sum_data_bytes()));
-        let Self { node, shard, group, header, values, cached, pin: _pin, permit: _permit, .. } = self;
+        let Self { node, shard, group, header, values, cached, pin: _pin, permit: _permit, .. } =
+            self;
         reach_failpoint(node.id, "Commit.after_copies").await;
         let commit = PreparedCommit { group, request, header, values, cached };
         match counting {

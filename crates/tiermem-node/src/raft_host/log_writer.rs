@@ -26,6 +26,14 @@ pub(super) struct LogBatch {
 }
 
 impl LogBatch {
+    fn count_entries(&self) -> usize {
+        let count = |(_, write): &(ShardId, LogWrite)| match write {
+            LogWrite::Append(entries) => entries.len(),
+            _ => 0,
+        };
+        self.writes.iter().map(count).sum()
+    }
+
     pub fn add_update(&mut self, shard: ShardId, update: LogUpdate) {
         self.needs_index_flush |= update.needs_index_flush;
         if update.clears_entries {
@@ -68,7 +76,7 @@ pub(super) async fn run_log_writer(
             batch.tokens.extend(next.tokens);
             batch.needs_index_flush |= next.needs_index_flush;
         }
-        pacer.record_batch(batch.tokens.len());
+        pacer.record_batch(batch.count_entries());
         if batch.needs_index_flush {
             retry_while_full(|| node.environment.index.flush()).await?;
         }

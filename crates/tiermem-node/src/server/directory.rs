@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use super::ServerError;
 
-const FORMAT_VERSION: &str = "1";
+const FORMAT_VERSION: &str = "2";
 const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
@@ -195,8 +195,8 @@ mod tests {
     #[test]
     fn open_refuses_directories_of_others() {
         let cases = [
-            (IDENTITY_FILE, "format_version=1\nnode_name=b\n", "belongs to node \"b\""),
-            (IDENTITY_FILE, "format_version=2\n", "has format version 2"),
+            (IDENTITY_FILE, "format_version=2\nnode_name=b\n", "belongs to node \"b\""),
+            (IDENTITY_FILE, "format_version=3\n", "has format version 3"),
             (IDENTITY_FILE, "", "damaged file `identity`"),
             ("log/messages", "text", "has files in `log`"),
         ];

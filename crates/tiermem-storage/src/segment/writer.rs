@@ -167,7 +167,7 @@ impl Writer {
         if requests.is_empty() {
             return;
         }
-        self.pacer.record_batch(requests.len());
+        self.pacer.record_batch(requests.iter().map(|request| request.part.payloads.len()).sum());
         if self.segment.is_none() {
             match self.files.create_segment().await {
                 Ok(id) => self.segment = Some(OpenSegment::new(id)),

@@ -65,6 +65,11 @@ fn create_config(random: &mut SmallRng) -> Config {
     config.dram.capacity = ByteSize::kib([256, 8192][random.random_range(0..2)]);
     config.nvme.capacity = ByteSize::mib(64);
     config.nvme.scrub_interval = Duration::from_secs(3);
+    config.scrub.metadata_interval = Duration::from_secs(10);
+    config.scrub.pack_interval = Duration::from_secs(20);
+    config.scrub.archive_requests_per_day =
+        std::num::NonZero::new(1_000_000).expect("it is positive");
+    config.erasure.deadline = Duration::from_secs(120);
     config.archive.emulator.latency_min = Duration::from_millis(20);
     config.archive.emulator.latency_p99 = Duration::from_millis(80);
     config.cluster.failure_timeout = Duration::from_secs(5);

@@ -55,6 +55,13 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
     options.config.dram.capacity = ByteSize::kib(choose(&[16, 256, 4096]));
     options.config.nvme.capacity = ByteSize::mib(choose(&[4, 16, 16]));
     options.config.cluster.log_retention = ByteSize::kib(choose(&[1, 16, 1024]));
+    options.config.scrub.metadata_interval = Duration::from_secs(10);
+    options.config.scrub.pack_interval = Duration::from_secs(10);
+    options.config.scrub.archive_requests_per_day =
+        std::num::NonZero::new(1_000_000).expect("it is positive");
+    if seed.is_multiple_of(3) {
+        options.config.erasure.deadline = Duration::from_secs(30);
+    }
     let workload = Arc::new(Workload::new(WorkloadOptions {
         prefix: format!("s{}", random.random::<u16>()),
         group_count: random.random_range(2..12),
