@@ -43,14 +43,14 @@ enum TagHasher {
     Md5(Md5),
     /// No node compares the ETag of a pack, and its MD5 would take more CPU time than the rest of a
     /// demotion. S3 also has opaque ETags, for encrypted objects.
-    Opaque(Crc32c),
+    Opaque(Box<Crc32c>),
 }
 
 impl TagHasher {
     fn new(headers: &HeaderMap) -> Self {
         let is_pack = get_header(headers, "content-type") == Some(PACK_CONTENT_TYPE);
         match is_pack && !headers.contains_key("content-md5") {
-            true => Self::Opaque(Checksum::new()),
+            true => Self::Opaque(Box::new(Checksum::new())),
             false => Self::Md5(Checksum::new()),
         }
     }
