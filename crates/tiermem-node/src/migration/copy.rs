@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::engine::{Engine, TICK};
 use super::{is_cacheable, is_only_in_archive};
+use crate::node::Node;
 use crate::data::Pin;
 
 /// The payload bytes of one peer call, which shares its connection with foreground calls.
@@ -51,8 +52,12 @@ pub(super) fn split_by_size<T>(
     runs
 }
 
-fn get_source_tier(payload: &PayloadRecord) -> Tier {
-    if is_only_in_archive(payload) { Tier::Archive } else { Tier::Nvme }
+/// The archive is read if it has a copy, and no holder answers.
+fn get_source_tier(node: &Node, payload: &PayloadRecord) -> Tier {
+    let mut holders = payload.locations.iter().filter_map(|location| location.holder());
+    let is_archived = payload.locations.iter().any(|location| location.pack().is_some());
+    let has_holder = holders.any(|holder| node.get_peer_health(holder).is_responsive);
+    if is_archived && !has_holder { Tier::Archive } else { Tier::Nvme }
 }
 
 impl Engine {
@@ -227,7 +232,7 @@ impl<'a> Copier<'a> {
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
             for location in added {
                 let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
-                node.migration_counters.record_flow(get_source_tier(payload), target, payload.size);
+                node.migration_counters.record_flow(get_source_tier(node, payload), target, payload.size);
             }
             if self.purpose == Purpose::Repair {
                 let bytes = added.len() as u64 * u64::from(payload.size);
