@@ -140,6 +140,23 @@ impl Client {
         .await
     }
 
+    /// Awaits the next part of a stream. Its snapshot is taken, so a change of leader is no reason
+    /// to abandon it.
+    pub(crate) async fn continue_stream<T>(
+        &self,
+        attempt: &Attempt,
+        next_part: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + self.options.timeout;
+        let result = self.supervise(Target::AnyNode, attempt, deadline, next_part).await;
+        result.map_err(|failure| match failure {
+            Failure::NotSent(reason) | Failure::NoReply(reason) => {
+                Error::unavailable(format!("the read stream was interrupted: {reason}"))
+            }
+            Failure::Rejected(error) | Failure::Aborted(error) => error,
+        })
+    }
+
     /// Reads one version of a group in bounded memory. Returns the header and the data parts of
     /// `ReadStream`; there are none unless `header.streamed` is set. A failure after the first data
     /// part is an item of the stream.
@@ -155,16 +172,9 @@ impl Client {
             self.call(Target::Key(key.as_bytes()), state, open_stream).await?;
         let Some(first_data) = first_data else { return Ok((header, stream::empty().boxed())) };
         let remainder = stream::try_unfold((self.clone(), reader), |(client, mut reader)| async {
-            // The snapshot is taken, so a change of leader is no reason to abandon the stream.
-            let (attempt, target) = (reader.attempt.clone(), Target::AnyNode);
-            let deadline = Instant::now() + client.options.timeout;
-            match client.supervise(target, &attempt, deadline, reader.read_data()).await {
-                Ok(data) => Ok(data.map(|data| (data, (client, reader)))),
-                Err(Failure::NotSent(reason) | Failure::NoReply(reason)) => {
-                    Err(Error::unavailable(format!("the read stream was interrupted: {reason}")))
-                }
-                Err(Failure::Rejected(error) | Failure::Aborted(error)) => Err(error),
-            }
+            let attempt = reader.attempt.clone();
+            let data = client.continue_stream(&attempt, reader.read_data()).await?;
+            Ok(data.map(|data| (data, (client, reader))))
         });
         Ok((header, stream::iter([Ok(first_data)]).chain(remainder).boxed()))
     }

@@ -26,6 +26,7 @@ mod client;
 mod commit;
 mod download;
 mod erasure;
+mod export;
 mod group;
 mod listing;
 mod peer;

@@ -30,7 +30,7 @@ mod service;
 mod split;
 mod status;
 
-pub use data::{CommitUpload, DataStream};
+pub use data::{CommitUpload, DataStream, ExportStream};
 pub use environment::{Clock, Environment, Network, NodeOptions};
 pub use raft_host::{ShardSnapshot, load_replica_snapshots};
 pub use service::NodeService;

@@ -98,6 +98,15 @@ impl NodeService {
         data::read_stream(self.get_node()?, tenant, request).await
     }
 
+    /// Serves `Memory.ExportGroup`.
+    pub async fn export_group(
+        &self,
+        tenant: &str,
+        request: &api::ExportGroupRequest,
+    ) -> Result<data::ExportStream> {
+        data::export_group(self.get_node()?, tenant, request).await
+    }
+
     /// Serves `Memory.Stat`.
     pub async fn stat(
         &self,

@@ -14,6 +14,7 @@ mod server;
 mod shard;
 mod signal;
 mod status;
+mod transfer;
 mod up;
 
 use std::num::NonZero;
@@ -82,6 +83,10 @@ enum Command {
     Prefetch(data::PrefetchArguments),
     /// Set or print the latency target, pin and TTL of a namespace, a group or an object
     Override(data::OverrideArguments),
+    /// Write a tenant or a namespace to a directory without touching it; repeat to resume
+    Export(transfer::ExportArguments),
+    /// Restore an export with its ages, keeping existing groups; repeat to resume
+    Import(transfer::ImportArguments),
 }
 
 #[derive(Subcommand)]
@@ -137,6 +142,8 @@ impl Command {
             Self::Explain(arguments) => arguments.run().await,
             Self::Prefetch(arguments) => arguments.run().await,
             Self::Override(arguments) => arguments.run().await,
+            Self::Export(arguments) => arguments.run().await,
+            Self::Import(arguments) => arguments.run().await,
         }
     }
 }

@@ -293,6 +293,15 @@ impl Memory for MockNode {
         Err(Status::unimplemented("Explain"))
     }
 
+    type ExportGroupStream = BoxStream<'static, Result<tiermem_client::api::ExportPart, Status>>;
+
+    async fn export_group(
+        &self,
+        _: Request<tiermem_client::api::ExportGroupRequest>,
+    ) -> Reply<Self::ExportGroupStream> {
+        Err(Status::unimplemented("ExportGroup"))
+    }
+
     async fn prefetch(
         &self,
         _: Request<tiermem_client::api::PrefetchRequest>,

@@ -21,6 +21,8 @@ pub(crate) use load::LoadLimiter;
 pub(crate) use overrides::{get_overrides, set_overrides};
 pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;
+pub use read::export::ExportStream;
+pub(crate) use read::export::export_group;
 pub(crate) use read::{read_inline, read_small, read_stream};
 pub use upload::CommitUpload;
 

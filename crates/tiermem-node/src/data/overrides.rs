@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
-use tiermem_shard::{Command, OverrideAddress, OverrideChange, Target, query};
+use tiermem_shard::{Command, OverrideAddress, OverrideChange, Overrides, Target, query};
 
 use super::commit::{convert_request_id, propose_write, resolve_failure, resolve_request_id};
 use crate::node::Node;
@@ -70,9 +70,12 @@ pub(crate) async fn get_overrides(
     let address = build_address(tenant, &request.namespace, group, object);
     let rows = shard.take_owning_snapshot(&prefix).await?.rows;
     let overrides = node.check_index(query::get_overrides(&rows, &address))?;
-    let overrides = overrides.ok_or_else(|| address.create_absent_error())?;
-    Ok(api::Overrides {
+    overrides.map(convert_overrides).ok_or_else(|| address.create_absent_error())
+}
+
+pub(super) fn convert_overrides(overrides: Overrides) -> api::Overrides {
+    api::Overrides {
         target: overrides.target.map(Into::into),
         ttl_us: overrides.ttl.map(|ttl| round_up_to_microseconds(ttl.duration)),
-    })
+    }
 }

@@ -1,5 +1,7 @@
 //! Linearizable reads: one confirmed snapshot of the index, then exactly its payload IDs.
 
+pub(super) mod export;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -192,17 +194,7 @@ impl Reader {
 
     fn stream(self, slices: Vec<Slice>) -> DataStream {
         let pin = Pin::new(&self.node, slices.iter().flat_map(|slice| &slice.payload.locations));
-        let mut windows: Vec<Vec<Slice>> = Vec::new();
-        let mut room = 0;
-        for slice in slices {
-            let size = u64::from(slice.payload.size);
-            if size > room {
-                windows.push(Vec::new());
-                room = WINDOW_BYTES;
-            }
-            room -= size;
-            windows.last_mut().expect("a window has been added").push(slice);
-        }
+        let windows = split_windows(slices, WINDOW_BYTES);
         let state = Arc::new((self, pin));
         let fetch_window = move |window| {
             let state = state.clone();
@@ -213,6 +205,22 @@ impl Reader {
         };
         stream::iter(windows).map(fetch_window).buffered(WINDOWS_IN_FLIGHT).try_flatten().boxed()
     }
+}
+
+/// Divides `slices` into runs whose payloads have at most `window_bytes`.
+fn split_windows(slices: Vec<Slice>, window_bytes: u64) -> Vec<Vec<Slice>> {
+    let mut windows: Vec<Vec<Slice>> = Vec::new();
+    let mut room = 0;
+    for slice in slices {
+        let size = u64::from(slice.payload.size);
+        if size > room {
+            windows.push(Vec::new());
+            room = window_bytes;
+        }
+        room -= size;
+        windows.last_mut().expect("a window has been added").push(slice);
+    }
+    windows
 }
 
 /// Joins neighboring small parts, so that a long trace does not take a message for each.

@@ -14,7 +14,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::access::{Metering, Principal};
 use super::grpc::{Effect, Gateway, convert_receive_error, run_until_stopped};
 use super::monitoring::{Measured, Operation};
-use crate::{CommitUpload, DataStream, NodeService};
+use crate::{CommitUpload, NodeService};
 
 /// A move takes as long as its group is large, so the deadline of the caller is the real limit.
 const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -150,6 +150,22 @@ impl Memory for Gateway {
             .check_each_part(service, principal, data)
             .map(move |data| Ok(make_part(read_part::Part::Data(data?))));
         Ok(Response::new(header.chain(data).boxed()))
+    }
+
+    type ExportGroupStream = BoxStream<'static, Result<api::ExportPart, Status>>;
+
+    async fn export_group(
+        &self,
+        request: Request<api::ExportGroupRequest>,
+    ) -> Reply<Self::ExportGroupStream> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let forward = async |client: Client, message| client.export_group(message).await;
+        let parts = self
+            .dispatch(request, Effect::None, Metering::Counted, NodeService::export_group, forward)
+            .await?;
+        let parts = stream_until_stopped(service.clone(), parts);
+        let parts = self.check_each_part(service, principal, parts);
+        Ok(Response::new(parts.map(|part| Ok(api::ExportPart { part: Some(part?) })).boxed()))
     }
 
     async fn stat(&self, request: Request<api::StatRequest>) -> Reply<api::StatResponse> {
@@ -302,10 +318,10 @@ async fn receive_upload(
 }
 
 /// Ends `data` with an error if `service` stops first.
-fn stream_until_stopped(
+fn stream_until_stopped<T>(
     service: Arc<NodeService>,
-    data: DataStream,
-) -> impl Stream<Item = Result<bytes::Bytes>> {
+    data: BoxStream<'static, Result<T>>,
+) -> impl Stream<Item = Result<T>> {
     stream::try_unfold((service, data), |(service, mut data)| async move {
         let next = run_until_stopped(&service, Effect::None, data.try_next()).await?;
         Ok(next.map(|next| (next, (service, data))))

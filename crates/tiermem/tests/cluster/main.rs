@@ -17,4 +17,5 @@ mod scrub;
 mod servers;
 mod splits;
 mod support;
+mod transfer;
 mod up;

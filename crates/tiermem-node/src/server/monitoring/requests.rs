@@ -9,7 +9,7 @@ use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterV
 use prost::Message;
 use tiermem_proto::{Error, ErrorKind, Result, Tier, api};
 
-use crate::DataStream;
+use crate::{DataStream, ExportStream};
 
 /// The upper bounds of the latency buckets in seconds. They include the default latency targets.
 pub(super) const LATENCY_BOUNDS: [f64; 17] = [
@@ -37,13 +37,14 @@ pub(in crate::server) enum Operation {
     GetOverrides,
     List,
     DeleteNamespace,
+    ExportGroup,
 }
 
 const READ_TIERS: &[Tier] = &[Tier::Unspecified, Tier::Dram, Tier::Nvme, Tier::Archive];
 const NO_TIER: &[Tier] = &[Tier::Unspecified];
 
 /// The name and the tiers of each [`Operation`], in the order of its variants.
-const OPERATIONS: [(&str, &[Tier]); 12] = [
+const OPERATIONS: [(&str, &[Tier]); 13] = [
     ("read", READ_TIERS),
     ("large_read", READ_TIERS),
     ("commit", &[Tier::Nvme]),
@@ -56,6 +57,7 @@ const OPERATIONS: [(&str, &[Tier]); 12] = [
     ("get_overrides", NO_TIER),
     ("list", NO_TIER),
     ("delete_namespace", NO_TIER),
+    ("export_group", NO_TIER),
 ];
 
 /// The `tier` label.
@@ -97,6 +99,10 @@ define_operations!(
     NamePage => List,
     DeleteNamespaceResponse => DeleteNamespace
 );
+
+impl Measured for ExportStream {
+    const OPERATION: Operation = Operation::ExportGroup;
+}
 
 impl Measured for api::ReadResponse {
     const OPERATION: Operation = Operation::Read;

@@ -57,6 +57,7 @@ async fn every_method_checks_the_token_and_its_role() {
                 prefetch,
                 set_overrides,
                 get_overrides,
+                export_group,
                 list_groups,
                 list_namespaces,
                 delete_namespace,

@@ -1,0 +1,273 @@
+//! Streams a whole group from one snapshot of the index. It is not a touch.
+//!
+//! Invariants:
+//! - All pages describe the same version, whatever is committed while the stream runs.
+//! - A page fits into one commit, and has more than [`PAGE_BYTES`] only for one value or record.
+//! - Memory does not grow with the group: pages are planned as the receiver takes them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tiermem_proto::api::{export_part::Part, trace_read::Start};
+use tiermem_proto::{Error, GroupKey, Kind, Result, api, limits};
+use tiermem_shard::query::{self, ReadPlan, Slice};
+use tiermem_shard::{GroupRecord, OverrideAddress, Slot};
+use tokio::sync::mpsc;
+
+use super::{Reader, create_overwritten_error, merge_small_parts, split_windows};
+use crate::data::{Pin, create_absent_group_error, describe_group};
+use crate::node::Node;
+use crate::raft_host::ShardSnapshot;
+
+const PAGE_BYTES: u64 = 8 << 20;
+const PAGE_ENTRY_COUNT: usize = 1000;
+const PAGE_RECORD_COUNT: u64 = 8000;
+const WINDOW_BYTES: u64 = 4 << 20;
+const STEPS_IN_FLIGHT: usize = 4;
+/// A stream holds a snapshot and files, for which compaction and erasure wait.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The payload rows that are read without yielding to other tasks.
+const PIN_BATCH_LENGTH: usize = 1000;
+
+/// The parts of `Memory.ExportGroup`.
+pub type ExportStream = BoxStream<'static, Result<Part>>;
+
+enum Step {
+    Describe(api::ExportPage),
+    Fetch(Vec<Slice>),
+}
+
+/// Divides one version of a group into pages.
+struct Pager {
+    reader: Arc<Reader>,
+    snapshot: ShardSnapshot,
+    record: GroupRecord,
+    /// Listed objects that no page has completed.
+    pending: VecDeque<api::Object>,
+    /// The next record of the first pending object, if that is a trace.
+    trace_offset: u64,
+    /// The cursor of the next listing; `None` after the last.
+    cursor: Option<String>,
+    is_finished: bool,
+}
+
+pub(crate) async fn export_group(
+    node: &Arc<Node>,
+    tenant: &str,
+    request: &api::ExportGroupRequest,
+) -> Result<ExportStream> {
+    limits::validate_group(&request.namespace, &request.group)?;
+    let group = GroupKey::new(tenant, &request.namespace, &request.group);
+    let shard = node.find_led_shard(&group)?;
+    let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
+    let record = node.check_index(query::get_group(&snapshot.rows, &group))?;
+    let record = record.ok_or_else(|| create_absent_group_error(&group))?;
+    let last_access_time = shard.get_leadership()?.get_last_access_time(&group, &record);
+    let stat = describe_group(node, &group, &record, last_access_time);
+    let header = api::ExportHeader {
+        namespace: request.namespace.clone(),
+        group: request.group.clone(),
+        version: stat.version,
+        last_access_time_us: node.get_unix_time_us().saturating_sub(stat.idle_time_us),
+        overrides: Some(crate::data::overrides::convert_overrides(record.overrides.own)),
+    };
+    let reader = Arc::new(Reader { node: node.clone(), shard, group, touch_time: None });
+    let pager = Pager {
+        reader: reader.clone(),
+        snapshot,
+        record,
+        pending: VecDeque::new(),
+        trace_offset: 0,
+        cursor: Some(String::new()),
+        is_finished: false,
+    };
+    let is_large = stat.logical_bytes > WINDOW_BYTES || stat.object_count > PAGE_ENTRY_COUNT as u64;
+    let pin = if is_large { Some(pager.pin_files().await?) } else { None };
+    let state = Arc::new((reader, pin));
+    let run_step = move |step| {
+        let state = state.clone();
+        async move {
+            let parts = match step {
+                Step::Describe(page) => vec![Part::Page(page)],
+                Step::Fetch(slices) => {
+                    let data = state.0.fetch(slices).await?.ok_or_else(create_overwritten_error)?;
+                    merge_small_parts(data).into_iter().map(Part::Data).collect()
+                }
+            };
+            Ok::<_, Error>(stream::iter(parts).map(Ok))
+        }
+    };
+    let steps = stream::try_unfold(pager, |mut pager| async {
+        let steps = pager.plan_page()?;
+        Result::<_>::Ok(steps.map(|steps| (stream::iter(steps).map(Ok), pager)))
+    });
+    let parts = steps.try_flatten().map_ok(run_step).try_buffered(STEPS_IN_FLIGHT).try_flatten();
+    let (relay, parts) = relay_parts(stream::iter([Ok(Part::Header(header))]).chain(parts).boxed());
+    node.tasks.spawn(relay);
+    Ok(parts)
+}
+
+/// Returns a task that feeds the returned stream. It drops `parts` if the receiver stalls, which a
+/// stream that nobody polls could not do.
+fn relay_parts(mut parts: ExportStream) -> (impl Future<Output = ()> + Send, ExportStream) {
+    let (sender, receiver) = mpsc::channel(1);
+    let relay = async move {
+        loop {
+            let item = parts.try_next().await;
+            let is_last = !matches!(item, Ok(Some(_)));
+            if sender.send_timeout(item, STALL_TIMEOUT).await.is_err() || is_last {
+                return;
+            }
+        }
+    };
+    let parts = stream::try_unfold(receiver, |mut receiver| async {
+        let item = receiver.recv().await.ok_or_else(|| {
+            Error::unavailable(format!("the export stream was not read for {STALL_TIMEOUT:?}"))
+        })?;
+        Ok(item?.map(|part| (part, receiver)))
+    });
+    (relay, parts.boxed())
+}
+
+impl Pager {
+    /// Holds the files of all pages, so that a writer does not make a slow export fail.
+    async fn pin_files(&self) -> Result<Pin> {
+        let Reader { node, group, .. } = &*self.reader;
+        let pin = Pin::new(node, []);
+        let mut start = Slot { version: self.record.created_version, ordinal: 0 };
+        loop {
+            let rows = query::list_payloads(&self.snapshot.rows, group, start, PIN_BATCH_LENGTH);
+            let rows = node.check_index(rows)?;
+            pin.add(rows.iter().flat_map(|(_, payload)| &payload.locations));
+            let Some((slot, _)) = rows.get(PIN_BATCH_LENGTH - 1) else { return Ok(pin) };
+            start = *slot;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn plan_read(&self, request: api::ReadRequest) -> Result<ReadPlan> {
+        let Reader { node, group, .. } = &*self.reader;
+        node.check_index(query::plan_read(&self.snapshot.rows, group, &request))?
+    }
+
+    /// Refills `pending` if it is empty, unless the listing has ended.
+    fn list_objects(&mut self) -> Result<()> {
+        let Some(cursor) = self.cursor.take_if(|_| self.pending.is_empty()) else { return Ok(()) };
+        let ranges = vec![api::RangeRead { cursor, metadata_only: true, ..Default::default() }];
+        let mut plan = self.plan_read(api::ReadRequest { ranges, ..Default::default() })?;
+        let api::RangeResult { objects, next_cursor } = plan.response.ranges.remove(0);
+        self.pending = objects.into();
+        self.cursor = Some(next_cursor).filter(|cursor| !cursor.is_empty());
+        Ok(())
+    }
+
+    /// Returns the steps of the next page, or `None` after the last page.
+    fn plan_page(&mut self) -> Result<Option<Vec<Step>>> {
+        if self.is_finished {
+            return Ok(None);
+        }
+        let (mut entries, mut slices) = (Vec::new(), Vec::new());
+        let (mut free_bytes, mut free_record_count) = (PAGE_BYTES, PAGE_RECORD_COUNT);
+        self.list_objects()?;
+        while let Some(object) = self.pending.front()
+            && entries.len() < PAGE_ENTRY_COUNT
+            && free_record_count > 0
+        {
+            let (entry, entry_slices) = self.plan_entry(object, free_bytes, free_record_count)?;
+            if entry.size > free_bytes && !entries.is_empty() {
+                break;
+            }
+            let is_oversized = entry.size > free_bytes;
+            free_bytes = free_bytes.saturating_sub(entry.size);
+            free_record_count -= entry.record_sizes.len() as u64;
+            self.trace_offset += entry.record_sizes.len() as u64;
+            entries.push(entry);
+            slices.extend(entry_slices);
+            // A commit names a trace once, so its remaining records start the next page.
+            if self.trace_offset < object.trace_length {
+                break;
+            }
+            self.trace_offset = 0;
+            self.pending.pop_front();
+            self.list_objects()?;
+            if is_oversized {
+                break;
+            }
+        }
+        self.is_finished = self.pending.is_empty();
+        let page = api::ExportPage { entries, is_last: self.is_finished };
+        let windows = split_windows(slices, WINDOW_BYTES).into_iter().map(Step::Fetch);
+        Ok(Some(std::iter::once(Step::Describe(page)).chain(windows).collect()))
+    }
+
+    /// Selects a whole value, or the next records of a trace: those that fit, but at least one.
+    fn plan_entry(
+        &self,
+        object: &api::Object,
+        free_bytes: u64,
+        free_record_count: u64,
+    ) -> Result<(api::ExportEntry, Vec<Slice>)> {
+        let mut entry = api::ExportEntry {
+            name: object.name.clone(),
+            kind: object.kind,
+            metadata: object.metadata.clone(),
+            target: self.get_target(&object.name)?,
+            size: object.size,
+            record_sizes: Vec::new(),
+        };
+        if object.kind() != Kind::Trace {
+            let objects = vec![api::ObjectRead { name: object.name.clone(), ..Default::default() }];
+            let plan = self.plan_read(api::ReadRequest { objects, ..Default::default() })?;
+            return Ok((entry, plan.slices));
+        }
+        let mean_size = object.size.div_ceil(object.trace_length.max(1)).max(1);
+        let mut limit = (free_bytes / mean_size).clamp(1, free_record_count);
+        loop {
+            let (name, start) = (object.name.clone(), Some(Start::Offset(self.trace_offset)));
+            let traces = vec![api::TraceRead { name, start, limit: Some(limit) }];
+            let mut plan = self.plan_read(api::ReadRequest { traces, ..Default::default() })?;
+            entry.record_sizes = plan.response.traces.remove(0).record_sizes;
+            entry.size = 0;
+            let mut fitting_count = 0;
+            for size in &entry.record_sizes {
+                entry.size += u64::from(*size);
+                fitting_count += u64::from(entry.size <= free_bytes);
+            }
+            if entry.size <= free_bytes || limit == 1 {
+                return Ok((entry, plan.slices));
+            }
+            limit = fitting_count.max(1);
+        }
+    }
+
+    fn get_target(&self, name: &str) -> Result<Option<api::Target>> {
+        if self.record.overrides.target_counts.is_empty() {
+            return Ok(None);
+        }
+        let address = OverrideAddress::Object(self.reader.group.clone(), name.to_owned());
+        let overrides = query::get_overrides(&self.snapshot.rows, &address);
+        let overrides = self.reader.node.check_index(overrides)?;
+        Ok(overrides.and_then(|overrides| overrides.target).map(Into::into))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_receiver_loses_the_stream() {
+        for (delay, expected_count) in [(STALL_TIMEOUT / 2, Some(5)), (STALL_TIMEOUT * 2, None)] {
+            let source = stream::repeat(Ok(Part::Data("data".into()))).take(5);
+            let (relay, parts) = relay_parts(source.boxed());
+            let receive = async {
+                tokio::time::sleep(delay).await;
+                parts.try_collect::<Vec<_>>().await
+            };
+            let ((), result) = tokio::join!(relay, receive);
+            assert_eq!(result.ok().map(|parts| parts.len()), expected_count, "delay: {delay:?}");
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! `export`. Each worker appends whole groups to its own data file.
+//!
+//! The data files are the only record of progress. A rerun keeps their verified groups, removes
+//! whatever follows them, and exports the other groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use indicatif::ProgressBar;
+use tiermem_client::api::{ExportGroupRequest, GetOverridesRequest, Overrides, export_part::Part};
+use tiermem_client::{Client, ErrorKind};
+
+use super::data_file::{self, DataReader, DataWriter, GroupValidator, Position};
+use super::manifest::{self, Manifest};
+use super::{Concurrency, create_progress_bar, format_group, get_error_kind, should_retry};
+use crate::connection::Connection;
+use crate::output::{format_bytes, print_diagnostic};
+
+/// The arguments of `export`.
+#[derive(Args)]
+pub struct ExportArguments {
+    /// A new or empty directory, or that of an interrupted export
+    #[arg(value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Export only the namespace with exactly this name [default: all of the tenant]
+    #[arg(long, value_name = "NAME")]
+    namespace: Option<String>,
+    #[command(flatten)]
+    concurrency: Concurrency,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// The state that all workers share.
+struct Exporter {
+    client: Client,
+    /// The namespace and the name of each remaining group.
+    groups: Vec<(String, String)>,
+    next_index: AtomicUsize,
+    group_count: AtomicU64,
+    /// Includes the data of interrupted attempts.
+    received_bytes: AtomicU64,
+    progress: ProgressBar,
+}
+
+impl ExportArguments {
+    /// Starts or resumes the export.
+    pub async fn run(self) -> Result<()> {
+        let (start_time, client) = (Instant::now(), self.connection.create_client()?);
+        let (overrides, mut groups) = self.list_groups(&client).await?;
+        let directory = &self.output_directory;
+        let _lock = lock_directory(directory)?;
+        let mut manifest = self.open_manifest(&client)?;
+        let (mut ends, kept_groups) = scan_files(directory).await?;
+        groups.retain(|group| !kept_groups.contains(group));
+        let kept_count = kept_groups.len();
+        drop(kept_groups);
+
+        let worker_count = groups.len().min(self.concurrency.group_count.into());
+        ends.resize(ends.len().max(worker_count), Position::default());
+        let counter = "{human_pos}/{human_len} groups, {msg}";
+        let exporter = Arc::new(Exporter {
+            client,
+            progress: create_progress_bar("exporting", counter, groups.len() as u64),
+            groups,
+            next_index: AtomicUsize::default(),
+            group_count: AtomicU64::default(),
+            received_bytes: AtomicU64::default(),
+        });
+        let mut workers = Vec::new();
+        for (index, end) in ends.into_iter().enumerate() {
+            let path = data_file::format_path(directory, index);
+            let writer = DataWriter::open(&path, end).await;
+            let writer = writer.with_context(|| format!("cannot write {path:?}"))?;
+            let worker = tokio::spawn(exporter.clone().run_worker(writer, index < worker_count));
+            workers.push(async { worker.await? });
+        }
+        let ends = future::try_join_all(workers).await;
+        exporter.progress.finish_and_clear();
+        let ends = ends.with_context(|| {
+            format!("the export to {directory:?} is incomplete; repeat the command to resume it")
+        })?;
+        let file_bytes = ends.iter().map(|end| end.size).sum();
+        manifest.overrides =
+            overrides.into_iter().map(|(name, value)| (name, value.into())).collect();
+        manifest.files = Some(ends);
+        manifest.store(directory)?;
+        print_diagnostic(format_args!(
+            "exported {} groups in {:.1?}, and kept {kept_count} from an earlier run; {directory:?} \
+             has {}",
+            exporter.group_count.load(Relaxed),
+            start_time.elapsed(),
+            format_bytes(file_bytes),
+        ));
+        Ok(())
+    }
+
+    /// Returns the overrides of the selected namespaces, and their groups.
+    async fn list_groups(
+        &self,
+        client: &Client,
+    ) -> Result<(BTreeMap<String, Overrides>, Vec<(String, String)>)> {
+        let namespaces = match &self.namespace {
+            Some(namespace) => stream::iter([Ok(namespace.clone())]).boxed(),
+            None => client.list_namespaces(""),
+        };
+        let list_namespace = |namespace: String| async move {
+            let request =
+                GetOverridesRequest { namespace: namespace.clone(), ..Default::default() };
+            let names = client.list_groups(&namespace, "").try_collect::<Vec<_>>();
+            Ok((namespace, tokio::try_join!(client.get_overrides(request), names)?))
+        };
+        let mut listings =
+            namespaces.map_ok(list_namespace).try_buffered(self.concurrency.group_count.into());
+        let (mut all_overrides, mut groups) = (BTreeMap::new(), Vec::new());
+        while let Some((namespace, (overrides, names))) = listings.try_next().await? {
+            groups.extend(names.into_iter().map(|name| (namespace.clone(), name)));
+            if overrides != Overrides::default() {
+                all_overrides.insert(namespace, overrides);
+            }
+        }
+        if let Some(namespace) = &self.namespace {
+            let exists = !groups.is_empty() || !all_overrides.is_empty();
+            ensure!(exists, "the namespace {namespace:?} does not exist");
+        }
+        Ok((all_overrides, groups))
+    }
+
+    /// Loads the manifest of an interrupted export, or creates one in an empty directory.
+    fn open_manifest(&self, client: &Client) -> Result<Manifest> {
+        let (directory, tenant) = (&self.output_directory, client.get_tenant());
+        if !directory.join(manifest::FILE_NAME).exists() {
+            for entry in fs::read_dir(directory)? {
+                let name = entry?.file_name();
+                ensure!(
+                    name == manifest::TEMPORARY_FILE_NAME,
+                    "{directory:?} is neither empty nor an export: it contains {name:?}"
+                );
+            }
+            let manifest = Manifest {
+                id: format!("{:032x}", rand::random::<u128>()),
+                tenant: tenant.to_owned(),
+                namespace: self.namespace.clone(),
+                overrides: BTreeMap::new(),
+                files: None,
+            };
+            return manifest.store(directory).map(|()| manifest);
+        }
+        let manifest = Manifest::load(directory)?;
+        ensure!(
+            manifest.files.is_none(),
+            "{directory:?} already holds a complete export; choose another directory"
+        );
+        ensure!(
+            manifest.tenant == tenant && manifest.namespace == self.namespace,
+            "{directory:?} holds an interrupted export of {} of tenant {:?}; resume it with the \
+             same options, or choose another directory",
+            manifest
+                .namespace
+                .map_or("all namespaces".into(), |name| format!("namespace {name:?}")),
+            manifest.tenant,
+        );
+        Ok(manifest)
+    }
+}
+
+/// Creates `directory` if necessary, and excludes other exports until the result is dropped.
+fn lock_directory(directory: &Path) -> Result<File> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    let handle = created.and_then(|()| File::open(directory));
+    let handle = handle.with_context(|| format!("cannot create the directory {directory:?}"))?;
+    handle.try_lock().with_context(|| format!("another export may be writing to {directory:?}"))?;
+    Ok(handle)
+}
+
+/// Returns the end of the last intact group in each data file, and the groups up to there.
+async fn scan_files(directory: &Path) -> Result<(Vec<Position>, BTreeSet<(String, String)>)> {
+    let (mut ends, mut groups) = (Vec::new(), BTreeSet::new());
+    let paths = (0..).map(|index| data_file::format_path(directory, index));
+    for path in paths.take_while(|path| path.exists()) {
+        let mut end = Position::default();
+        let mut reader = DataReader::open(&path, end, u64::MAX).await?;
+        loop {
+            match reader.scan_group().await {
+                Ok(Some(group)) => groups.insert((group.header.namespace, group.header.group)),
+                Err(error) if data_file::is_system_error(&error) => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
+            end = reader.position;
+        }
+        ends.push(end);
+    }
+    Ok((ends, groups))
+}
+
+impl Exporter {
+    /// A worker that is not active only syncs the file of an earlier run.
+    async fn run_worker(
+        self: Arc<Self>,
+        mut writer: DataWriter,
+        is_active: bool,
+    ) -> Result<Position> {
+        while is_active
+            && let Some((namespace, group)) = self.groups.get(self.next_index.fetch_add(1, Relaxed))
+        {
+            let request = ExportGroupRequest { namespace: namespace.clone(), group: group.clone() };
+            let result = self.export_group(&request, &mut writer).await;
+            result
+                .with_context(|| format!("cannot export '{}'", format_group(namespace, group)))?;
+            self.progress.inc(1);
+        }
+        writer.finish().await
+    }
+
+    /// Appends the group, unless it was deleted after the listing.
+    async fn export_group(
+        &self,
+        request: &ExportGroupRequest,
+        writer: &mut DataWriter,
+    ) -> Result<()> {
+        let (start, mut attempt_count) = (writer.position, 0);
+        loop {
+            let result = self.copy_parts(request, writer).await;
+            attempt_count += 1;
+            match result {
+                Ok(()) => {
+                    self.group_count.fetch_add(1, Relaxed);
+                    return Ok(());
+                }
+                Err(error) if get_error_kind(&error) == Some(ErrorKind::NotFound) => {
+                    return writer.truncate(start).await;
+                }
+                _ if should_retry(&result, attempt_count) => writer.truncate(start).await?,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn copy_parts(
+        &self,
+        request: &ExportGroupRequest,
+        writer: &mut DataWriter,
+    ) -> Result<()> {
+        let mut parts = self.client.export_group(request.clone()).await?;
+        let header = parts.try_next().await?.filter(|part| matches!(part, Part::Header(_)));
+        writer.write_part(header.context("the stream of the node has no header")?).await?;
+        let mut validator = GroupValidator::default();
+        while let Some(part) = parts.try_next().await? {
+            validator.check_part(&part)?;
+            if let Part::Data(data) = &part {
+                let size = data.len() as u64;
+                let received_bytes = self.received_bytes.fetch_add(size, Relaxed) + size;
+                self.progress.set_message(format_bytes(received_bytes));
+            }
+            writer.write_part(part).await?;
+        }
+        ensure!(validator.is_complete(), "the stream of the node ends within the group");
+        Ok(())
+    }
+}

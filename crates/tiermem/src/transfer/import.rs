@@ -1,0 +1,339 @@
+//! `import`. Each page of a group is one commit, conditional on the version before it.
+//!
+//! Invariants:
+//! - Nothing is written until the whole export has been verified.
+//! - A group that takes several calls holds a marker object until it is complete. The commit of a
+//!   page also records the page count in the marker, so a rerun applies no page twice.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use tiermem_client::api::{ExportPage, GetOverridesRequest, Overrides, SetOverridesRequest};
+use tiermem_client::{Bytes, Client, CommitBuilder, Error, Group, Kind, Put, REPLAY_LIMIT_BYTES};
+use tokio::sync::Semaphore;
+
+use super::data_file::{self, DataReader, MAX_BUFFERED_PAGE_BYTES, Position, StoredGroup};
+use super::manifest::Manifest;
+use super::{Concurrency, create_progress_bar, format_group, should_retry};
+use crate::connection::Connection;
+use crate::output::{format_bytes, format_error, print_diagnostic};
+
+/// The limit for the data that all groups in transfer keep in memory.
+const MAX_BUFFERED_BYTES: usize = 4 * REPLAY_LIMIT_BYTES;
+const PAGE_COUNT_KEY: &str = "page_count";
+const BYTE_COUNTER: &str = "{bytes}/{total_bytes}, {bytes_per_sec}";
+
+/// The arguments of `import`.
+#[derive(Args)]
+pub struct ImportArguments {
+    /// The directory of a complete export
+    #[arg(value_name = "DIR")]
+    input_directory: PathBuf,
+    /// Import the export of one namespace under exactly this name
+    #[arg(long, value_name = "NAME")]
+    namespace: Option<String>,
+    /// Replace existing groups, and the overrides of existing namespaces
+    #[arg(long)]
+    overwrite: bool,
+    /// Check the export and contact no cluster
+    #[arg(long, conflicts_with_all = ["namespace", "overwrite"])]
+    verify_only: bool,
+    #[command(flatten)]
+    concurrency: Concurrency,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy)]
+enum Outcome {
+    Imported,
+    Existing,
+    /// Another client has committed to the group while it was incomplete.
+    Modified,
+}
+
+/// The state that all groups share.
+struct Importer {
+    client: Client,
+    arguments: ImportArguments,
+    marker_name: String,
+    buffered_bytes: Semaphore,
+    progress: ProgressBar,
+}
+
+/// Verifies the groups of the data files, whose expected `ends` come from the manifest.
+fn scan_groups<'a>(
+    directory: &'a Path,
+    ends: &'a [Position],
+) -> impl Stream<Item = Result<(Arc<Path>, StoredGroup)>> + 'a {
+    let scan_file = move |(index, end): (usize, &'a Position)| async move {
+        let path: Arc<Path> = data_file::format_path(directory, index).into();
+        let reader = DataReader::open(&path, Position::default(), u64::MAX).await?;
+        anyhow::Ok(stream::try_unfold((path, reader), move |(path, mut reader)| async move {
+            let group = reader.scan_group().await?;
+            ensure!(
+                group.is_some() || reader.position == *end,
+                "{path:?} is damaged or truncated: it ends at {:?}, but the manifest has {end:?}",
+                reader.position
+            );
+            Ok(group.map(|group| ((path.clone(), group), (path, reader))))
+        }))
+    };
+    stream::iter(ends.iter().enumerate()).then(scan_file).try_flatten()
+}
+
+/// Returns the number of groups and the size of their data.
+async fn verify_export(directory: &Path, ends: &[Position]) -> Result<(u64, u64)> {
+    let progress =
+        create_progress_bar("verifying", BYTE_COUNTER, ends.iter().map(|end| end.size).sum());
+    let totals = scan_groups(directory, ends).try_fold((0, 0), |(count, size), (_, group)| {
+        progress.inc(group.boundaries[group.boundaries.len() - 1].size - group.boundaries[0].size);
+        std::future::ready(Ok((count + 1, size + group.data_bytes)))
+    });
+    totals.await
+}
+
+impl ImportArguments {
+    /// Starts or resumes the import.
+    pub async fn run(self) -> Result<()> {
+        let (start_time, directory) = (Instant::now(), self.input_directory.clone());
+        let manifest = Manifest::load(&directory)?;
+        let ends = manifest.files.as_deref().with_context(|| {
+            format!(
+                "the export in {directory:?} is incomplete; repeat `tiermem export` to resume it"
+            )
+        })?;
+        ensure!(
+            self.namespace.is_none() || manifest.namespace.is_some(),
+            "--namespace needs the export of one namespace, but {directory:?} holds the tenant {:?}",
+            manifest.tenant
+        );
+        let (group_count, data_bytes) = verify_export(&directory, ends).await?;
+        if self.verify_only {
+            let size = format_bytes(data_bytes);
+            print_diagnostic(format_args!("verified {group_count} groups with {size} of data"));
+            return Ok(());
+        }
+        let concurrency = self.concurrency.group_count.into();
+        let importer = Arc::new(Importer {
+            client: self.connection.create_client()?,
+            arguments: self,
+            marker_name: format!(".tiermem-import-{}", manifest.id),
+            buffered_bytes: Semaphore::new(MAX_BUFFERED_BYTES),
+            progress: create_progress_bar("importing", BYTE_COUNTER, data_bytes),
+        });
+        stream::iter(&manifest.overrides)
+            .map(|(namespace, overrides)| importer.import_namespace(namespace, (*overrides).into()))
+            .buffer_unordered(concurrency)
+            .try_collect::<()>()
+            .await?;
+        let import_group = |(path, stored)| {
+            let task = tokio::spawn(importer.clone().import_group(path, stored));
+            async { task.await? }
+        };
+        let outcomes =
+            scan_groups(&directory, ends).map_ok(import_group).try_buffer_unordered(concurrency);
+        let counts = outcomes.try_fold([0_u64; 3], |mut counts, outcome| {
+            counts[outcome as usize] += 1;
+            std::future::ready(Ok(counts))
+        });
+        let counts = counts.await;
+        importer.progress.finish_and_clear();
+        let [imported_count, existing_count, modified_count] =
+            counts.context("the import is incomplete; repeat the command to resume it")?;
+        print_diagnostic(format_args!(
+            "imported {imported_count} groups in {:.1?}, and skipped {existing_count} that exist",
+            start_time.elapsed()
+        ));
+        ensure!(
+            modified_count == 0,
+            "{modified_count} groups are incomplete; delete them and repeat the command"
+        );
+        Ok(())
+    }
+}
+
+impl Importer {
+    fn map_namespace<'a>(&'a self, exported: &'a str) -> &'a str {
+        self.arguments.namespace.as_deref().unwrap_or(exported)
+    }
+
+    fn print_warning(&self, message: String) {
+        self.progress.suspend(|| print_diagnostic(format_args!("warning: {message}")));
+    }
+
+    async fn set_overrides(
+        &self,
+        namespace: &str,
+        group: Option<&str>,
+        Overrides { target, ttl_us }: Overrides,
+    ) -> Result<()> {
+        let request = SetOverridesRequest {
+            namespace: namespace.to_owned(),
+            group: group.map(str::to_owned),
+            target: Some(target.unwrap_or_default()),
+            ttl_us: Some(ttl_us.unwrap_or_default()),
+            ..Default::default()
+        };
+        Ok(self.client.set_overrides(request).await.map(drop)?)
+    }
+
+    /// An existing namespace keeps its overrides, because a TTL would delete its other groups.
+    async fn import_namespace(&self, exported_name: &str, overrides: Overrides) -> Result<()> {
+        let namespace = self.map_namespace(exported_name);
+        let request = GetOverridesRequest { namespace: namespace.to_owned(), ..Default::default() };
+        let current = self.client.get_overrides(request).await?;
+        if current == overrides {
+            return Ok(());
+        }
+        let has_groups = self.client.list_groups(namespace, "").try_next().await?.is_some();
+        if self.arguments.overwrite || (!has_groups && current == Overrides::default()) {
+            let result = self.set_overrides(namespace, None, overrides).await;
+            return result.with_context(|| format!("cannot set the overrides of {namespace:?}"));
+        }
+        self.print_warning(format!("the namespace {namespace:?} exists and keeps its overrides"));
+        Ok(())
+    }
+
+    async fn import_group(
+        self: Arc<Self>,
+        path: Arc<Path>,
+        stored: StoredGroup,
+    ) -> Result<Outcome> {
+        let namespace = self.map_namespace(&stored.header.namespace);
+        let group = self.client.group(namespace, &stored.header.group);
+        let address = format_group(namespace, group.name());
+        let buffered_bytes = stored.data_bytes.min(REPLAY_LIMIT_BYTES as u64);
+        let _permit = self.buffered_bytes.acquire_many(buffered_bytes as u32).await?;
+        let progress = Arc::new(GroupProgress::new(&self.progress, stored.data_bytes));
+        let mut attempt_count = 0;
+        let outcome = loop {
+            let result = self.attempt_import(&group, &path, &stored, &progress).await;
+            attempt_count += 1;
+            if !should_retry(&result, attempt_count) {
+                break result.with_context(|| format!("cannot import '{address}'"))?;
+            }
+        };
+        progress.add_bytes(stored.data_bytes);
+        if let Outcome::Modified = outcome {
+            self.print_warning(format!("another client wrote to '{address}' during its import"));
+        }
+        Ok(outcome)
+    }
+
+    async fn attempt_import(
+        &self,
+        group: &Group,
+        path: &Path,
+        stored: &StoredGroup,
+        progress: &Arc<GroupProgress>,
+    ) -> Result<Outcome> {
+        let snapshot = group.read().metadata(&self.marker_name).no_touch().await?;
+        let mut version = snapshot.version;
+        let committed_count: usize = match snapshot.objects.get(&self.marker_name) {
+            Some(marker) if marker.version == version => {
+                let count = marker.metadata.get(PAGE_COUNT_KEY).and_then(|text| text.parse().ok());
+                count.with_context(|| format!("{:?} has no {PAGE_COUNT_KEY}", marker.name))?
+            }
+            _ if version == 0 || self.arguments.overwrite => 0,
+            Some(_) => return Ok(Outcome::Modified),
+            None => return Ok(Outcome::Existing),
+        };
+        let overrides = stored.header.overrides.filter(|value| *value != Overrides::default());
+        // A commit that deletes a group and writes no object would leave it absent.
+        let needs_marker = stored.boundaries.len() > 2
+            || stored.is_empty
+            || stored.has_object_targets
+            || overrides.is_some();
+        let time =
+            SystemTime::UNIX_EPOCH + Duration::from_micros(stored.header.last_access_time_us);
+        let begin_commit = |version| group.commit().if_version(version).last_access_time(time);
+
+        // The targets of the last committed page may be missing, so the loop starts there.
+        let pages = stored.boundaries.windows(2).enumerate();
+        for (index, bounds) in pages.skip(committed_count.saturating_sub(1)) {
+            let mut reader = DataReader::open(path, bounds[0], bounds[1].size).await?;
+            let page = reader.read_page().await?;
+            if index >= committed_count {
+                let mut commit = begin_commit(version);
+                if index == 0 && version != 0 {
+                    commit = commit.delete_group();
+                }
+                if needs_marker {
+                    let marker = Put::new("").metadata(PAGE_COUNT_KEY, (index + 1).to_string());
+                    commit = commit.put_with(&self.marker_name, marker);
+                }
+                version = commit_page(commit, &page, reader, progress.clone()).await?;
+            }
+            for entry in page.entries.iter().filter(|entry| entry.target.is_some()) {
+                group.set_object_target(&entry.name, entry.target).await?;
+            }
+        }
+        if let Some(overrides) = overrides {
+            self.set_overrides(group.namespace(), Some(group.name()), overrides).await?;
+        }
+        if needs_marker {
+            begin_commit(version).delete(&self.marker_name).await?;
+        }
+        Ok(Outcome::Imported)
+    }
+}
+
+/// Sends `commit` with the entries of `page` and the data of `reader`, and returns the version.
+async fn commit_page(
+    mut commit: CommitBuilder,
+    page: &ExportPage,
+    reader: DataReader,
+    progress: Arc<GroupProgress>,
+) -> Result<u64> {
+    let size = data_file::measure_page(page)?;
+    let chunks = stream::try_unfold(reader, |mut reader| async {
+        let data = reader.read_data().await;
+        let data = data.map_err(|error| Error::invalid_argument(format_error(&error)))?;
+        Ok(data.map(|data| (data, reader)))
+    });
+    let chunks = chunks.inspect_ok(move |data| progress.add_bytes(data.len() as u64));
+    let (mut data, mut large_value) = (Bytes::new(), None);
+    if size > MAX_BUFFERED_PAGE_BYTES {
+        large_value = Some(Put::from_stream(chunks));
+    } else {
+        data = chunks.try_collect::<Vec<_>>().await?.concat().into();
+        ensure!(data.len() as u64 == size, "a page has {} bytes, expected {size}", data.len());
+    }
+    for entry in &page.entries {
+        if entry.kind() == Kind::Trace {
+            let records = entry.record_sizes.iter().map(|size| data.split_to(*size as usize));
+            commit = commit.append(&entry.name, records);
+            continue;
+        }
+        let put =
+            large_value.take().unwrap_or_else(|| Put::new(data.split_to(entry.size as usize)));
+        let put = entry.metadata.iter().fold(put, |put, (key, value)| put.metadata(key, value));
+        commit = commit.put_with(&entry.name, put.kind(entry.kind()));
+    }
+    Ok(commit.await?.version)
+}
+
+/// Advances the bar by at most the size of one group, however often its pages are sent.
+struct GroupProgress {
+    bar: ProgressBar,
+    remaining_bytes: std::sync::Mutex<u64>,
+}
+
+impl GroupProgress {
+    fn new(bar: &ProgressBar, size: u64) -> Self {
+        Self { bar: bar.clone(), remaining_bytes: size.into() }
+    }
+
+    fn add_bytes(&self, size: u64) {
+        let mut remaining_bytes = self.remaining_bytes.lock().expect("no holder panics");
+        let size = size.min(*remaining_bytes);
+        *remaining_bytes -= size;
+        self.bar.inc(size);
+    }
+}

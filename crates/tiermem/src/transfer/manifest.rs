@@ -1,0 +1,111 @@
+//! `manifest.json`: the format version, the scope, and the end of each data file.
+//!
+//! Invariant: `files` is set only after all data files are durable.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tiermem_client::Target;
+use tiermem_client::api::{Overrides, target};
+
+use super::data_file::Position;
+
+/// The name of the manifest in the directory of an export.
+pub const FILE_NAME: &str = "manifest.json";
+/// A killed export may leave this file.
+pub const TEMPORARY_FILE_NAME: &str = "manifest.json.tmp";
+const FORMAT_NAME: &str = "tiermem-export";
+const FORMAT_VERSION: u64 = 1;
+
+/// The description of an export.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    /// Random. An import marks its unfinished groups with it.
+    pub id: String,
+    /// The source tenant.
+    pub tenant: String,
+    /// `None` for all namespaces of the tenant.
+    pub namespace: Option<String>,
+    /// By namespace, for those that have any.
+    pub overrides: BTreeMap<String, StoredOverrides>,
+    /// The end of each data file; `None` while the export is incomplete.
+    pub files: Option<Vec<Position>>,
+}
+
+/// [`Overrides`] in JSON.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StoredOverrides {
+    latency_us: Option<u64>,
+    pin: Option<i32>,
+    ttl_us: Option<u64>,
+}
+
+impl From<Overrides> for StoredOverrides {
+    fn from(Overrides { target, ttl_us }: Overrides) -> Self {
+        let (latency_us, pin) = match target.and_then(|target| target.value) {
+            Some(target::Value::LatencyUs(latency_us)) => (Some(latency_us), None),
+            Some(target::Value::Pin(tier)) => (None, Some(tier)),
+            None => (None, None),
+        };
+        Self { latency_us, pin, ttl_us }
+    }
+}
+
+impl From<StoredOverrides> for Overrides {
+    fn from(StoredOverrides { latency_us, pin, ttl_us }: StoredOverrides) -> Self {
+        let value = latency_us.map(target::Value::LatencyUs).or(pin.map(target::Value::Pin));
+        Self { target: value.map(|value| Target { value: Some(value) }), ttl_us }
+    }
+}
+
+impl Manifest {
+    /// Reads and verifies the manifest in `directory`.
+    pub fn load(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let text = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+        let describe_damage = || format!("{path:?} is damaged or truncated");
+        let document: Value = serde_json::from_slice(&text).with_context(describe_damage)?;
+        let (format, version) = (&document["format"], &document["version"]);
+        ensure!(
+            format == FORMAT_NAME && version == FORMAT_VERSION,
+            "{path:?} has format {format} and version {version}, but this program reads format \
+             {FORMAT_NAME:?} and version {FORMAT_VERSION}"
+        );
+        let manifest = Self::deserialize(&document["export"]).with_context(describe_damage)?;
+        let is_intact = document["crc32"] == manifest.compute_checksum()?;
+        ensure!(is_intact, "{}: the checksum does not match", describe_damage());
+        Ok(manifest)
+    }
+
+    /// Replaces the manifest in `directory` atomically and durably.
+    pub fn store(&self, directory: &Path) -> Result<()> {
+        let document = json!({
+            "format": FORMAT_NAME,
+            "version": FORMAT_VERSION,
+            "crc32": self.compute_checksum()?,
+            "export": self,
+        });
+        let (temporary_path, path) =
+            (directory.join(TEMPORARY_FILE_NAME), directory.join(FILE_NAME));
+        let write_file = || {
+            let mut options = File::options();
+            options.write(true).create(true).truncate(true).mode(0o600);
+            let mut file = options.open(&temporary_path)?;
+            file.write_all(format!("{document:#}\n").as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&temporary_path, &path)?;
+            File::open(directory)?.sync_all()
+        };
+        write_file().with_context(|| format!("cannot write {path:?}"))
+    }
+
+    fn compute_checksum(&self) -> Result<u32> {
+        Ok(crc32fast::hash(&serde_json::to_vec(self)?))
+    }
+}

@@ -1,0 +1,332 @@
+//! `export` and `import`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tiermem_client::api::export_part::Part;
+use tiermem_client::api::{
+    ExportGroupRequest, GetOverridesRequest, Overrides, PutTenantRequest, SetOverridesRequest,
+};
+use tiermem_client::{Bytes, Client, Group, Kind, Object, Put, RangeRead, Target, Tier};
+
+use crate::support::command::{
+    CommandLine, expect_failure, expect_success, run_command, stop_child,
+};
+use crate::support::{TestCluster, assert_contains, generate_data, wait_until};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+struct Fixture {
+    cluster: TestCluster,
+    command_line: CommandLine,
+    directory: TempDir,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let cluster = TestCluster::start().await;
+        let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+        Self { cluster, command_line, directory: tempfile::tempdir().unwrap() }
+    }
+
+    fn get_path(&self) -> PathBuf {
+        self.directory.path().join("export")
+    }
+
+    fn create_command(&self, name: &str, options: &[&str]) -> tokio::process::Command {
+        let mut command = self.command_line.create_command(&[&[name], options].concat());
+        command.arg(self.get_path());
+        command
+    }
+
+    async fn run(&self, name: &str, options: &[&str]) -> std::process::Output {
+        run_command(self.create_command(name, options), b"").await
+    }
+
+    /// Runs a command that must succeed, and returns its diagnostics.
+    async fn get_summary(&self, name: &str, options: &[&str]) -> String {
+        let output = self.run(name, options).await;
+        let summary = String::from_utf8_lossy(&output.stderr).into_owned();
+        expect_success(output);
+        summary
+    }
+}
+
+/// The objects of a group without versions, each with its records. It uses only ordinary reads.
+async fn read_contents(group: &Group) -> Vec<(Object, Vec<Bytes>)> {
+    let (mut contents, mut cursor) = (Vec::new(), String::new());
+    loop {
+        let range = RangeRead { cursor, ..Default::default() };
+        let page = group.read().range(range).no_touch().await.unwrap().ranges.remove(0);
+        for object in page.objects {
+            let mut records = Vec::new();
+            if object.kind() == Kind::Trace {
+                let snapshot = group.read().trace(&object.name).no_touch().await.unwrap();
+                records = snapshot.records(&object.name).to_vec();
+            }
+            contents.push((Object { version: 0, ..object }, records));
+        }
+        cursor = page.next_cursor;
+        if cursor.is_empty() {
+            return contents;
+        }
+    }
+}
+
+async fn list_groups(client: &Client, namespace: &str) -> Vec<Group> {
+    let groups = client.list_groups(namespace, "").map_ok(|name| client.group(namespace, name));
+    groups.try_collect().await.unwrap()
+}
+
+async fn assert_same_groups(source: Vec<Group>, copy: Vec<Group>) {
+    assert!(!source.is_empty() && source.iter().map(Group::name).eq(copy.iter().map(Group::name)));
+    for (source, copy) in source.iter().zip(&copy) {
+        assert!(read_contents(source).await == read_contents(copy).await, "{:?}", source.name());
+    }
+}
+
+async fn get_overrides(client: &Client, names: &[&str]) -> Overrides {
+    let get_name = |index: usize| names.get(index).map(|name| name.to_string());
+    let request =
+        GetOverridesRequest { namespace: names[0].into(), group: get_name(1), object: get_name(2) };
+    client.get_overrides(request).await.unwrap()
+}
+
+/// Appends `batch_count` times 5,000 distinct records.
+async fn append_records(group: &Group, batch_count: usize) {
+    for batch in 0..batch_count {
+        let records = (0..5000).map(|index| format!("{batch}-{index}"));
+        group.commit().append("trace", records).await.unwrap();
+    }
+}
+
+fn measure_directory(path: &Path) -> u64 {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+}
+
+#[tokio::test]
+async fn tenant_keeps_data_ages_and_overrides_and_is_not_touched() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.cluster.client;
+    let (namespace, name) = ("../a/b", "/etc/\0\n🙂");
+    let old = source.group(namespace, name);
+    let vector = Put::new(generate_data(1, 3000)).kind(Kind::Vector).metadata("model", "é");
+    let commit = old.commit().put_with("../vector", vector).put("empty", "");
+    let commit = commit.append("trace", ["", "a", ""]).append("no records", [""; 0]);
+    commit.idle_time(100 * DAY).await.unwrap();
+    old.move_to(Tier::Archive).await.unwrap();
+
+    let large = source.group("large", "group");
+    let blob = Put::new(generate_data(2, 20 << 20)).kind(Kind::Blob).metadata("a", "b");
+    large.commit().put_with("blob", blob).idle_time(3 * DAY).await.unwrap();
+    let records = [9 << 20, 1, 5 << 20, 5 << 20].map(|size| generate_data(3, size));
+    large.commit().append("long records", records).await.unwrap();
+    let put_value = |commit: tiermem_client::CommitBuilder, index| {
+        commit.put(format!("value-{index}"), generate_data(index, 10))
+    };
+    (0..2500).fold(large.commit(), put_value).await.unwrap();
+    append_records(&large, 4).await;
+    let target = Some(Target::from_latency(Duration::from_millis(70)));
+    large.set_object_target("value-999", target).await.unwrap();
+    large.set_target(Some(Target::from_pin(Tier::Nvme))).await.unwrap();
+    large.set_ttl(Some(Duration::MAX)).await.unwrap();
+    let ttl_us = Some(1 << 50);
+    let change =
+        SetOverridesRequest { namespace: "large".into(), target, ttl_us, ..Default::default() };
+    source.set_overrides(change).await.unwrap();
+    let empty = source.group("large", "empty");
+    empty.commit().put("a", "a").await.unwrap();
+    empty.commit().delete("a").await.unwrap();
+
+    assert_contains(&fixture.get_summary("export", &[]).await, &["exported 3 groups"]);
+    let stat = old.stat().await.unwrap();
+    assert!(stat.tier() == Tier::Archive && stat.idle_time_us >= (100 * DAY).as_micros() as u64);
+    let names = fs::read_dir(fixture.get_path()).unwrap().map(|entry| entry.unwrap().file_name());
+    let mut names: Vec<_> = names.collect();
+    names.sort();
+    assert_eq!(names, ["data-000.bin", "data-001.bin", "data-002.bin", "manifest.json"]);
+
+    let tenant = PutTenantRequest { name: "copy".into(), create: true, ..Default::default() };
+    source.put_tenant(tenant).await.unwrap();
+    assert_contains(&fixture.get_summary("import", &["--tenant=copy"]).await, &["imported 3"]);
+    let copy = &source.with_tenant("copy").unwrap();
+    for namespace in [namespace, "large"] {
+        let groups = list_groups(source, namespace).await;
+        assert_same_groups(groups, list_groups(copy, namespace).await).await;
+    }
+    let idle_time_us = copy.group(namespace, name).stat().await.unwrap().idle_time_us;
+    assert!((100 * DAY..101 * DAY).contains(&Duration::from_micros(idle_time_us)));
+    for names in [&["large"][..], &["large", "group"], &["large", "group", "value-999"]] {
+        let expected = get_overrides(source, names).await;
+        assert_ne!(expected, Overrides::default());
+        assert_eq!(get_overrides(copy, names).await, expected, "{names:?}");
+    }
+}
+
+#[tokio::test]
+async fn import_replaces_existing_data_only_on_request() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    for name in ["a", "b"] {
+        client.group("source", name).commit().append("trace", [name]).await.unwrap();
+    }
+    fixture.command_line.get_text(&["override", "source", "--ttl=30d"]).await;
+    fixture.get_summary("export", &["--namespace=source"]).await;
+    let existing = client.group("copy", "a");
+    let version = existing.commit().put("state", "newer").await.unwrap().version;
+
+    let summary = fixture.get_summary("import", &["--namespace=copy"]).await;
+    assert_contains(&summary, &["imported 1 groups", "skipped 1", "keeps its overrides"]);
+    assert_eq!(existing.stat().await.unwrap().version, version);
+    assert_eq!(get_overrides(client, &["copy"]).await, Overrides::default());
+
+    fixture.get_summary("import", &["--namespace=copy", "--overwrite"]).await;
+    assert_same_groups(list_groups(client, "source").await, list_groups(client, "copy").await)
+        .await;
+    assert!(get_overrides(client, &["copy"]).await.ttl_us.is_some());
+}
+
+#[tokio::test]
+async fn paged_group_has_one_version_while_it_is_overwritten_and_deleted() {
+    let cluster = TestCluster::start_uncached().await;
+    let group = cluster.client.group("namespace", "group");
+    let values: BTreeMap<_, _> =
+        (0..6000).map(|index| (format!("{index:04}"), generate_data(index, 12 << 10))).collect();
+    let commit = values.iter().fold(group.commit(), |commit, (k, v)| commit.put(k, v.clone()));
+    commit.await.unwrap();
+    let request = ExportGroupRequest { namespace: "namespace".into(), group: "group".into() };
+    let mut parts = cluster.client.export_group(request).await.unwrap();
+    let (mut names, mut data) = (Vec::new(), Vec::new());
+    while let Some(part) = parts.try_next().await.unwrap() {
+        match part {
+            Part::Header(_) => {
+                group.commit().put("5999", "changed").delete("5998").await.unwrap();
+            }
+            Part::Page(page) => {
+                names.extend(page.entries.into_iter().map(|entry| entry.name));
+                group.commit().delete_group().put("9999", "new").await.unwrap();
+            }
+            Part::Data(chunk) => data.extend_from_slice(&chunk),
+        }
+    }
+    assert!(names.iter().eq(values.keys()));
+    assert!(data.iter().eq(values.values().flatten()));
+}
+
+#[tokio::test]
+async fn killed_commands_resume_without_duplicates() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    let long = client.group("source", "0-long");
+    append_records(&long, 60).await;
+    let create_group = |index: u64| async move {
+        let commit = client.group("source", format!("group-{index}")).commit();
+        commit.append("trace", [generate_data(index, 100 << 10)]).await.unwrap();
+    };
+    stream::iter(0..300).for_each_concurrent(16, create_group).await;
+
+    let options = ["--namespace=source", "--concurrency=1"];
+    let mut export = fixture.create_command("export", &options).spawn().unwrap();
+    let get_size = async || measure_directory(&fixture.get_path());
+    wait_until("the export has begun", get_size, |size| *size > 4 << 20).await;
+    stop_child(&mut export, Signal::KILL).await;
+    let manifest = fs::read_to_string(fixture.get_path().join("manifest.json")).unwrap();
+    // On a loaded machine, the export can end before the signal.
+    if manifest.contains(r#""files": null"#) {
+        expect_failure(fixture.run("import", &[]).await, &["is incomplete", "tiermem export"]);
+        expect_failure(fixture.run("export", &[]).await, &["interrupted export of namespace"]);
+        let summary = fixture.get_summary("export", &["--namespace=source"]).await;
+        assert!(!summary.contains("kept 0"), "{summary}");
+    }
+    let summary = fixture.get_summary("import", &["--verify-only"]).await;
+    assert_contains(&summary, &["verified 301 groups"]);
+
+    let (copy, options) = (client.group("copy", "0-long"), ["--namespace=copy"]);
+    for min_bytes in [1, 500_000, 1_000_000] {
+        let mut import = fixture.create_command("import", &options).spawn().unwrap();
+        let get_size = async || copy.stat().await.unwrap().logical_bytes;
+        wait_until("the import has advanced", get_size, |size| *size >= min_bytes).await;
+        stop_child(&mut import, Signal::KILL).await;
+    }
+    fixture.get_summary("import", &options).await;
+    assert_same_groups(list_groups(client, "source").await, list_groups(client, "copy").await)
+        .await;
+}
+
+#[tokio::test]
+async fn import_keeps_an_incomplete_group_that_another_client_has_modified() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    for name in ["a", "b"] {
+        let commit = client.group("source", name).commit().append("1", ["first page"]);
+        commit.put("2", generate_data(0, 9 << 20)).await.unwrap();
+    }
+    fixture.get_summary("export", &["--namespace=source", "--concurrency=1"]).await;
+    fixture.command_line.get_text(&["tenant", "create", "copy", "--max-bytes=1MiB"]).await;
+    let copy = client.with_tenant("copy").unwrap();
+    let modified = copy.group("source", "a");
+    let output = fixture.run("import", &["--tenant=copy", "--concurrency=1"]).await;
+    expect_failure(output, &["the import is incomplete", "quota"]);
+    assert_eq!(modified.stat().await.unwrap().object_count, 2, "the trace and the marker");
+    modified.commit().put("state", "newer").await.unwrap();
+    fixture.command_line.get_text(&["tenant", "set", "copy", "--max-bytes=none"]).await;
+
+    let expected = ["another client wrote to 'source/a'", "imported 1", "1 groups are incomplete"];
+    expect_failure(fixture.run("import", &["--tenant=copy"]).await, &expected);
+    assert_eq!(modified.get("state").await.unwrap().unwrap(), "newer");
+    modified.delete().await.unwrap();
+    fixture.get_summary("import", &["--tenant=copy"]).await;
+    let groups = list_groups(client, "source").await;
+    assert_same_groups(groups, list_groups(&copy, "source").await).await;
+}
+
+#[tokio::test]
+async fn damaged_export_is_refused_before_any_write() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    expect_failure(fixture.run("export", &["--namespace=source"]).await, &["does not exist"]);
+    for name in ["a", "b"] {
+        client.group("source", name).commit().put("x", generate_data(0, 1000)).await.unwrap();
+    }
+    fs::create_dir(fixture.get_path()).unwrap();
+    fs::write(fixture.get_path().join("notes"), "").unwrap();
+    expect_failure(fixture.run("export", &[]).await, &["neither empty nor an export"]);
+    fs::remove_file(fixture.get_path().join("notes")).unwrap();
+    fixture.get_summary("export", &["--namespace=source", "--concurrency=1"]).await;
+    expect_failure(fixture.run("export", &["--namespace=source"]).await, &["a complete export"]);
+
+    fn replace_text(data: &mut Vec<u8>, old: &str, new: &str) {
+        *data = std::str::from_utf8(data).unwrap().replace(old, new).into();
+    }
+    type Damage = fn(&mut Vec<u8>);
+    let (data, manifest, damaged) = ("data-000.bin", "manifest.json", "is damaged or truncated");
+    let cases: [(&str, Damage, &str); 9] = [
+        (data, |data| data[1500] ^= 1, "the checksum does not match"),
+        (data, |data| data[0] = 0xff, damaged),
+        (data, |data| data.truncate(data.len() - 1), damaged),
+        (data, |data| data.truncate(data.len() / 2), damaged),
+        (data, Vec::clear, damaged),
+        (data, |data| data.extend(data.clone()), damaged),
+        (manifest, |data| data.truncate(50), damaged),
+        (manifest, |data| replace_text(data, "source", "sourcf"), "the checksum does not match"),
+        (manifest, |data| replace_text(data, r#"version": 1"#, r#"version": 2"#), "version 2"),
+    ];
+    for (name, damage, expected) in cases {
+        let path = fixture.get_path().join(name);
+        let original = fs::read(&path).unwrap();
+        let mut contents = original.clone();
+        damage(&mut contents);
+        fs::write(&path, contents).unwrap();
+        expect_failure(fixture.run("import", &["--namespace=copy"]).await, &[name, expected]);
+        fs::write(&path, original).unwrap();
+    }
+    fs::remove_file(fixture.get_path().join(data)).unwrap();
+    expect_failure(fixture.run("import", &["--namespace=copy"]).await, &["cannot open", data]);
+    assert!(list_groups(client, "copy").await.is_empty());
+}
