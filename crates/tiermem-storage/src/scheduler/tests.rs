@@ -80,7 +80,8 @@ fn rate_settles_below_a_bandwidth_quota() {
         };
         run_controller(controller, now, 5, false, get_slowdown);
         run_controller(controller, now, 60, true, get_slowdown);
-        (request_count.take(), stall_count.take());
+        request_count.take();
+        stall_count.take();
         let rate = run_controller(controller, now, 600, true, get_slowdown);
         assert!(rate > quota_mib * 0.6, "quota_mib={quota_mib}, rate={rate}");
         let stall_fraction = f64::from(stall_count.get()) / f64::from(request_count.get());
