@@ -1,4 +1,4 @@
-# Turn throughput: a first profile and three cheap changes
+# Turn throughput
 
 ## Problem
 
@@ -67,10 +67,90 @@ ranges do not overlap. That commit also has the other changes since the baseline
 PostgreSQL reached 4,226 and Valkey 7,146. Twice the best peer is thus about three times today's rate,
 which small changes like these will not reach.
 
-## What I would try next
+## What I meant to try next
 
 1. One fsync for payloads and log: small payloads inside the entry, or the log inside the segments.
 2. An apply that touches fewer rows: keep file reference counts in memory and write them at a flush.
    Five applies alone take more than the whole budget.
 3. io_uring from the event loop, in place of the blocking pool and the log thread, which cost two
    wake-ups for each batch.
+
+## Second pass: batch every stage
+
+The plan above was half right. [Apply](apply-cost.md) went from 107 to 21 us. Nothing else was a single
+large item: with frame pointers, the profile of the remainder was 13% HTTP/2, 18% disk threads and their
+wake-ups, 11% the calls that write copies, 6% socket calls. The working guess became that the CPU time
+goes into cold caches and context switches, so that a stage gets cheaper by running for several turns in
+a row, not by fewer instructions. The measurements bear that out: the same binary takes 566 us a turn
+with 256 clients, 400 with 512 and 346 with 1,024.
+
+The development machine was useless for this (1,800 to 3,000 us a turn for one binary, beside other
+builds). All figures here are from an otherwise idle 32-vCPU EPYC VM with the servers on 8 vCPUs. Its speed
+also drifts by 20% within minutes, so each cell lists its three runs in order; compare by column.
+
+### One stream instead of unary calls
+
+`turn --concurrency 256`, 10 s, with `perf` attached, dbdd393 against 0a08a65:
+
+| | Turns/s | Server CPU us | Client CPU us |
+|---|---|---|---|
+| Unary | 5,960, 5,936, 6,290 | 1,187, 1,130, 1,081 | 279, 255, 252 |
+| Stream | 5,318, 7,138, 5,146 | 1,025, 966, 1,029 | 124, 137, 127 |
+
+The stream saves 9% of the server's and half of the client's CPU time. Its median rate was lower; in
+those two runs the CPUs were partly idle and commit p99 was 100 ms, which I read as a slow disk but did
+not show. One task runs all calls of a stream, so calls that arrive together stay together. Reads above
+1 MiB or from the archive leave the stream, at the price of a second round trip, so that they block nobody.
+
+### Switches, one at a time
+
+`--groups 3000 --duration 4s --concurrency 256`, after the stream and the first index change:
+
+| Change | Turns/s | CPU us | Kept |
+|---|---|---|---|
+| None | 6,642, 8,178, 8,498 | 953, 783, 768 | |
+| Commits of a shard share their calls to the holders | 7,409, 9,033, 8,878 | 849, 702, 728 | Yes |
+| A connection yields once before it writes | 7,248, 8,208, 8,908 | 872, 785, 740 | Yes |
+| Fixed holders instead of random ones | 6,817, 9,130, 8,808 | 933, 714, 753 | Yes, rotating every 250 ms |
+| One segment for all small payloads | 7,523, 8,839, 9,651 | 844, 744, 697 | No |
+| Five shards instead of ten | 7,843, 8,825, 9,272 | 805, 740, 714 | No |
+| One segment batch in flight instead of two | 6,601, 7,969, 8,744 | 974, 806, 769 | No |
+| One worker thread instead of two | 6,452, 8,062, 8,000 | 874, 703, 714 | No |
+| The event loop sleeps 1 ms after each round | 6,710, 8,347, 8,103 | 923, 754, 801 | No |
+| The first four, and one batch in flight | 9,631, 10,575, 11,169 | 649, 615, 590 | |
+
+Five 8-vCPU VMs gave the same signs for the shared calls and the one segment (4 or 5 of 5); the rest was inside their noise.
+
+- One segment wins 8 to 14% in a 4 s run, which never compacts. Later every trace record would be copied and
+  relocated on three holders. I did not measure that cost, so two segments stay on reasoning alone.
+- Five shards gain nothing at 512 clients (next table), and ten balance better.
+- I expected a single worker thread to win clearly, since it has no cross-core wake-ups. It saves 8% of the
+  CPU time, but five threads cannot use eight cores.
+
+### Pacing by rate
+
+The old rule waited 2 ms after any batch with two writes, which also delayed a lone LangGraph agent. The
+new one waits 1 ms for each 2,000 writes a second, up to 3 ms, and not at all below that. With the kept
+changes above and the smaller rows:
+
+| Clients and variant | Turns/s | CPU us | Recall p99 ms |
+|---|---|---|---|
+| 256, no pacing | 10,511, 10,530, 11,880 | 612, 599, 530 | 17, 17, 16 |
+| 256, up to 3 ms (kept) | 11,287, 11,444, 13,582 | 579, 566, 470 | 13, 13, 10 |
+| 256, twice as steep, up to 6 ms | 11,285, 11,574, 11,801 | 564, 528, 526 | 10, 10, 9 |
+| 512 | 15,289, 16,768, 17,307 | 438, 400, 391 | 20, 18, 19 |
+| 512, three worker threads | 15,175, 16,786, 15,679 | 437, 400, 432 | 25, 22, 22 |
+| 512, five shards | 16,776, 16,739, 16,624 | 396, 408, 403 | 20, 18, 21 |
+| 1,024 | 17,648, 20,794, 21,013 | 392, 346, 337 | 40, 33, 32 |
+
+These are 4 s runs on 3,000 groups, which fit into DRAM and never compact. The real workload of 20,000
+groups gave 10,806, 8,628 and 10,440 at 512 clients in the same sitting, with `perf` attached.
+
+## Overload
+
+Without a limit, calls queue until each is served just as it expires. Rejecting alone is not enough
+either: an open loop at twice the capacity builds a backlog of ten seconds, and its retries would cost the
+node more than the work (computed, not measured). So there are two limits. A client keeps 256 calls in flight
+for each node and queues the rest where they cost the server nothing, and does not send a call that has less
+than a tenth of its timeout left. A node admits 512 slots, and beyond that only tenants below an equal share.
+Reads that wait for the archive hold neither, or an archive outage would stop commits.
