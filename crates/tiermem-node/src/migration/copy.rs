@@ -22,8 +22,8 @@ use tokio::time::Instant;
 
 use super::engine::{Engine, TICK};
 use super::{is_cacheable, is_only_in_archive};
-use crate::node::Node;
 use crate::data::Pin;
+use crate::node::Node;
 
 /// The payload bytes of one peer call, which shares its connection with foreground calls.
 const TRANSFER_BYTES: u64 = 1 << 20;
@@ -232,7 +232,11 @@ impl<'a> Copier<'a> {
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
             for location in added {
                 let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
-                node.migration_counters.record_flow(get_source_tier(node, payload), target, payload.size);
+                node.migration_counters.record_flow(
+                    get_source_tier(node, payload),
+                    target,
+                    payload.size,
+                );
             }
             if self.purpose == Purpose::Repair {
                 let bytes = added.len() as u64 * u64::from(payload.size);

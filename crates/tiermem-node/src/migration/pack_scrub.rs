@@ -181,8 +181,9 @@ impl Engine {
         match self.verify_pack(pack, length).await {
             Ok(()) => self.update_pack_counters(|counters| counters.verified_bytes += length),
             Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) => {
-                // A pack is deleted only after its last reference.
-                let record = query::get_file(&self.shard.take_snapshot().rows, FileId::Pack(pack));
+                // A pack is deleted after its last reference, which a deposed leader may still see.
+                let snapshot = self.shard.take_linearizable_snapshot().await?;
+                let record = query::get_file(&snapshot.rows, FileId::Pack(pack));
                 if self.node.check_index(record)?.is_some_and(|r| r.live_bytes > 0 && !r.is_damaged)
                 {
                     tracing::error!(shard = %self.shard.id, %error, "the scrub found a damaged pack");
