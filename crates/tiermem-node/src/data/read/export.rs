@@ -61,6 +61,8 @@ pub(crate) async fn export_group(
     limits::validate_group(&request.namespace, &request.group)?;
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
     let shard = node.find_led_shard(&group)?;
+    // Without a charge for its bytes, which would make the node shed the turns of the same tenant.
+    let permit = node.load_limiter.admit(tenant)?;
     let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
     let record = node.check_index(query::get_group(&snapshot.rows, &group))?;
     let record = record.ok_or_else(|| create_absent_group_error(&group))?;
@@ -85,7 +87,7 @@ pub(crate) async fn export_group(
     };
     let is_large = stat.logical_bytes > WINDOW_BYTES || stat.object_count > PAGE_ENTRY_COUNT as u64;
     let pin = if is_large { Some(pager.pin_files().await?) } else { None };
-    let state = Arc::new((reader, pin));
+    let state = Arc::new((reader, pin, permit));
     let run_step = move |step| {
         let state = state.clone();
         async move {
