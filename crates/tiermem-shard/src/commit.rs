@@ -247,6 +247,7 @@ impl GroupEditor<'_, '_> {
         self.record.object_count += 1;
         self.record.overrides.add_object(kind, target);
         let payloads = self.add_payloads(kind, payloads)?;
+        self.record.record_object_write(&key);
         self.writer.put(&key, &ObjectRow::Value { kind, metadata, payloads, target });
         Ok(Ok(()))
     }
@@ -292,6 +293,7 @@ impl GroupEditor<'_, '_> {
                 self.writer.seal_tail(self.group, &mut trace);
             }
         }
+        self.record.record_object_write(&key);
         self.writer.put(&key, &ObjectRow::Trace(trace));
         Ok(Ok(()))
     }

@@ -143,6 +143,16 @@ impl RowRange {
         Self { start: self.start, end: self.end.min(end) }
     }
 
+    pub fn contains(&self, key: &[u8]) -> bool {
+        (&*self.start..&*self.end).contains(&key)
+    }
+
+    /// The non-empty parts below and above `other`, which must not be empty.
+    pub fn subtract(self, other: &Self) -> impl Iterator<Item = Self> + use<> {
+        let lower = self.clone().ending_before(other.start.clone());
+        [lower, self.starting_at(other.end.clone())].into_iter().filter(|r| r.start < r.end)
+    }
+
     pub fn scan<'a>(&self, index: &'a dyn IndexRead) -> Rows<'a> {
         index.scan(&self.start, &self.end, Direction::Forward)
     }

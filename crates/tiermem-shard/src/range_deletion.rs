@@ -2,7 +2,8 @@
 //!
 //! A commit removes a bounded number of objects itself. The rest of a range is recorded in the
 //! group row, which hides its older objects at once, and is queued for `CollectGarbage`. Hidden
-//! objects count in the totals of their group until they are collected.
+//! objects count in the totals of their group until they are collected. A scan skips a recorded
+//! range, except for the span of the names that have been written in it since.
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, codec};
@@ -26,13 +27,44 @@ pub struct RangeDeletion {
     /// The version of the commit. It hides the objects with lower versions.
     version: u64,
     rows: RowRange,
+    /// The smallest part of `rows` that holds every object written since the deletion.
+    rewritten: Option<RowRange>,
+}
+
+impl RangeDeletion {
+    /// Lists the parts of `rows` that have no visible object.
+    fn list_empty_ranges(&self) -> Vec<RowRange> {
+        match &self.rewritten {
+            Some(rewritten) => self.rows.clone().subtract(rewritten).collect(),
+            None => vec![self.rows.clone()],
+        }
+    }
 }
 
 impl GroupRecord {
     /// Whether `object`, which is stored under `key`, has been deleted.
     pub(crate) fn is_object_hidden(&self, key: &[u8], object: &ObjectRow) -> bool {
-        self.range_deletions.iter().any(|RangeDeletion { version, rows }| {
-            object.version() < *version && (&*rows.start..&*rows.end).contains(&key)
+        self.range_deletions.iter().any(|RangeDeletion { version, rows, .. }| {
+            object.version() < *version && rows.contains(key)
+        })
+    }
+
+    /// Must be called for each object that is written, so that scans find it.
+    pub(crate) fn record_object_write(&mut self, key: &Key) {
+        for deletion in self.range_deletions.iter_mut().filter(|d| d.rows.contains(key)) {
+            let (mut start, mut end) = (key.clone(), key.clone().into_successor());
+            if let Some(rewritten) = deletion.rewritten.take() {
+                (start, end) = (start.min(rewritten.start), end.max(rewritten.end));
+            }
+            deletion.rewritten = Some(RowRange { start, end });
+        }
+    }
+
+    /// Lists the parts of `range` that may hold a visible object, in ascending order.
+    pub(crate) fn list_visible_ranges(&self, range: RowRange) -> Vec<RowRange> {
+        let empty_ranges = self.range_deletions.iter().flat_map(RangeDeletion::list_empty_ranges);
+        empty_ranges.fold(vec![range], |parts, empty_range| {
+            parts.into_iter().flat_map(|part| part.subtract(&empty_range)).collect()
         })
     }
 }
@@ -73,7 +105,7 @@ impl Writer<'_> {
             );
             return Ok(Err(Error::new(kind, message)));
         }
-        pending.push(RangeDeletion { version, rows: rows.clone() });
+        pending.push(RangeDeletion { version, rows: rows.clone(), rewritten: None });
         let kind = GarbageKind::Objects { group: group.clone(), version, time };
         self.queue_garbage(&Garbage { kind, rows });
         Ok(Ok(()))

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use tiermem_proto::api::trace_read::Start;
 use tiermem_proto::{Error, GroupKey, Kind, api, codec, limits};
-use tiermem_storage::{Result, StorageError, index::IndexRead};
+use tiermem_storage::index::{IndexRead, Rows};
+use tiermem_storage::{Result, StorageError};
 
 use crate::query::get_group;
 use crate::rows::{self, ChunkRow, ObjectRow, TraceRow, get_row, sum_sizes};
@@ -160,11 +161,15 @@ impl Planner<'_> {
         );
         let cursor = keys::encode_object(self.group, self.record.created_version, &read.cursor);
         let prefix_length = cursor.len() - read.cursor.len();
-        let rows = match (read.reverse, read.cursor.is_empty()) {
-            (false, true) => range.scan(self.index),
-            (false, false) => range.starting_after(Some(cursor)).scan(self.index),
-            (true, true) => range.scan_reverse(self.index),
-            (true, false) => range.ending_before(cursor).scan_reverse(self.index),
+        let range = match (read.reverse, read.cursor.is_empty()) {
+            (_, true) => range,
+            (false, false) => range.starting_after(Some(cursor)),
+            (true, false) => range.ending_before(cursor),
+        };
+        let (index, parts) = (self.index, self.record.list_visible_ranges(range).into_iter());
+        let rows: Rows<'_> = match read.reverse {
+            false => Box::new(parts.flat_map(|part| part.scan(index))),
+            true => Box::new(parts.rev().flat_map(|part| part.scan_reverse(index))),
         };
         let bytes = if read.metadata_only { 0..0 } else { 0..u64::MAX };
         let mut result = api::RangeResult::default();
