@@ -1,5 +1,6 @@
 //! `ls`, `rm`, `stat` and `move`.
 
+use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -7,11 +8,11 @@ use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::TryStreamExt;
 use serde_json::{Value, json};
-use tiermem_client::{Group, Kind, NameRange, NameStream, RangeRead, Tier};
+use tiermem_client::{Group, Kind, NameRange, NameStream, RangeRead, Tier, limits};
 
 use crate::address::{Address, escape_name};
 use crate::connection::Connection;
-use crate::output::{format_kind, format_tier, print_json, print_line, print_table};
+use crate::output::{format_kind, format_tier, print_json, print_line, print_table, write_stdout};
 
 /// A migration takes time in proportion to the size of its group.
 const MIN_MOVE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -47,21 +48,22 @@ impl ListArguments {
 
     async fn print_objects(&self, address: &Address, group: Group) -> Result<()> {
         let range = Some(NameRange { prefix: self.prefix.clone(), ..NameRange::default() });
-        let mut selection = RangeRead { range, metadata_only: true, ..RangeRead::default() };
+        let limit = limits::MAX_PAGE_LENGTH as u32;
+        let mut selection = RangeRead { range, limit, metadata_only: true, ..RangeRead::default() };
         loop {
             let mut snapshot = group.read().range(selection.clone()).no_touch().await?;
             ensure!(snapshot.version != 0, address.report_absent());
             let page = snapshot.ranges.pop().unwrap_or_default();
+            let mut text = String::new();
             for object in page.objects {
-                let name = escape_name(&object.name, 2);
                 if self.long {
                     let (kind, size, version) =
                         (format_kind(object.kind()), object.size, object.version);
-                    print_line(format_args!("{kind:6} {size:10} {version:8} {name}"))?;
-                } else {
-                    print_line(name)?;
+                    write!(text, "{kind:6} {size:10} {version:8} ")?;
                 }
+                writeln!(text, "{}", escape_name(&object.name, 2))?;
             }
+            write_stdout(text.as_bytes())?;
             if page.next_cursor.is_empty() {
                 return Ok(());
             }

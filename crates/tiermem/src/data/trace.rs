@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_client::api::trace_read::Start;
 use tiermem_client::api::{ObjectRead, ReadRequest, TraceRead};
 use tiermem_client::limits::{MAX_OPERATION_COUNT, MAX_RECORD_BYTES};
@@ -19,7 +19,9 @@ use crate::output::{escape_text, print_line, write_stdout};
 
 /// Lines of standard input are committed once they reach this size.
 const BATCH_BYTES: usize = 1 << 20;
-const PAGE_RECORD_COUNT: u64 = 1000;
+const PAGE_RECORD_COUNT: u64 = 10_000;
+/// Records are written to standard output once they reach this size, and at the end of a page.
+const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The arguments of `append`.
@@ -163,7 +165,7 @@ impl TailArguments {
         Ok(object.trace_length)
     }
 
-    /// Holds at most one streamed record in memory.
+    /// Holds at most one streamed record and the output buffer in memory.
     async fn print_page(&self, client: &Client, group: &Group, page: TraceRead) -> Result<()> {
         let expected_count = page.limit;
         let request = ReadRequest {
@@ -177,23 +179,22 @@ impl TailArguments {
         let trace = header.traces.pop().ok_or_else(|| self.address.report_absent())?;
         let is_complete = Some(trace.record_sizes.len() as u64) == expected_count;
         ensure!(is_complete, "the trace '{}' was replaced", self.address);
-        if !header.streamed {
-            return trace.records.iter().try_for_each(|record| print_record(record));
-        }
-        let mut data = StreamReader::new(data.map_err(io::Error::other));
+        let inline_data = stream::iter(trace.records).map(Ok);
+        let mut data = StreamReader::new(inline_data.chain(data).map_err(io::Error::other));
+        let (mut output, is_terminal) = (Vec::new(), io::stdout().is_terminal());
         for size in trace.record_sizes {
             let mut record = vec![0; size as usize];
             data.read_exact(&mut record).await?;
-            print_record(&record)?;
+            if is_terminal {
+                record = escape_text(&String::from_utf8_lossy(&record)).into_bytes();
+            }
+            output.append(&mut record);
+            output.push(b'\n');
+            if output.len() >= OUTPUT_BUFFER_BYTES {
+                write_stdout(&output)?;
+                output.clear();
+            }
         }
-        Ok(())
-    }
-}
-
-fn print_record(record: &[u8]) -> Result<()> {
-    if io::stdout().is_terminal() {
-        print_line(escape_text(&String::from_utf8_lossy(record)))
-    } else {
-        write_stdout(&[record, b"\n"].concat())
+        write_stdout(&output)
     }
 }
