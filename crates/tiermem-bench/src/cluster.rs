@@ -122,11 +122,8 @@ impl ClusterArguments {
         Ok(Cluster { client: client.with_timeout(timeout), local, hardware })
     }
 
-    fn create_options(
-        &self,
-        config: Option<Config>,
-        cpus: &CpuAssignment,
-    ) -> Result<ClusterOptions> {
+    /// Returns the path of the `tiermem` executable.
+    pub fn find_binary(&self) -> Result<PathBuf> {
         let binary = match &self.tiermem_binary {
             Some(binary) => binary.clone(),
             None => std::env::current_exe()?.with_file_name("tiermem"),
@@ -137,6 +134,15 @@ impl ClusterArguments {
              pass --tiermem-binary",
             binary.display()
         );
+        Ok(binary)
+    }
+
+    fn create_options(
+        &self,
+        config: Option<Config>,
+        cpus: &CpuAssignment,
+    ) -> Result<ClusterOptions> {
+        let binary = self.find_binary()?;
         if let Some(directory) = &self.data_dir {
             let has_entries =
                 directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());

@@ -11,6 +11,7 @@ mod failures;
 mod host;
 mod latency;
 mod methods;
+mod operations;
 mod oscillation;
 mod payload;
 mod recall;
@@ -50,6 +51,8 @@ pub enum Command {
     Density(density::DensityArguments),
     /// Compare log catch-up with copy-on-write and dual writes, on a group that is being written
     Methods(methods::MethodsArguments),
+    /// Time single calls through Rust, Python and the CLI, by the size of value, group and trace
+    Operations(operations::OperationsArguments),
     /// Replay and verify an operation trace
     Replay(replay::ReplayArguments),
     /// Run a program beside a cluster and a PostgreSQL primary with two synchronous standbys
@@ -71,6 +74,7 @@ impl Command {
             Self::Exec(arguments) => turn::run_program(&arguments),
             Self::Density(arguments) => density::run_benchmark(&arguments, output),
             Self::Methods(arguments) => methods::run_benchmark(&arguments, output),
+            Self::Operations(arguments) => operations::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),
         }
     }

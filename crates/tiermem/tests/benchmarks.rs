@@ -270,3 +270,17 @@ async fn churn_replaces_groups_and_reads_their_last_version() {
     assert!(report["replaced_bytes"].as_u64().unwrap() > 0, "{report}");
     assert!(report["max_cost_ratio"].as_f64().unwrap() > 1.0, "{report}");
 }
+
+#[tokio::test]
+async fn operations_verifies_every_call_through_rust_and_the_cli() {
+    let sizes = ["--sizes", "100B,5MB", "--large-count", "3000", "--stream-mib", "8"];
+    let (report, error) =
+        run_command(&[&["operations", "--repeats", "1"], &sizes, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["streams"].as_array().unwrap().len(), 4);
+    let rows = report["latencies"].as_array().unwrap();
+    assert!(rows.iter().all(|row| row["median_ms"]["rust"].is_f64()), "{report}");
+    let listing = rows.iter().rfind(|row| row["operation"] == "list all names").unwrap();
+    assert_eq!(listing["dataset"], "Group of 3000 objects");
+    assert!(listing["median_ms"]["cli"].is_f64(), "{listing}");
+}
