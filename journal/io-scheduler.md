@@ -90,3 +90,5 @@ five floors added up. The floor is now `scheduler.rate` divided by `scheduler.no
 is limited to that share of half the request throughput, but not below 16 MiB/s. The tables above predate this.
 The schedulers of one disk still do not coordinate their chunks in flight. Nodes now also report the latency of
 whole reads, and charge steps of CPU work. `wave.md` has the measurements.
+
+The limit for a slow disk no longer derives from the request throughput; see "Second round" in `wave.md`.

@@ -6,7 +6,7 @@ Recall p99 must stay within 1.2x of its quiet value while 30% of the data is dem
 With the scheduler off, a 2 GB wave took p99 from 3.3 to 340 ms. With the scheduler as it was, which paced
 only disk requests, it still went from 3.3 to 9.9 ms.
 
-**The target is not met.** The final ratios are 1.44 and 1.54, against 12.6 with the scheduler off.
+"Second round" below has the current state. The first round ended with ratios of 1.44 and 1.54, against 12.6 with the scheduler off.
 
 All figures are from `tiermem-bench wave` on otherwise idle 32-vCPU AMD EPYC VMs with one virtio disk (ext4,
 `discard`); five nodes and the archive service share 8 vCPUs. Each row is **one run** with its own seed. Quiet
@@ -103,3 +103,126 @@ wave in 52 s and was ended by my time limit before its report. Three runs of one
 4. **A lost warm copy is rebuilt only after `failure_timeout`** (60 s), so month-old p99 cannot recover within
    60 s. 88 of 514 reads, about the share of the killed node, went to the archive, the last one 79 s after the
    kill. A second warm copy would avoid them for $0.183 instead of $0.103 a GB-month; it is not built.
+
+# Second round
+
+The machines of this round were worse for the purpose. Most runs are from 8-vCPU VMs on busy hosts, with seven vCPUs
+for the servers, a 3 GB wave and 6,000 groups. Their quiet p99 ranged from 3.5 to 80 ms with the same code, so a
+ratio there says little. I judged mechanisms by profiles, by a disk experiment and by pairs of runs on one VM. Each
+figure is one run. The turn was being optimized at the same time, so only the rows of one pair share all other code.
+
+## Where the CPU time of a wave went
+
+A profile of 8 s of wave minus 8 s of quiet, at about 165 MB/s, had 0.84 vCPUs more. I had expected the nodes' own
+checksums and copies to lead. They came last:
+
+| Item | vCPUs | Change | After |
+|---|---|---|---|
+| MD5 for the ETag, in the bundled archive | 0.30 | A pack, recognized by its content type, gets an opaque ETag | 0 |
+| The kernel zeroing new pages, in the nodes | 0.21 | See "Memory" | |
+| Socket and memory copies | 0.09 | Large payloads are sent from their read buffers | 0.07 |
+| The archive's page cache | 0.03 | `O_DIRECT` | 0 |
+| CRC-32C, twice in the node | 0.02 | None | |
+
+The archive process fell from 0.57 to 0.29 vCPUs. Its cost is an artifact of the benchmark, since a real archive is
+elsewhere. SigV4 was never a cost: payloads were already unsigned.
+
+## Mechanisms
+
+- **A background thread** for demotion, compaction and repair. A long poll on a Tokio worker also keeps it from
+  polling the sockets, while the second worker sleeps. On one VM, recall p50 went from 1.58 to 2.42 ms in a wave
+  without the thread, and from 1.55 to 1.62 ms with it. The first round had moved only the uploads, and saw no gain.
+- **Idle priority** for that thread and for the archive, set with `chrt`: not kept. Ratios were 1.97 against 2.13
+  (archive only), and 2.77 against 2.06 (both), which is noise. It would also break the floor on saturated CPUs.
+- **Paced uploads.** Without MD5, a pack would reach the disk of the archive in one burst. The body now follows the
+  rate of the scheduler, and the archive delays its response instead of the request. Not measured by itself.
+- **Paced deletion.** The first round called this a wrong guess, and that was wrong: its test ended before most
+  deletions. One reader, 1,000 open-loop reads of 16 KiB a second, beside the deletion of 20 files of 64 MiB on ext4
+  with `discard`, on two VMs:
+
+  | Deletion | Read p99, ms |
+  |---|---|
+  | None | 0.46; 2.5 |
+  | Back to back, as before | 155; 319 |
+  | One file every 100 ms | 13; 20 |
+  | The same rate, truncated in steps of 8 MiB | 2.9; 10 |
+  | In steps of 2 MiB (kept) | 1.2; 6.6 |
+
+  It delays the cost gate by several seconds. A shrinking file counts as used space.
+- **Smaller Raft entries** were not tried again: apply did not show in the profile.
+
+## Memory
+
+In these VMs the first touch of a huge page takes milliseconds, and such faults were in most latency spikes. My first
+guess was mimalloc's purge after 1 s, so I turned it off. Pairs on four VMs had wave p99s of 18 and 20, 44 and 28,
+58 and 29, and 9.5 and 11 ms, with and without the purge. But the faults continued, and after a full run each node
+had 2.7 to 3.8 GB with a DRAM tier of 36 MB. The heap grew by about 25 MB/s in a wave, with the purge too: mimalloc
+keeps large pages for each size class and thread, and a node has 40 to 60 threads that allocate payload buffers of
+all sizes. Its options for reclaiming and retaining pages changed nothing. Blocks over 32 KiB now come from one arena
+of the system allocator. In a short run a node then grew from 203 to 239 MB instead of 395 to 557 MB,
+and after a full run it had 1.1 GB.
+
+## Feedback against a fixed rate, again
+
+On a disk with a quota, latency gives no warning: it is normal up to the quota and 90 ms above it. The old floor, half
+the throughput of one request, does not see a quota either. The floor now falls when disk requests stall in three of
+five windows, and returns to that rate more slowly each time that the stalls recur there (`scheduler/congestion.rs`).
+
+Two runs of each on a disk capped at 150 MiB/s, with the default configuration:
+
+| Scheduler | Recall p99, quiet and wave | Ratio | Commit p99 in the wave | MB/s |
+|---|---|---|---|---|
+| feedback | 6.3 ms, 8.0 ms; 7.3 ms, 11.7 ms | 1.28; 1.62 | 44 ms; 79 ms | 62; 73 |
+| fixed | 7.7 ms, 82 ms; 4.9 ms, 82 ms | 10.6; 16.6 | 455 ms; 398 ms | 99; 101 |
+
+On a fast disk I did not repeat the comparison; the first round found the two equal.
+
+What failed on the way, each time by mistaking another stall for congestion, or the reverse:
+
+1. Slow requests counted as stalls, so CPU queueing lowered the floor. Now only disk requests count.
+2. Every further decrease slowed the recovery. 20 s of host noise left the wave at 40 MB/s, and a capped disk at 12.
+   Now only a recurrence near the same rate does.
+3. The threshold derived from p90, which the stalls of an import had raised on four of five nodes. Now it derives from
+   the median.
+4. A stall was 20 ms. At 75% CPU utilization, requests waited that long for a thread, and a full run demoted only
+   91 MB/s. Now it is 40 ms. The real fix is to time a request on the I/O thread; it is not built.
+
+## A killed node
+
+A warm copy exists only for latency, so it need not wait for the failure timeout. After a sixth of it, the leader adds
+a copy from the archive, and only then drops the old one (`migration/rebuild.rs`).
+
+One run each on seven VMs at 1,000 turns/s. Two warm copies are in the commit "Keep two local copies of a warm payload".
+
+| Warm copies | Requests resumed | Month-old reads over 50 ms in the next 80 s | The last one | Cost ratio |
+|---|---|---|---|---|
+| One | 544 ms | 77 of 1,085 | After 70 s | 1.08 |
+| Two, in an experimental build | 504 ms | 17 of 1,076 | After 78 s | 1.50 |
+
+No client saw an error. Recovery within 60 s is not shown: on these VMs, month-old p99 was 40 to 74 ms even before the
+wave. The waves ran at about 200 MB/s in all, which misses the gate for five disks.
+One copy stays: the second costs 38% more, to spare some reads after a failure.
+
+## Cost under churn
+
+With 8% of the rent tolerated as garbage in packs, 6 GB and a turnover in 15 minutes, the mean cost ratio was 1.26. With
+5%, 8 GB and 30 minutes it was 1.17; the three changes were not measured apart. At the end of that run, garbage in packs
+was 5 points and in segments 14. I attribute the latter to open segments and new imports, which weigh more in a small,
+fast run, but did not confirm it.
+
+## Full runs, and what remains
+
+The default workload on the 32-vCPU VMs of the first round, one run each; `off` had shorter periods:
+
+| Scheduler | Recall p99, quiet and wave | Ratio | Worst window | Month-old p99 | MB/s | Objects/s | Cost ratio |
+|---|---|---|---|---|---|---|---|
+| feedback | 8.8 ms, 10.0 ms | 1.14 | 1.54, missed | 14 ms, missed | 119, missed | 712, missed | 1.148 after 51 s |
+| off | 16 ms, 50 ms | 3.04 | 3.45 | 55 ms | 605 | 3,693 | 1.29 after 5 s |
+
+An earlier full run, before the allocator change and with stalls of 20 ms, had p99s of 222 ms (quiet) and 19 ms at 91 MB/s.
+
+1. **The rate gate is missed by the tail**: 89% of the bytes took 43 s and the rest 27 s, once deletion and compaction had
+   started. A separate budget for deletion and a lower priority for compaction should remove that. The one run of that
+   change hit my time limit without a report, so it is not kept yet.
+2. **The quiet period is not quiet.** The nodes use 5.8 of 8 vCPUs, which makes the ratio easier and month-old p99 harder.
+3. Three runs of one configuration are still missing.
