@@ -65,12 +65,28 @@ impl Unsettled {
         }
     }
 
+    /// Accounts for the first `SAMPLE_ROW_COUNT` payloads of the upload `job`, and returns them.
+    pub fn observe_sample(
+        &mut self,
+        index: &dyn IndexRead,
+        job: &Job,
+        topology: &Topology,
+    ) -> Result<Vec<(Slot, PayloadRecord)>> {
+        let start = Slot { version: *job.versions.start(), ordinal: 0 };
+        let rows = query::list_payloads(index, &job.group, start, SAMPLE_ROW_COUNT)?;
+        for (slot, payload) in &rows {
+            self.observe_payload(*slot, payload, topology);
+        }
+        Ok(rows)
+    }
+
     /// The new `History::settled_version`, after all payloads up to `group_version`.
     pub fn get_settled_version(&self, group_version: u64) -> u64 {
         self.first_version.unwrap_or(group_version + 1)
     }
 
-    fn get_upload_time(&self, policy: &Policy) -> AgingTime {
+    /// When the oldest observed payload is due for its upload; `NEVER` if there is none.
+    pub fn get_upload_time(&self, policy: &Policy) -> AgingTime {
         let due = self.oldest_write_time.zip(policy.get_upload_delay());
         due.map_or(AgingTime::NEVER, |(time, delay)| policy.align_upload_time(time + delay))
     }
@@ -113,11 +129,7 @@ pub fn evaluate_group(
             None => None,
             Some(cutoff) => {
                 let mut job = Job::upload(group, record, Purpose::Demotion, cutoff)?;
-                let start = Slot { version: *job.versions.start(), ordinal: 0 };
-                let rows = query::list_payloads(index, group, start, SAMPLE_ROW_COUNT)?;
-                for (slot, payload) in &rows {
-                    unsettled.observe_payload(*slot, payload, context.topology);
-                }
+                let rows = unsettled.observe_sample(index, &job, context.topology)?;
                 history.settled_version = unsettled.get_settled_version(record.version);
                 let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
                 if is_conclusive {

@@ -5,7 +5,7 @@ use tiermem_proto::{AgingTime, GroupKey, Tier};
 use tiermem_shard::{DurableTier, GroupRecord, Target};
 use tiermem_storage::{Result, index::IndexRead};
 
-use crate::evaluation::plan_tier;
+use crate::evaluation::{Unsettled, plan_tier};
 use crate::space::Pressure;
 use crate::{Context, Decision, History, evaluate_group, is_promotion_admitted};
 
@@ -134,8 +134,18 @@ pub fn explain_group(
     let durable_move = (move_time != AgingTime::NEVER).then_some((other_tier, move_time));
     let upload_time = match evaluate_group(index, group, record, context)? {
         Decision::Wait(schedule) => Some(schedule.due_time).filter(|time| *time < plan.move_time),
+        Decision::Migrate(job) if job.target.is_some() || !job.needs_upload() => None,
+        Decision::Migrate(_) if !is_on_nvme => Some(context.now),
+        // A group with more payloads than the sample always yields a job, which the loop runs
+        // only at the due time, and which uploads only the payloads that are old enough by then.
         Decision::Migrate(job) => {
-            (job.target.is_none() && job.needs_upload()).then_some(context.now)
+            let mut unsettled = Unsettled::default();
+            unsettled.observe_sample(index, &job, context.topology)?;
+            let time = match unsettled.get_upload_time(context.policy) {
+                AgingTime::NEVER => record.placement.due_time,
+                time => time,
+            };
+            Some(time.max(context.now)).filter(|time| *time < plan.move_time)
         }
     };
     let expiry_time = record.get_expiry_time();

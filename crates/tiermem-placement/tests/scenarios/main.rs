@@ -8,7 +8,7 @@ use std::time::Duration;
 use shard::TestShard;
 use tiermem_config::Config;
 use tiermem_placement::space::{Pressure, plan_relief};
-use tiermem_placement::{Action, Job, JobOutcome, Purpose, Scope};
+use tiermem_placement::{Action, Job, JobOutcome, Purpose, Scope, explain_group};
 use tiermem_proto::{GroupKey, NodeId};
 use tiermem_shard::{Command, DurableTier, ObjectKind, RelocateError, query};
 use tiermem_storage::index::Index;
@@ -87,6 +87,25 @@ fn busy_group_uploads_old_payloads_and_is_repacked_once() {
             payloads.iter().flat_map(|p| &p.locations).map(|c| c.file).collect();
         assert_eq!((files.len(), shard.uploaded_bytes), (1, 400_000));
         shard.touch_group(&group);
+    }
+}
+
+#[test]
+fn explanation_predicts_upload_time_for_any_payload_count() {
+    // The sample of a decision has 512 rows.
+    for object_count in [2, 511, 512, 3000] {
+        let (mut shard, group) = build_shard(object_count);
+        shard.advance_time(HOUR);
+        shard.put_objects(&group, 1, 1000);
+        let (snapshot, record) = (shard.index.snapshot(), shard.get_group(&group));
+        let context = shard.get_context();
+        let explanation = explain_group(&*snapshot, &group, &record, shard.now, None, &context);
+        let delay = explanation.unwrap().upload_time.unwrap().duration_since(shard.now);
+        assert!(delay > 4 * HOUR, "{object_count} objects: the upload is due in {delay:?}");
+        shard.advance_time(delay - SECOND);
+        assert_eq!(shard.uploaded_bytes, 0, "{object_count} objects");
+        shard.advance_time(10 * MINUTE);
+        assert_eq!(shard.uploaded_bytes, object_count as u64 * 1000);
     }
 }
 
