@@ -181,6 +181,8 @@ def test_invalid_input_is_named_and_changes_nothing(
         store.search((), filter={"a": {"$in": [1]}})
     with pytest.raises(tiermem.InvalidArgumentError, match="ttl is -1"):
         store.put(("a",), "key", {}, ttl=-1)
+    with pytest.raises(TypeError, match=r"tuple such as \('ab',\)"):
+        store.put("ab", "key", {})  # type: ignore[arg-type]
     with pytest.raises(TypeError, match="not JSON serializable"):
         store.batch([PutOp(("a",), "valid", {}), PutOp(("b",), "invalid", {"a": object()})])
     with pytest.raises(tiermem.InvalidArgumentError, match="8 values, but dims is 4"):

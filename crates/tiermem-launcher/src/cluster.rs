@@ -10,6 +10,7 @@ use serde_json::json;
 use tiermem_client::api::{ClusterStatus, InitRequest, NodeStatus};
 use tiermem_client::{Client, ClientCredentials, ClientOptions, ErrorKind};
 use tiermem_config::Config;
+use tiermem_security::Credentials;
 use tokio::time::{Instant, sleep};
 
 use crate::command::CommandBuilder;
@@ -57,7 +58,7 @@ impl LocalCluster {
         options.binary = resolve_path("find the tiermem executable", &options.binary)?;
         let mut credentials = ClientCredentials::default();
         if let Some(directory) = &mut options.credentials_directory {
-            credentials = ClientCredentials::load_admin(directory)?;
+            credentials = Credentials::load(directory)?.derive_admin_client_credentials();
             *directory = resolve_path("find the credentials", directory)?;
         }
         let directory = Directory::open(options.data_directory.as_deref())?;

@@ -49,14 +49,6 @@ impl ClientCredentials {
         let path = path.or_else(|| find_file(CA_CERTIFICATE_VARIABLE, CA_CERTIFICATE_FILE));
         Ok(Self { token, ca_certificate: path.as_deref().map(read_certificate).transpose()? })
     }
-
-    /// Reads the admin token and the CA certificate of a credentials directory.
-    pub fn load_admin(directory: &Path) -> Result<Self, SecurityError> {
-        Ok(Self {
-            token: Some(Token::read(&directory.join(ADMIN_TOKEN_FILE))?),
-            ca_certificate: Some(read_certificate(&directory.join(CA_CERTIFICATE_FILE))?),
-        })
-    }
 }
 
 impl Token {

@@ -121,6 +121,12 @@ impl Credentials {
         ClientCredentials { token: Some(self.derive_node_token()), ca_certificate }
     }
 
+    /// What a launcher uses as a client: `admin.token`, or the node token if that file is absent.
+    pub fn derive_admin_client_credentials(&self) -> ClientCredentials {
+        let node = self.derive_node_client_credentials();
+        ClientCredentials { token: self.admin_token.clone().or(node.token), ..node }
+    }
+
     /// The access key ID and the secret access key of the bundled archive service.
     pub fn derive_archive_keys(&self) -> (&'static str, Secret) {
         ("tiermem", self.derive_secret("archive secret access key"))

@@ -140,6 +140,9 @@ impl QuotaArguments {
         if create {
             let exists = client.list_tenants().await?.iter().any(|tenant| tenant.name == name);
             ensure!(!exists, "tenant {name:?} already exists; `tiermem tenant set` changes it");
+        } else {
+            let has_quota = max_bytes.or(max_requests_per_second).is_some();
+            ensure!(has_quota, "`tenant set` needs --max-bytes or --max-requests-per-second");
         }
         let request = PutTenantRequest { name, create, max_bytes, max_requests_per_second };
         Ok(client.put_tenant(request).await?)

@@ -39,7 +39,10 @@ impl InitArguments {
                 directory.display()
             );
             // No running node can have these credentials, so no cluster is created.
-            ensure!(endpoints.len() < MIN_NODE_COUNT, message);
+            ensure!(
+                endpoints.len() < MIN_NODE_COUNT,
+                "no cluster was created at --endpoints, because there were no credentials: {message}"
+            );
             print_diagnostic(message);
             return Ok(());
         }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use futures::TryStreamExt;
+use tiermem_client::Client;
 
 use crate::address::Address;
 use crate::connection::Connection;
@@ -30,10 +32,12 @@ impl EraseArguments {
     /// Deletes the data, and reports the progress of the erasure until it is complete.
     pub async fn run(self) -> Result<()> {
         let client = self.connection.create_client()?;
+        let mut is_absent = false;
         if let Some(address) = &self.address {
             if address.names().len() > 2 {
                 bail!("'{address}' is an object; erasure covers whole groups and namespaces");
             }
+            is_absent = !has_data(&client, address).await?;
             crate::data::delete_address(&client, address, self.recursive).await?;
         }
         let mut previous = BTreeSet::new();
@@ -49,6 +53,22 @@ impl EraseArguments {
         for name in result.context("cannot confirm the erasure")?.lost_nodes {
             print_diagnostic(format_args!("warning: node {name:?} is lost; destroy its disk"));
         }
+        // A repeated command finds no data either, so this is not a failure.
+        if let Some(address) = self.address.filter(|_| is_absent) {
+            print_diagnostic(format_args!(
+                "warning: '{address}' did not exist in tenant {:?}; unless it was deleted earlier, \
+                 check the address and --tenant",
+                client.get_tenant()
+            ));
+        }
         print_line("erased")
     }
+}
+
+/// Whether the group or namespace at `address` exists.
+async fn has_data(client: &Client, address: &Address) -> Result<bool> {
+    Ok(match address.names() {
+        [namespace] => client.list_groups(namespace, "").try_next().await?.is_some(),
+        _ => address.resolve_group(client)?.stat().await?.version != 0,
+    })
 }

@@ -25,6 +25,8 @@ _VECTOR_TYPE = np.dtype("<f4")
 
 
 def format_group_name(labels: Sequence[str]) -> str:
+    if isinstance(labels, str):
+        raise TypeError(f"namespace is {labels!r}, but must be a tuple such as ({labels!r},)")
     return "".join(f"{label}." for label in labels)
 
 

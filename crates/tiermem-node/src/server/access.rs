@@ -149,7 +149,9 @@ impl AccessControl {
         let Some(token) = token else {
             return match self.file_tokens.is_empty() {
                 true => Ok(operator),
-                false => Err(create_denial("the call has no token; set TIERMEM_TOKEN")),
+                false => Err(create_denial(
+                    "the call has no token; set TIERMEM_TOKEN, or send `Authorization: Bearer TOKEN`",
+                )),
             };
         };
         let parts = TokenParts::parse(token).ok_or_else(|| {

@@ -169,6 +169,20 @@ async fn erase_removes_all_markers_and_keeps_other_data() {
 }
 
 #[tokio::test]
+async fn erase_warns_of_an_absent_address() {
+    let cluster = TestCluster::start().await;
+    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    cluster.client.group("alice", "chat").commit().put("state", "value").await.unwrap();
+    for (address, is_absent) in [("alcie", true), ("alice/caht", true), ("alice", false)] {
+        let output = command_line.run(&["erase", address, "-r", "--max-wait=120s"], b"").await;
+        let diagnostics = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.stdout, b"erased\n", "{diagnostics}");
+        let warning = format!("'{address}' did not exist in tenant \"default\"");
+        assert_eq!(diagnostics.contains(&warning), is_absent, "{diagnostics}");
+    }
+}
+
+#[tokio::test]
 async fn erase_names_what_is_down_and_survives_restarts() {
     let mut cluster = start_cluster(Duration::from_secs(86_400)).await;
     write_data(&cluster).await;

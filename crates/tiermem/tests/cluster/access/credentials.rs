@@ -35,6 +35,18 @@ async fn init_generates_private_files_once() {
     assert_eq!(fs::read(directory.join("ca.key")).unwrap(), key);
 }
 
+#[tokio::test]
+async fn cluster_launches_without_the_admin_token_file() {
+    let mut secure = SecureCluster::start_with(|options| {
+        let directory = options.credentials_directory.as_ref().unwrap();
+        fs::remove_file(directory.join("admin.token")).unwrap();
+    })
+    .await;
+    secure.cluster.wait_until_healthy().await.unwrap();
+    let client = secure.connect(secure.credentials.get_admin_token());
+    assert_contains(&client.list_tenants().await.unwrap_err().message, &["not the admin.token"]);
+}
+
 #[test]
 fn token_is_not_sent_beyond_loopback_without_tls() {
     let token = Some(Token::new(Some("a"), 1, &Secret::generate()));
@@ -68,7 +80,8 @@ async fn commands_manage_tenants_on_a_loopback_cluster() {
     assert_eq!(admin.get_text(&["ls"]).await, "");
     assert_eq!(admin.get_text(&["get", "n/g/o", "--tenant=acme"]).await, "value");
 
-    let failures: [(&[&str], &str); 7] = [
+    let failures: [(&[&str], &str); 8] = [
+        (&["tenant", "set", "acme"], "needs --max-bytes"),
         (&["tenant", "create", "acme"], "already exists"),
         (&["tenant", "create", "Not Valid"], "a-z"),
         (&["tenant", "set", "absent", "--max-bytes=none"], "does not exist"),
