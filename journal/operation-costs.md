@@ -45,8 +45,9 @@ A scan cannot jump over the whole range, because later commits may write into it
 - **1,000 objects of 16 KiB from NVMe**, once seen at 290 ms against 25 ms from DRAM. My first case wrote them in one
   commit and showed little: 37 ms against 26 ms, because adjacent extents merge into reads of 1 MiB. With a commit for each
   object it was 60 ms against 34 ms, and with 32 KiB of other data between them 104 ms against 36 ms. So the layout
-  decides: 1,000 disk reads, 16 at a time for each segment. I did not reproduce 290 ms. Such a read is hedged after
-  about 200 ms, which would add work on a slow disk; that is a guess.
+  decides: 1,000 disk reads, 16 at a time for each segment. At a load average of about 130, the scattered layout took
+  258 ms against 53 ms, which is close to the first observation. Such a read is hedged after about 200 ms, which would
+  add work on a slow disk; that is a guess.
 - **A lone commit takes 4 ms.** A deletion, which has no payload, takes 1.8 to 2.1 ms, and a read 1.2 ms. The two durable
   rounds, payload and then log, thus take about 2 ms each. Neither waits for a timer.
 - **A read above 1 MiB is planned twice**, on the shared stream and then on `ReadStream`. That is one round trip of about
