@@ -47,7 +47,10 @@ A scan cannot jump over the whole range, because later commits may write into it
   object it was 60 ms against 34 ms, and with 32 KiB of other data between them 104 ms against 36 ms. So the layout
   decides: 1,000 disk reads, 16 at a time for each segment. At a load average of about 130, the scattered layout took
   258 ms against 53 ms, which is close to the first observation. Such a read is hedged after about 200 ms, which would
-  add work on a slow disk; that is a guess.
+  add work on a slow disk; that is a guess. Two changes, in three alternating rounds against 104 to 124 ms: 64 reads at
+  a time gave 102 to 134 ms, so the queue depth is not the limit. Merging across gaps of 64 KiB instead of 16 KiB gave
+  71 to 85 ms. I kept neither: the second suits the 32 KiB gap of this case, reads three times the bytes, and was not
+  measured under `turn` or on a disk with a bandwidth quota.
 - **A lone commit takes 4 ms.** A deletion, which has no payload, takes 1.8 to 2.1 ms, and a read 1.2 ms. The two durable
   rounds, payload and then log, thus take about 2 ms each. Neither waits for a timer.
 - **A read above 1 MiB is planned twice**, on the shared stream and then on `ReadStream`. That is one round trip of about
