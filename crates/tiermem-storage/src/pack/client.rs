@@ -145,11 +145,13 @@ impl ArchiveClient {
             }
         };
         let description = || format!("PUT {path}");
-        tokio::select! {
+        let result = tokio::select! {
             biased;
             result = run_attempts(&description, Overlap::default(), progress, start_attempt) => result,
             never = self.probe_liveness(path, progress) => match never {},
-        }
+        };
+        // An automatic upload has no client that would see the error.
+        result.inspect_err(|error| tracing::warn!(%path, %error, "cannot upload a pack"))
     }
 
     async fn attempt_create(
