@@ -31,7 +31,10 @@ def run_command(directory: Path, *command: str | Path) -> str:
 @pytest.fixture(scope="module")
 def directory() -> Iterator[Path]:
     """A temporary directory with a clone in `source`, and one target directory for all builds."""
-    with tempfile.TemporaryDirectory(prefix="tiermem-") as name, pytest.MonkeyPatch.context() as env:
+    with (
+        tempfile.TemporaryDirectory(prefix="tiermem-") as name,
+        pytest.MonkeyPatch.context() as env,
+    ):
         directory = Path(name)
         env.setenv("CARGO_TARGET_DIR", str(directory / "target"))
         # A package lacks the profiles of the workspace. Equal ones compile each dependency once.
@@ -112,7 +115,9 @@ def test_installed_client_runs_the_readme_example(
 ) -> None:
     run_command(tmp_path, sys.executable, "-m", "venv", "environment")
     python = tmp_path / "environment/bin/python"
-    run_command(tmp_path, python, "-m", "pip", "install", "--no-cache-dir", requirements[source_kind])
+    run_command(
+        tmp_path, python, "-m", "pip", "install", "--no-cache-dir", requirements[source_kind]
+    )
     example = re.findall(r"```python\n(.*?)```", (REPOSITORY / "README.md").read_text(), re.S)[0]
     assert README_ENDPOINTS in example
     monkeypatch.setenv("TIERMEM_BINARY", os.fspath(packaged_binary))

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 from cluster import Cluster, run_cluster
+from secure_cluster import SecureCluster
 
 import tiermem
 
@@ -20,6 +21,14 @@ def cluster() -> Iterator[Cluster]:
     """The cluster of all tests that inject no fault."""
     with run_cluster() as running:
         yield running
+
+
+@pytest.fixture(scope="module")
+def secure(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]:
+    directory = tmp_path_factory.mktemp("credentials")
+    SecureCluster("127.0.0.1:1", directory).run_command("init")
+    with run_cluster(arguments=["--credentials", str(directory)]) as cluster:
+        yield SecureCluster(cluster.endpoints, directory)
 
 
 @pytest.fixture

@@ -1,43 +1,13 @@
 """Tokens, TLS and quotas, on a cluster with credentials."""
 
 import asyncio
-import os
 import pickle
-import subprocess
-from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from cluster import run_cluster
+from secure_cluster import SecureCluster
 
 import tiermem
-
-
-@dataclass
-class SecureCluster:
-    endpoints: str
-    directory: Path
-
-    def run_command(self, *arguments: str) -> str:
-        command = [os.environ["TIERMEM_BINARY"], *arguments, "--credentials", str(self.directory)]
-        command += ["--endpoints", self.endpoints, "--timeout", "60"]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
-
-    def create_tenant(self, name: str, *options: str) -> str:
-        self.run_command("tenant", "create", name, *options)
-        return self.run_command("token", "create", name)
-
-    def connect(self, token: str | None) -> tiermem.Client:
-        return tiermem.Client(self.endpoints, 60, token, self.directory / "ca.pem")
-
-
-@pytest.fixture(scope="module")
-def secure(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]:
-    directory = tmp_path_factory.mktemp("credentials")
-    SecureCluster("127.0.0.1:1", directory).run_command("init")
-    with run_cluster(arguments=["--credentials", str(directory)]) as cluster:
-        yield SecureCluster(cluster.endpoints, directory)
 
 
 def test_token_selects_the_tenant(secure: SecureCluster, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,0 +1,138 @@
+"""A client that grpcio-tools generates from the .proto files, used as docs/api.md describes."""
+
+import importlib
+import os
+import re
+import secrets
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import grpc
+import pytest
+from cluster import REPOSITORY, Cluster
+from secure_cluster import SecureCluster
+
+PROTO_DIRECTORY = REPOSITORY / "crates/tiermem-proto/proto"
+DOCUMENTED_ENDPOINT = "127.0.0.1:7400"
+
+
+@pytest.fixture(scope="module")
+def generated(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]:
+    """The generated modules by name, such as `memory_pb2`."""
+    directory = tmp_path_factory.mktemp("generated")
+    command = [sys.executable, "-m", "grpc_tools.protoc", f"-I{PROTO_DIRECTORY}"]
+    command += ["--python_out=.", "--grpc_python_out=."]
+    command += [path.name for path in PROTO_DIRECTORY.glob("*.proto")]
+    subprocess.run(command, cwd=directory, check=True)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.syspath_prepend(directory)
+        names = [path.stem for path in directory.glob("*.py")]
+        yield SimpleNamespace(**{name: importlib.import_module(name) for name in names})
+
+
+def run_example(marker: str, endpoint: str) -> dict[str, Any]:
+    """Run the example of docs/api.md that contains `marker`, and return its variables."""
+    examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.S)
+    (example,) = (example for example in examples if marker in example)
+    assert DOCUMENTED_ENDPOINT in example
+    variables: dict[str, Any] = {"grpc": grpc}
+    exec(example.replace(DOCUMENTED_ENDPOINT, endpoint), variables)
+    return variables
+
+
+def capture_error(api: Any, call: Callable[..., Any], request: Any, **options: Any) -> Any:
+    """Return the status code and the `ErrorKind` of a call, or `None` if it succeeds."""
+    try:
+        call(request, **options)
+    except grpc.RpcError as error:
+        detail = api.ErrorDetail.FromString(dict(error.trailing_metadata())["tiermem-error-bin"])
+        return error.code(), detail.kind
+    return None
+
+
+def check_every_node(generated: SimpleNamespace, channels: list[Any], namespace: str) -> None:
+    """Use one group through each node, so that at most one of them leads its shard."""
+    api, address = generated.memory_pb2, {"namespace": namespace, "group": "group"}
+    stubs = [generated.memory_pb2_grpc.MemoryStub(channel) for channel in channels]
+    read = api.ReadRequest(**address, objects=[api.ObjectRead(name="state")])
+    follower_count = 0
+    for index, memory in enumerate(stubs):
+        next_memory, value = stubs[(index + 1) % len(stubs)], os.urandom(16)
+        request_id = api.RequestId(
+            issue_time_us=memory.GetRouting(api.GetRoutingRequest()).cluster_time_us,
+            nonce_high=secrets.randbits(64),
+            nonce_low=secrets.randbits(64),
+        )
+        puts = [api.Put(name="state", data=value)]
+        commit = api.CommitRequest(**address, request_id=request_id, puts=puts)
+        version = memory.Commit(commit).version
+        assert next_memory.Commit(commit).version == version
+        response = memory.Read(read)
+        assert (response.version, response.objects[0].data) == (version, value)
+
+        conflict = api.CommitRequest(**address, if_version=0, puts=puts)
+        error = capture_error(api, memory.Commit, conflict)
+        assert error == (grpc.StatusCode.ABORTED, api.ERROR_KIND_CONFLICT)
+
+        # The value exceeds the default message limit of the library, 4 MiB.
+        chunks = [os.urandom(1 << 20) for _ in range(5)]
+        parts = [api.CommitPart(header=api.CommitRequest(**address, puts=[api.Put(name="state")]))]
+        parts += [api.CommitPart(put_data=api.CommitPart.PutData(data=chunk)) for chunk in chunks]
+        memory.CommitStream(iter([*parts, api.CommitPart(end=api.CommitPart.End())]))
+        header, *data_parts = memory.ReadStream(read)
+        assert header.header.streamed
+        assert b"".join(part.data for part in data_parts) == b"".join(chunks)
+
+        assert memory.ListGroups(api.ListGroupsRequest(namespace=namespace)).names == ["group"]
+        namespaces = memory.ListNamespaces(api.ListNamespacesRequest(prefix=namespace))
+        assert namespaces.names == [namespace]
+        direct = [("tiermem-direct", "1")]
+        if error := capture_error(api, memory.Read, api.ReadRequest(**address), metadata=direct):
+            assert error[1] == api.ERROR_KIND_NOT_LEADER
+            follower_count += 1
+    assert follower_count > 0
+
+
+def test_documented_example_runs_on_every_node(generated: Any, cluster: Cluster) -> None:
+    for endpoint in cluster.endpoints.split(","):
+        assert run_example("insecure_channel", endpoint)["response"].version > 0
+
+
+def test_plain_client_works_on_every_node(generated: Any, cluster: Cluster, namespace: str) -> None:
+    with ExitStack() as stack:
+        endpoints = cluster.endpoints.split(",")
+        channels = [stack.enter_context(grpc.insecure_channel(endpoint)) for endpoint in endpoints]
+        check_every_node(generated, channels, namespace)
+        for channel in channels:
+            admin = generated.admin_pb2_grpc.AdminStub(channel)
+            assert len(admin.GetStatus(generated.admin_pb2.GetStatusRequest()).nodes) == 5
+
+
+def test_tls_client_with_a_token_works_on_every_node(
+    generated: Any, secure: SecureCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("credentials").symlink_to(secure.directory)
+    secure.run_command("tenant", "create", "acme")
+    secure.run_command("token", "create", "acme", "--output", "acme.token")
+    endpoints = secure.endpoints.split(",")
+    with ExitStack() as stack:
+        examples = [run_example("ssl_channel_credentials", endpoint) for endpoint in endpoints]
+        channels = [stack.enter_context(example["channel"]) for example in examples]
+        check_every_node(generated, channels, "namespace")
+
+    api, admin_token = generated.memory_pb2, Path("credentials/admin.token").read_text().strip()
+    request = api.StatRequest(namespace="namespace", group="group")
+    admin_metadata = [("authorization", f"Bearer {admin_token}")]
+    for endpoint in endpoints:
+        with grpc.secure_channel(endpoint, examples[0]["tls"]) as channel:
+            get_stat = generated.memory_pb2_grpc.MemoryStub(channel).Stat
+            assert capture_error(api, get_stat, request)[0] == grpc.StatusCode.PERMISSION_DENIED
+            assert get_stat(request, metadata=admin_metadata).version == 0
+            tenant_metadata = [*admin_metadata, ("tiermem-tenant", "acme")]
+            assert get_stat(request, metadata=tenant_metadata).version > 0
