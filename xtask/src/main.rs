@@ -1,5 +1,7 @@
 //! Development tasks: `cargo xtask test` and `cargo xtask lint`.
 
+mod fuzz;
+
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -28,6 +30,10 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         pytest_arguments: Vec<String>,
     },
+    /// Install the commit HEAD from packages and from a git URL, and run the README's examples.
+    TestPackages,
+    /// Run the fuzz tests with coverage guidance. It needs a C++ compiler.
+    Fuzz(fuzz::Options),
     /// Run rustfmt, clippy, ruff and mypy without changing any source file.
     Lint,
     /// Compare the LangGraph checkpointer with the PostgreSQL saver; see docs/frameworks.md.
@@ -46,6 +52,8 @@ fn main() -> Result<()> {
         }
         Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
         Task::TestS3 { pytest_arguments } => test_s3(&pytest_arguments),
+        Task::TestPackages => test_packages(),
+        Task::Fuzz(options) => fuzz::run_fuzz_tests(&options),
         Task::Lint => {
             lint_rust()?;
             lint_python()
@@ -74,6 +82,12 @@ fn test_s3(pytest_arguments: &[String]) -> Result<()> {
             .args(pytest_arguments)
             .env("TIERMEM_BINARY", build_binary()?),
     )
+}
+
+fn test_packages() -> Result<()> {
+    install_development_requirements()?;
+    let arguments = ["checks/test_packages.py", "--capture=no", "--override-ini=pythonpath=tests"];
+    run_command(create_python_command("pytest").args(arguments))
 }
 
 fn bench_langgraph(script_arguments: &[String]) -> Result<()> {
@@ -115,17 +129,23 @@ fn lint_python() -> Result<()> {
 
 /// Builds `tiermem` and returns the path that Cargo reports for it.
 fn build_binary() -> Result<PathBuf> {
-    let output = create_cargo_command()
-        .args(["build", "--workspace", "--bin", "tiermem"])
+    let arguments = ["build", "--workspace", "--bin", "tiermem"];
+    let mut executables = build_executables(create_cargo_command().args(arguments))?;
+    executables.pop().context("cargo build reported no executable")
+}
+
+/// Runs the Cargo command `build`, and returns the paths of the executables that it reports.
+fn build_executables(build: &mut Command) -> Result<Vec<PathBuf>> {
+    let output = build
         .arg("--message-format=json-render-diagnostics")
         .stderr(Stdio::inherit())
         .output()
         .context("cannot start cargo build")?;
     ensure!(output.status.success(), "cargo build failed with {}", output.status);
-    serde_json::Deserializer::from_slice(&output.stdout)
+    Ok(serde_json::Deserializer::from_slice(&output.stdout)
         .into_iter::<serde_json::Value>()
-        .find_map(|message| Some(message.ok()?["executable"].as_str()?.into()))
-        .context("cargo build reported no executable")
+        .filter_map(|message| Some(message.ok()?["executable"].as_str()?.into()))
+        .collect())
 }
 
 fn install_development_requirements() -> Result<()> {

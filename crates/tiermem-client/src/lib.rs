@@ -38,6 +38,8 @@ mod retry;
 mod router;
 mod shard_map;
 mod upload;
+#[cfg(test)]
+mod fuzzing;
 
 pub use admin::probe_node_status;
 pub use bytes::Bytes;

@@ -8,6 +8,8 @@ mod scrub;
 mod split;
 mod target;
 mod validation;
+#[cfg(test)]
+mod fuzzing;
 
 use std::time::Duration;
 

@@ -169,3 +169,44 @@ impl RaftMessage {
         }
     }
 }
+
+#[cfg(test)]
+mod fuzzing {
+    use tiermem_proto::codec;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_raft_envelope() {
+        let entry = Entry { term: 2, data: Bytes::from_static(b"command"), ..Entry::default() };
+        let append = Message {
+            msg_type: MessageType::MsgAppend,
+            index: 7,
+            entries: vec![entry; 2].into(),
+            ..Message::default()
+        };
+        let bodies = [
+            Body::Raft(RaftMessage::encode(append)),
+            Body::Rejoin { boot: BootId([1; 16]), observed_index: 7 },
+            Body::Veto(Tombstone { index: 7, term: 2 }),
+        ];
+        let seeds = bodies.map(|body| {
+            codec::encode(&Envelope {
+                from_instance: 1,
+                to_instance: 2,
+                standing: Standing::Active,
+                configuration_index: 3,
+                is_idle: false,
+                body,
+            })
+        });
+        tiermem_fuzz::fuzz_bytes(&seeds, |input| {
+            let Ok(envelope) = codec::decode::<Envelope>(input) else { return false };
+            if let Body::Raft(message) = envelope.body {
+                let decoded = message.clone().decode(NodeId(1), NodeId(2));
+                assert_eq!(RaftMessage::encode(decoded), message);
+            }
+            true
+        });
+    }
+}

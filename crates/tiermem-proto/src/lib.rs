@@ -8,6 +8,8 @@ mod key;
 pub mod limits;
 mod membership;
 mod time;
+#[cfg(test)]
+mod fuzzing;
 
 /// The generated gRPC API; see `proto/`.
 #[allow(missing_docs, clippy::large_enum_variant)]

@@ -11,6 +11,8 @@ mod credentials;
 mod error;
 mod tls;
 mod token;
+#[cfg(test)]
+mod fuzzing;
 
 #[cfg(feature = "clap")]
 pub use arguments::CredentialArguments;

@@ -14,7 +14,8 @@ const MAX_SMALL_BYTES: usize = 32 << 10;
 
 struct SplitAllocator;
 
-#[global_allocator]
+// The fuzz harness has its own allocator.
+#[cfg_attr(not(libfuzzer), global_allocator)]
 static ALLOCATOR: SplitAllocator = SplitAllocator;
 
 fn is_small(size: usize) -> bool {

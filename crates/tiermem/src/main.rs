@@ -16,6 +16,8 @@ mod signal;
 mod status;
 mod transfer;
 mod up;
+#[cfg(test)]
+mod fuzzing;
 
 use std::num::NonZero;
 use std::process::ExitCode;

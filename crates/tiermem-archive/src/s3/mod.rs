@@ -4,6 +4,8 @@ mod aws_chunked;
 mod multipart;
 mod operations;
 mod upload;
+#[cfg(test)]
+mod fuzzing;
 
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;

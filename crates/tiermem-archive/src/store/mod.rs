@@ -9,6 +9,8 @@ pub(crate) mod direct_writer;
 mod layout;
 mod listing;
 mod object_file;
+#[cfg(test)]
+mod fuzzing;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

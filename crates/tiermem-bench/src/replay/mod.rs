@@ -16,6 +16,8 @@ mod samples;
 mod session;
 mod trace;
 mod validation;
+#[cfg(test)]
+mod fuzzing;
 
 use std::fs::{self, File};
 use std::io::{BufReader, Write};

@@ -10,3 +10,4 @@ mod overrides;
 mod random_commands;
 mod range_deletions;
 mod splits;
+mod fuzzing;

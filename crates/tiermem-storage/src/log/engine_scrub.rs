@@ -120,3 +120,22 @@ fn has_checksum(block: &[u8], signature: u32) -> bool {
 pub(super) fn parse_append_file_name(name: &str) -> Option<FileId> {
     FileId::parse_file_name(name).filter(|id| id.queue == LogQueue::Append)
 }
+
+#[cfg(test)]
+mod fuzzing {
+    use super::*;
+
+    #[test]
+    fn fuzz_log_file() {
+        let append_checksum = |data: &[u8]| [data, &crc32fast::hash(data).to_le_bytes()].concat();
+        let (entries, items) = (append_checksum(b"entries"), append_checksum(b"items"));
+        let items_offset = (BATCH_HEADER_BYTES + entries.len()) as u64;
+        let header = [(items_offset + items.len() as u64) << 8, items_offset].map(u64::to_be_bytes);
+        let batch = [header.as_flattened(), &entries, &items].concat();
+        tiermem_fuzz::fuzz_bytes(&[[FILE_HEADER, &batch, &batch].concat()], |input| {
+            let offset = find_damage(input, FileId::new(LogQueue::Append, 0));
+            assert!(offset.is_none_or(|offset| offset <= input.len()));
+            offset.is_none()
+        });
+    }
+}

@@ -14,6 +14,8 @@ mod single_flight;
 mod striped;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod fuzzing;
 
 use std::ops::Range;
 use std::sync::Arc;

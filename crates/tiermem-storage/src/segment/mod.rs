@@ -19,6 +19,8 @@ mod scan;
 #[cfg(test)]
 mod tests;
 mod writer;
+#[cfg(test)]
+mod fuzzing;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -11,6 +11,8 @@ mod liveness;
 mod outbound;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod fuzzing;
 
 pub(super) use inbound::serve_peers;
 pub(super) use outbound::Transport;

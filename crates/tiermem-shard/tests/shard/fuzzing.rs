@@ -1,0 +1,143 @@
+//! Fuzz tests of commands and index rows: whatever decodes is applied to a shard and queried.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tiermem_fuzz::fuzz_bytes;
+use tiermem_shard::erasure::ErasureStep;
+use tiermem_storage::index::{IndexRead, Transaction};
+
+use crate::fixture::*;
+
+/// A shard with objects, a trace, an archive copy, overrides and garbage, and one command of each
+/// kind that is valid for it.
+fn create_shard_and_commands() -> (Shard, Vec<Command>) {
+    let mut shard = Shard::new();
+    let (group, other_group) = (create_key("n", "g"), create_key("deleted", "g"));
+    let build_operations = |sequence| {
+        vec![
+            build_put("state", vec![create_payload(sequence, 10)]),
+            build_append("trace", vec![create_payload(sequence + 1, 20)]),
+        ]
+    };
+    shard.commit(&group, build_operations(1));
+    shard.commit(&other_group, build_operations(3));
+    let deletion = shard.build_namespace_deletion("deleted");
+    shard.apply(deletion);
+    let (time, node, boot) = (AgingTime(300), NodeId(1), BootId([1; 16]));
+    let build_override = |shard: &mut Shard, address| {
+        let (request, ttl) = (shard.create_request(), Some(Some(Duration::from_secs(1))));
+        Command::SetOverrides(OverrideChange { request, address, target: None, ttl, time })
+    };
+    let namespace = OverrideAddress::Namespace { tenant: "t".into(), namespace: "n".into() };
+    let namespace_override = build_override(&mut shard, namespace);
+    shard.apply(namespace_override);
+    let epoch = shard.begin_migration(&group);
+    let pack = locate_in_pack(epoch);
+    shard.relocate(&shard.build_relocation(epoch, &group, &[pack], &[])).unwrap();
+
+    let record = shard.get_group(&group).unwrap();
+    let schedule = Schedule {
+        group: group.clone(),
+        observed_version: record.version,
+        observed_access_time: AgingTime(100),
+        observed_requirement: Requirement::default(),
+        observed_move_count: 0,
+        due_time: time,
+        due_time_if_changed: time,
+        history: Bytes::new(),
+    };
+    let mut relocate = shard.build_relocation(epoch, &group, &[], &[1, 2, 3].map(locate_on_node));
+    relocate.groups[0].cutover =
+        Some(Cutover { tier: DurableTier::Archive, hold_time: None, schedule: schedule.clone() });
+    let deletes = vec![
+        Operation::Delete { name: "trace".into() },
+        Operation::DeleteRange { prefix: "s".into(), start: "s".into(), end: "t".into() },
+    ];
+    let commits = [build_operations(5), deletes, vec![Operation::DeleteGroup]]
+        .map(|operations| Command::Commit(shard.build_commit(&group, operations)));
+    let mut commands = vec![
+        shard.build_namespace_deletion("n"),
+        build_override(&mut shard, OverrideAddress::Group(group.clone())),
+        build_release(1, 1, 1, &[0], &[locate_on_node(1)]),
+        Command::Touch(vec![Touch { group: group.clone(), time, due_time: time }]),
+        Command::Schedule(vec![schedule]),
+        Command::RecordDramEntries { groups: vec![group.clone()], time },
+        Command::SetDramHold { group: group.clone(), is_held: true },
+        Command::BeginMigration(vec![group.clone()]),
+        Command::Relocate(relocate),
+        Command::CloseAttempts(vec![epoch]),
+        Command::ForgetPacks(pack.pack().into_iter().collect()),
+        Command::MarkDamaged(vec![pack.file]),
+        Command::FinishSegmentCheck { node, boot, damaged: Vec::new() },
+        Command::SetExcludedHolders([node].into()),
+        Command::SetPolicyFingerprint(1),
+        Command::CollectGarbage { request_floor_us: 2 },
+        Command::Erasure(ErasureStep::ConfirmNode { node, count: 1 }),
+        Command::KeepHalf { half: Half::Lower, key: encode_key_after(&group) },
+        Command::SetKindTargets { targets: KindTargets::default(), time },
+        Command::Expire { groups: vec![(group, record.version)], time: AgingTime(1 << 40) },
+    ];
+    commands.extend(commits);
+    (shard, commands)
+}
+
+/// Runs the queries that decode each table, and returns whether all succeeded.
+fn run_queries(index: &dyn IndexRead) -> bool {
+    let (group, end_time) = (create_key("n", "g"), AgingTime(u64::MAX));
+    let request = api::ReadRequest {
+        objects: vec![api::ObjectRead { name: "state".into(), ..Default::default() }],
+        ranges: vec![api::RangeRead::default()],
+        traces: vec![api::TraceRead { name: "trace".into(), ..Default::default() }],
+        ..Default::default()
+    };
+    let results = [
+        query::plan_read(index, &group, &request).is_ok(),
+        query::list_payloads(index, &group, Slot::default(), 100).is_ok(),
+        query::list_group_records(index, None, 100).is_ok(),
+        query::list_groups(index, "t", "n", "", "", 100).is_ok(),
+        query::list_namespaces(index, "t", "", "", 100).is_ok(),
+        query::list_due_groups(index, None, end_time, 100).is_ok(),
+        query::list_expired_groups(index, end_time, 100).is_ok(),
+        query::list_dram_groups(index, None, 100).is_ok(),
+        query::list_files(index, None, 100).is_ok(),
+        query::has_garbage(index, 0).is_ok(),
+        erasure::list_unredacted_results(index, &mut None, 100).is_ok(),
+    ];
+    !results.contains(&false)
+}
+
+#[test]
+fn fuzz_shard_commands() {
+    let (shard, commands) = create_shard_and_commands();
+    let collection = Command::CollectGarbage { request_floor_us: 0 };
+    let seeds: Vec<_> =
+        commands.iter().map(|command| codec::encode(&[command, &collection][..])).collect();
+    fuzz_bytes(&seeds, move |input| {
+        let Ok(commands) = codec::decode::<Vec<Command>>(input) else { return false };
+        let snapshot = shard.snapshot();
+        let mut transaction = Transaction::new(&*snapshot);
+        let commands = commands.into_iter().map(|command| Ok((&shard.membership, command)));
+        apply_batch(&mut transaction, commands).is_ok() && run_queries(&transaction)
+    });
+}
+
+/// The input is a row, which replaces the row with its key or is added.
+#[test]
+fn fuzz_index_row() {
+    let (shard, commands) = create_shard_and_commands();
+    let seeds: Vec<_> = (shard.list_rows().iter())
+        .map(|(key, value)| [&[key.len() as u8][..], key, value].concat())
+        .collect();
+    fuzz_bytes(&seeds, move |input| {
+        let row = input.split_first().and_then(|(length, row)| row.split_at_checked(*length as _));
+        let Some((key, value)) = row else { return false };
+        let snapshot = shard.snapshot();
+        let mut index = Transaction::new(&*snapshot);
+        index.put(key, value);
+        let failed_commands = commands.iter().filter(|&command| {
+            apply(&mut Transaction::new(&index), &shard.membership, command.clone()).is_err()
+        });
+        (failed_commands.count() == 0) & run_queries(&index)
+    });
+}
