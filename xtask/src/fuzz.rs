@@ -57,7 +57,8 @@ pub fn run_fuzz_tests(options: &Options) -> Result<()> {
                 let directory = &directory;
                 scope.spawn(move || run_fuzz_test(executable, name, directory, options.seconds))
             };
-            let tests = batch.iter().map(|(executable, name)| (executable.as_path(), name.as_str()));
+            let tests =
+                batch.iter().map(|(executable, name)| (executable.as_path(), name.as_str()));
             for thread in tests.map(start_test).collect::<Vec<_>>() {
                 if let Err(error) = thread.join().expect("run_fuzz_test does not panic") {
                     eprintln!("{error:#}");

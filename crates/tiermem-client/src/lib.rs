@@ -27,6 +27,8 @@ mod commit;
 mod download;
 mod erasure;
 mod export;
+#[cfg(test)]
+mod fuzzing;
 mod group;
 mod listing;
 mod peer;
@@ -38,8 +40,6 @@ mod retry;
 mod router;
 mod shard_map;
 mod upload;
-#[cfg(test)]
-mod fuzzing;
 
 pub use admin::probe_node_status;
 pub use bytes::Bytes;

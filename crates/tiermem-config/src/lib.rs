@@ -3,13 +3,13 @@
 mod damping;
 mod erasure;
 mod file;
+#[cfg(test)]
+mod fuzzing;
 mod scheduler;
 mod scrub;
 mod split;
 mod target;
 mod validation;
-#[cfg(test)]
-mod fuzzing;
 
 use std::time::Duration;
 

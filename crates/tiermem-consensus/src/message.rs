@@ -144,7 +144,8 @@ impl RaftMessage {
     }
 
     pub fn decode(self, from: NodeId, to: NodeId) -> Message {
-        let entries = (self.index.saturating_add(1)..).zip(self.entries).map(|(index, entry)| {
+        let entries = (1..).zip(self.entries).map(|(distance, entry)| {
+            let index = self.index.saturating_add(distance);
             let entry_type = match entry.is_configuration {
                 true => EntryType::EntryConfChangeV2,
                 false => EntryType::EntryNormal,
@@ -181,7 +182,7 @@ mod fuzzing {
         let entry = Entry { term: 2, data: Bytes::from_static(b"command"), ..Entry::default() };
         let append = Message {
             msg_type: MessageType::MsgAppend,
-            index: 7,
+            index: u64::MAX - 1,
             entries: vec![entry; 2].into(),
             ..Message::default()
         };

@@ -56,7 +56,15 @@ impl History {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         match bytes.split_first() {
             None => Ok(Self::default()),
-            Some((&FORMAT_VERSION, encoded)) => Ok(codec::decode(encoded)?),
+            Some((&FORMAT_VERSION, encoded)) => match codec::decode(encoded)? {
+                Self { reversal_count, .. } if reversal_count > MAX_DOUBLING_COUNT + 1 => {
+                    Err(StorageError::Corrupt(format!(
+                        "placement history has reversal_count={reversal_count}, expected at most {}",
+                        MAX_DOUBLING_COUNT + 1
+                    )))
+                }
+                history => Ok(history),
+            },
             Some((version, _)) => Err(StorageError::Fatal(format!(
                 "placement history has format_version={version}, expected {FORMAT_VERSION}"
             ))),

@@ -17,14 +17,14 @@ pub mod cost;
 pub mod dram;
 mod evaluation;
 mod explanation;
+#[cfg(test)]
+mod fuzzing;
 mod history;
 mod job;
 pub mod packs;
 pub mod planner;
 mod policy;
 pub mod space;
-#[cfg(test)]
-mod fuzzing;
 
 pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};
 pub use evaluation::{Context, Decision, evaluate_group, is_promotion_admitted, plan_touch};

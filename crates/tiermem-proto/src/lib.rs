@@ -3,13 +3,13 @@
 pub mod codec;
 mod error;
 pub mod fault;
+#[cfg(test)]
+mod fuzzing;
 mod ids;
 mod key;
 pub mod limits;
 mod membership;
 mod time;
-#[cfg(test)]
-mod fuzzing;
 
 /// The generated gRPC API; see `proto/`.
 #[allow(missing_docs, clippy::large_enum_variant)]

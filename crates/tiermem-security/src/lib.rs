@@ -9,10 +9,10 @@ mod browser;
 mod client;
 mod credentials;
 mod error;
-mod tls;
-mod token;
 #[cfg(test)]
 mod fuzzing;
+mod tls;
+mod token;
 
 #[cfg(feature = "clap")]
 pub use arguments::CredentialArguments;

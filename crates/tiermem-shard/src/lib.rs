@@ -22,6 +22,8 @@ pub mod erasure;
 mod expiry;
 mod file_cache;
 mod files;
+#[cfg(test)]
+mod fuzzing;
 mod garbage;
 mod keys;
 mod migration;

@@ -8,6 +8,8 @@ mod connection;
 mod data;
 mod demo;
 mod erase;
+#[cfg(test)]
+mod fuzzing;
 mod logging;
 mod output;
 mod server;
@@ -16,8 +18,6 @@ mod signal;
 mod status;
 mod transfer;
 mod up;
-#[cfg(test)]
-mod fuzzing;
 
 use std::num::NonZero;
 use std::process::ExitCode;

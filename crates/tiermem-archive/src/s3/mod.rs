@@ -1,11 +1,11 @@
 //! The S3 operations, on top of the store.
 
 mod aws_chunked;
+#[cfg(test)]
+mod fuzzing;
 mod multipart;
 mod operations;
 mod upload;
-#[cfg(test)]
-mod fuzzing;
 
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;

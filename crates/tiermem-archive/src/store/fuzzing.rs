@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tiermem_proto::codec::compute_checksum;
 
@@ -14,7 +14,7 @@ fn fuzz_object_file() {
         key: "key".into(),
         size: 0,
         etag: "etag".into(),
-        modified: SystemTime::UNIX_EPOCH,
+        modified: SystemTime::UNIX_EPOCH + Duration::from_secs(200_000_000_000),
         attributes: Attributes { content_type: None, metadata: [("a".into(), "b".into())].into() },
     };
     let directory = tempfile::tempdir().unwrap();

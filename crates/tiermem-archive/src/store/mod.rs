@@ -6,11 +6,11 @@
 //! - After a failed directory sync the store refuses every request until it is opened again.
 
 pub(crate) mod direct_writer;
+#[cfg(test)]
+mod fuzzing;
 mod layout;
 mod listing;
 mod object_file;
-#[cfg(test)]
-mod fuzzing;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

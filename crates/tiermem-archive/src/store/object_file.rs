@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use hex_simd::AsciiCase;
 use s3s::crypto::{Checksum, Sha256};
@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::compute_checksum;
 
 const TRAILER_BYTES: u64 = 8;
+/// The start of the year 10000. From then on, the conversion to an HTTP date panics.
+const MAX_MODIFICATION_TIME: Duration = Duration::from_secs(253_402_300_800);
 const MAX_RECORD_BYTES: u64 = 4 << 20;
 
 /// What the client stores next to the data.
@@ -68,6 +70,7 @@ pub(super) fn read_record(path: &Path) -> io::Result<Option<ObjectRecord>> {
     Ok(serde_json::from_slice(&bytes).ok().filter(|record: &ObjectRecord| {
         compute_checksum(&bytes) == checksum
             && record.size == size
+            && record.modified < SystemTime::UNIX_EPOCH + MAX_MODIFICATION_TIME
             && path.ends_with(format_file_name(&record.key))
     }))
 }

@@ -6,6 +6,8 @@
 
 mod dispatch;
 mod final_read;
+#[cfg(test)]
+mod fuzzing;
 mod groups;
 mod messages;
 mod model;
@@ -16,8 +18,6 @@ mod samples;
 mod session;
 mod trace;
 mod validation;
-#[cfg(test)]
-mod fuzzing;
 
 use std::fs::{self, File};
 use std::io::{BufReader, Write};

@@ -1,4 +1,4 @@
-//! Fuzz tests of commands and index rows: whatever decodes is applied to a shard and queried.
+//! Fuzz tests of commands and index rows: whatever decodes changes a shard, which is then queried.
 
 use std::time::Duration;
 
@@ -22,6 +22,14 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
     };
     shard.commit(&group, build_operations(1));
     shard.commit(&other_group, build_operations(3));
+    // Enough records for several chunk rows.
+    for sequence in 10..20 {
+        let (record_sizes, payloads) = (vec![1; 20], vec![create_payload(sequence, 20)]);
+        shard.commit(
+            &group,
+            vec![Operation::Append { name: "trace".into(), record_sizes, payloads }],
+        );
+    }
     let deletion = shard.build_namespace_deletion("deleted");
     shard.apply(deletion);
     let (time, node, boot) = (AgingTime(300), NodeId(1), BootId([1; 16]));
@@ -88,7 +96,9 @@ fn run_queries(index: &dyn IndexRead) -> bool {
     let request = api::ReadRequest {
         objects: vec![api::ObjectRead { name: "state".into(), ..Default::default() }],
         ranges: vec![api::RangeRead::default()],
-        traces: vec![api::TraceRead { name: "trace".into(), ..Default::default() }],
+        traces: [None, Some(api::trace_read::Start::Last(60))]
+            .map(|start| api::TraceRead { name: "trace".into(), start, limit: None })
+            .into(),
         ..Default::default()
     };
     let results = [
@@ -122,10 +132,11 @@ fn fuzz_shard_commands() {
     });
 }
 
-/// The input is a row, which replaces the row with its key or is added.
+/// The input is a row, which replaces the row with its key or is added. No command is applied,
+/// because `apply` assumes that the counters of all rows agree; see `journal/fuzzing.md`.
 #[test]
 fn fuzz_index_row() {
-    let (shard, commands) = create_shard_and_commands();
+    let (shard, _) = create_shard_and_commands();
     let seeds: Vec<_> = (shard.list_rows().iter())
         .map(|(key, value)| [&[key.len() as u8][..], key, value].concat())
         .collect();
@@ -135,9 +146,6 @@ fn fuzz_index_row() {
         let snapshot = shard.snapshot();
         let mut index = Transaction::new(&*snapshot);
         index.put(key, value);
-        let failed_commands = commands.iter().filter(|&command| {
-            apply(&mut Transaction::new(&index), &shard.membership, command.clone()).is_err()
-        });
-        (failed_commands.count() == 0) & run_queries(&index)
+        run_queries(&index)
     });
 }

@@ -3,6 +3,7 @@
 mod commits;
 mod files;
 mod fixture;
+mod fuzzing;
 mod garbage;
 mod migrations;
 mod model;
@@ -10,4 +11,3 @@ mod overrides;
 mod random_commands;
 mod range_deletions;
 mod splits;
-mod fuzzing;

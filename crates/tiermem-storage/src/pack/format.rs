@@ -159,6 +159,12 @@ impl Footer {
                 offset += u64::from(size);
             }
         }
+        if offset != self.directory_offset {
+            return Err(StorageError::Corrupt(format!(
+                "the directory of pack {path} lists {offset} payload bytes, expected {}",
+                self.directory_offset
+            )));
+        }
         Ok(entries)
     }
 }

@@ -7,6 +7,8 @@
 mod client;
 mod connect;
 mod format;
+#[cfg(test)]
+mod fuzzing;
 mod latency;
 mod pacing;
 mod retry;
@@ -14,8 +16,6 @@ mod single_flight;
 mod striped;
 #[cfg(test)]
 mod tests;
-#[cfg(test)]
-mod fuzzing;
 
 use std::ops::Range;
 use std::sync::Arc;

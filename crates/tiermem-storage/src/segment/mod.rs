@@ -13,14 +13,14 @@ mod catalog;
 mod disposal;
 mod files;
 mod format;
+#[cfg(test)]
+mod fuzzing;
 mod part;
 mod residue;
 mod scan;
 #[cfg(test)]
 mod tests;
 mod writer;
-#[cfg(test)]
-mod fuzzing;
 
 use std::sync::Arc;
 use std::time::Duration;

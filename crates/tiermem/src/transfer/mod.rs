@@ -2,6 +2,8 @@
 
 mod data_file;
 mod export;
+#[cfg(test)]
+mod fuzzing;
 mod import;
 mod manifest;
 

@@ -6,13 +6,13 @@
 //! - A connection that is in use is closed after 1.5 s of silence, and an idle one after 12 s.
 
 mod connection;
+#[cfg(test)]
+mod fuzzing;
 mod inbound;
 mod liveness;
 mod outbound;
 #[cfg(test)]
 mod tests;
-#[cfg(test)]
-mod fuzzing;
 
 pub(super) use inbound::serve_peers;
 pub(super) use outbound::Transport;
