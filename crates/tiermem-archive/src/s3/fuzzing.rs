@@ -1,11 +1,13 @@
 //! The fuzz test of the `aws-chunked` decoder.
 
+use std::fmt::Debug;
+
 use bytes::Bytes;
 
 use super::aws_chunked::ChunkedDecoder;
 
 /// The data and the trailers, when `input` arrives in parts of `part_length` bytes.
-fn decode_parts(input: &[u8], part_length: usize) -> Option<(Vec<u8>, Vec<(String, String)>)> {
+fn decode_parts(input: &[u8], part_length: usize) -> Option<impl Debug + PartialEq> {
     let (mut decoder, mut output) = (ChunkedDecoder::default(), Vec::new());
     for part in input.chunks(part_length) {
         decoder.decode(Bytes::copy_from_slice(part), &mut output).ok()?;
