@@ -232,12 +232,16 @@ impl Planner<'_> {
             // A chunk is keyed by its end, which is the start of the next one.
             let mut chunks = vec![(trace.length, trace.tail)];
             while let Some((end, chunk)) = chunks.last()
-                && let start = end - chunk.record_sizes.len() as u64
+                && let start = end.saturating_sub(chunk.record_sizes.len() as u64)
                 && start > offsets.start
             {
                 let key = encode_prefix().with_integer(start);
-                let create_error = || StorageError::Corrupt(format!("the chunk {key:?} is absent"));
-                chunks.push((start, get_row(self.index, &key)?.ok_or_else(create_error)?));
+                let create_error =
+                    || StorageError::Corrupt(format!("the chunk {key:?} is absent or empty"));
+                // An empty chunk would be its own predecessor.
+                let chunk = get_row::<ChunkRow>(self.index, &key)?
+                    .filter(|chunk| !chunk.record_sizes.is_empty());
+                chunks.push((start, chunk.ok_or_else(create_error)?));
             }
             chunks.reverse();
             return Ok(chunks);
