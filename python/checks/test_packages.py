@@ -92,7 +92,7 @@ def requirements(directory: Path) -> dict[str, str]:
     return {
         "wheel": str(wheel),
         "sdist": str(sdist),
-        "git": f"tiermem @ git+{source.as_uri()}#subdirectory=python",
+        "git": f"git+{source.as_uri()}#subdirectory=python",
     }
 
 

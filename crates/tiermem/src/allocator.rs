@@ -16,6 +16,7 @@ struct SplitAllocator;
 
 // The fuzz harness has its own allocator.
 #[cfg_attr(not(libfuzzer), global_allocator)]
+#[cfg_attr(libfuzzer, allow(dead_code))]
 static ALLOCATOR: SplitAllocator = SplitAllocator;
 
 fn is_small(size: usize) -> bool {
