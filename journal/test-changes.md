@@ -29,14 +29,29 @@ The check now requires that such a replica has at least the index that the leade
 `engine_log_matches_memory_log_across_purges` failed in two ways, both races with a purge. The test is
 unchanged, and the log store was fixed; see `index-and-log.md`.
 
-## Changes with the hedge to the archive
+## Second review: the changes since commit 71f0f4d
 
-Neither has had a second reader.
+The reader wrote none of these changes. The review covers each modified test, checker and nemesis in
+the diff, and the tests that were added and then changed within it.
 
-| Test | Change | Reason |
-|---|---|---|
-| `corrupt_pack_is_repaired_from_the_local_copy` | The slow disk takes 3 s, not 1 s | The delay exists to make a read try the pack, which now starts after 2 s |
-| `deposed_leader_does_not_revive_three_empty_voters` | The follower that keeps its disk is the new leader | The script assumes that it has the second turn. In 2 of 8 seeds it wiped all three copies, and then expected full redundancy |
+| Change | Was the test wrong? | Was the replacement as strict? | Action |
+|---|---|---|---|
+| `corrupt_pack_is_repaired_from_the_local_copy`: the slow disk takes 3 s, not 1 s | Yes. The delay only makes a read try the pack, which now starts after 2 s. | Yes. The read must succeed, and only it can find the damage. | None. |
+| `deposed_leader_does_not_revive_three_empty_voters`: the new leader keeps its disk | Yes. Three of four machines hold the second turn, and the script wiped three fixed ones. That hits all copies in one run of four, and 2 of 8 seeds failed. It was no loss by the product. | No. The case in which the new leader is among the wiped machines was gone. | Both cases run. The script asserts three holders, and keeps one of them. |
+| DRAM residency: the cases count promotions, not moves | Yes. The parameter changed. | Yes, and the budget is 11 promotions instead of 12. The expiry after a day moved to `entries_count_for_at_least_a_day`. | None. |
+| `move_finishes_under_continuous_writer`: states are not caught up | Yes. `docs/placement.md` states the new rule. | Yes. Blobs keep the exact old count, and states have an exact one. | None. |
+| Packs: payloads of a dense read need not be `is_unique` | Yes. Readers now share a completed GET. | Yes. A sparse read must still be unique, and the DRAM tier copies what it keeps. | None. |
+| `batches_stay_atomic_across_automatic_flushes`: each batch adds a row | Yes. Overwrites no longer fill the buffer, so the loop would not end. | Yes. It still waits for a table on disk, with the same assertions. | None. |
+| Four shard tests with new row counts | Yes. Results share a row for each 16 ms, and a trace has its tail in its own row. | Yes. The limits fell, from 15 to 14 and from 23 to 15. The 1,500 expired requests have a row each, and still need two steps. | None. |
+| `revocation_ends_open_streams_and_survives_a_power_cut`: the upload may have ended before `resume` | Yes. It assumed an order of the first parts and the revocation. | Yes. The upload must fail with "revoked" and leave no object. The download is always revoked in the middle. | None. |
+| `damaged_cold_pack_is_reported_until_it_is_restored`: 200 s instead of 120 s, and the requests of the scrub are subtracted | Yes. Retries now back off, and the scrub reads the new pack. | Yes. It gained a limit on retries and a check of the salvage. A listing is subtracted but is no GET, which hides at most one request. | None. |
+| The mock of the client serves the pipeline | No change of a test. | Yes for commits, which meet the same scripted faults. Its reads always decline the pipeline, so only real clusters test those. | `python/checks` now sends them under faults. |
+| The pacer's tests set `scheduler.rate` to 16 MiB | Yes. That was the fixed minimum, and is now a setting. | Yes. The ranges are unchanged, and two new tests cover 200 MiB/s. | None. |
+| `periodic_group_crosses_at_most_twice_a_day`: a period of four minutes under pressure, not six | Partly. Admission refuses the promotion, so the lower limit of four moves was wrong. The upper limit was not. | No. Nothing tested the refused period any more. | Six minutes is back, and must give exactly one move. |
+| `heal()` of the simulation disarms a pending fsync fault | Yes. A fault that fires after the recovery stops a node that nobody restarts. | Yes. The fault fires at the next sync until the heal, and `failed_fsync_stops_the_node` requires the stop. | None. |
+| `erase_removes_all_markers_and_keeps_other_data`: the search must find the markers before the deletion, not after it | Yes. Nothing promises that they stay. | Yes. It is the control of the search, and the final checks are unchanged. | None. |
+| Elasticity counts all archive traffic with no DRAM; the scrub test deletes a pack under a running archive; the recall benchmark limits the GETs of all accesses | | Stricter. | None. |
+| Both nemeses have new faults, and health covers the shards that splits create | | Yes. No fault, audit or history check was removed. A seed now gives another run. | None. |
 
 ## Still open
 

@@ -264,7 +264,15 @@ fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
 fn periodic_group_crosses_at_most_twice_a_day() {
     let mut config = Config::default();
     config.policy.recall_window = 5 * MINUTE;
-    for (period_minutes, has_pressure) in [(6, false), (4, true), (90, false), (1500, false)] {
+    // Under pressure, touches that are more than `recall_window` apart promote nothing.
+    let cases = [
+        (6, false, 4..=10),
+        (4, true, 4..=10),
+        (6, true, 1..=1),
+        (90, false, 4..=10),
+        (1500, false, 4..=10),
+    ];
+    for (period_minutes, has_pressure, expected_moves) in cases {
         let (mut shard, group) = (TestShard::new(&config), build_group("group"));
         shard.put_objects(&group, 1, 1000);
         let mut move_counts = Vec::new();
@@ -280,7 +288,8 @@ fn periodic_group_crosses_at_most_twice_a_day() {
         }
         let max_daily_moves = move_counts.windows(1440).map(|day| day[1439] - day[0]).max();
         assert_eq!(max_daily_moves.map(|count| count <= 2), Some(true), "period={period_minutes}");
-        assert!(move_counts[move_counts.len() - 1] >= 4, "period={period_minutes}");
+        let move_count = move_counts[move_counts.len() - 1];
+        assert!(expected_moves.contains(&move_count), "period={period_minutes}: {move_count}");
         assert_eq!(shard.uploaded_bytes, 1000);
     }
 }

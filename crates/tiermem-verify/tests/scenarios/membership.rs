@@ -84,16 +84,24 @@ fn power_cut_with_two_destroyed_machines_waits_for_declare_lost() -> Result<()> 
 
 #[test]
 fn deposed_leader_does_not_revive_three_empty_voters() -> Result<()> {
+    run_deposed_leader(true).context("the new leader keeps its disk")?;
+    run_deposed_leader(false).context("a follower of the new leader keeps its disk")
+}
+
+fn run_deposed_leader(is_leader_kept: bool) -> Result<()> {
     run_script(async |scenario| {
         let (cluster, mut followers) = (&scenario.cluster, scenario.list_followers()?);
         let old_leader = scenario.find_leader()?;
         scenario.write_turn(0).await?;
         cluster.get_machine(old_leader).set_paused(true);
         cluster.partition(&[old_leader]);
-        scenario.write_turn(0).await?;
-        // The new leader holds a copy of the second turn, so it is the follower that keeps its disk.
-        let new_leader = scenario.find_leader()?;
-        followers.sort_by_key(|machine| *machine == new_leader);
+        scenario.write_turn(1).await?;
+        // Three of the four machines hold the payloads of the second turn. One of them is kept.
+        let (new_leader, holders) = (scenario.find_leader()?, scenario.list_holders(1));
+        ensure!(holders.len() == 3 && !holders.contains(&old_leader), "holders={holders:?}");
+        let kept = holders.into_iter().find(|machine| (*machine == new_leader) == is_leader_kept);
+        let kept = kept.context("the new leader has no copy")?;
+        followers.sort_by_key(|machine| *machine == kept);
         let wiped = &followers[..3];
         sleep_seconds(1).await;
         cluster.accept_payload_loss();
