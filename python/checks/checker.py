@@ -23,10 +23,12 @@ EXPECTED_ERRORS = {
 def check_history(events: list[Event]) -> list[str]:
     """Return one message for each violation."""
     violations = [message for event in events if (message := check_event(event))]
-    for (namespace, name), group_events in sorted(split_by_group(events).items()):
-        for check in (check_linearizability, check_holds):
-            if message := check(group_events):
-                violations.append(f"{namespace}/{name}: {message}")
+    for tenant in sorted({event.tenant for event in events}):
+        groups = split_by_group([event for event in events if event.tenant == tenant])
+        for (namespace, name), group_events in sorted(groups.items()):
+            for check in (check_linearizability, check_holds):
+                if message := check(group_events):
+                    violations.append(f"{tenant}:{namespace}/{name}: {message}")
     return violations
 
 

@@ -1,5 +1,6 @@
 """The faults. Each starts at a healthy status and stays within docs/guarantees.md."""
 
+import contextlib
 import errno
 import json
 import os
@@ -9,18 +10,22 @@ import signal
 import time
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from history import Commit, Event, Read
 from processes import Cluster, LivenessError, Server, kill_servers, start_servers, wait_until
 from recorder import Recorder
-from workload import NAMESPACES, Workload
+from workload import NAMESPACES, SMALL_GROUP_COUNT, SMALL_NAMESPACE, Signals, Workload
 
 from tiermem import ObjectRead
 
 
 class FaultInjector:
-    def __init__(self, cluster: Cluster, recorder: Recorder, scenario: str, seed: int) -> None:
-        self.cluster, self.recorder = cluster, recorder
+    def __init__(
+        self, cluster: Cluster, recorder: Recorder, signals: Signals, scenario: str, seed: int
+    ) -> None:
+        self.cluster, self.recorder, self.signals = cluster, recorder, signals
         self.scenario, self.random = scenario, random.Random(seed)
         self.can_be_full = scenario in ("tier-full", "disk-full")
         if scenario == "tier-full":
@@ -38,6 +43,16 @@ class FaultInjector:
             "crash": [*crashes, self.degrade_archive, self.restart_in_sequence],
             "loss": [*losses, self.empty_pairs_in_sequence, self.hide_only_current_node],
             "membership": [self.drain_node, self.kill_all_and_declare_two_lost, self.kill_two],
+            "elastic": [
+                self.split_and_kill_two,
+                self.split_and_kill_all,
+                self.split_and_empty_two,
+                self.split_and_roll_back_two,
+                self.join_and_kill_one,
+                self.join_and_drain,
+                self.pause_idle_nodes,
+                self.erase_and_kill_two,
+            ],
             "corruption": [self.corrupt_segments, self.corrupt_any_files, *losses],
             "tier-full": [self.fill_tiers, self.kill_two, self.kill_all],
             "disk-full": [
@@ -164,9 +179,12 @@ class FaultInjector:
                 shutil.rmtree(backup)
 
     def roll_back_directories(self) -> None:
+        self._roll_back_after(self._sleep)
+
+    def _roll_back_after(self, run_task: Callable[[], None]) -> None:
         nodes = self.random.sample(self.loss_candidates, 2)
         self._back_up_directories(nodes)
-        self._sleep()
+        run_task()
         killed_nodes = self.random.choice([nodes, self.cluster.nodes])
         kill_servers(killed_nodes)
         self._restore_directories(nodes)
@@ -174,7 +192,7 @@ class FaultInjector:
 
     def drain_node(self) -> None:
         node = self.random.choice(self.cluster.nodes)
-        self.cluster.run_operator_command("drain", node.name)
+        self.cluster.run_operator_command("node", "drain", node.name)
         kill_servers([node])
         self.cluster.nodes.remove(node)
 
@@ -185,7 +203,88 @@ class FaultInjector:
             self.cluster.nodes.remove(node)
         start_servers(self.cluster.nodes)
         self._sleep()
-        self.cluster.run_operator_command("declare-lost", *(node.name for node in nodes))
+        self.cluster.run_operator_command("node", "declare-lost", *(node.name for node in nodes))
+
+    def _split_namespaces(self) -> None:
+        """Start shards inside the busy namespace, the one that is deleted, and a third."""
+        for address in (
+            f"{SMALL_NAMESPACE}/group-{self.random.randrange(SMALL_GROUP_COUNT)}",
+            f"erased/group-{self.random.randrange(5)}",
+            f"user-{self.random.randrange(4)}/group-{self.random.randrange(5)}",
+        ):
+            self.cluster.run_operator_command("shard", "split", "--at", address)
+
+    def _inject_during(self, run_task: Callable[[], object], inject: Callable[[], None]) -> None:
+        with ThreadPoolExecutor(1) as executor:
+            task = executor.submit(run_task)
+            time.sleep(self.random.uniform(0, 1))
+            inject()
+            task.result()
+
+    def split_and_kill_two(self) -> None:
+        self._inject_during(self._split_namespaces, self.kill_two)
+
+    def split_and_kill_all(self) -> None:
+        self._inject_during(self._split_namespaces, self.kill_all)
+
+    def split_and_empty_two(self) -> None:
+        self._inject_during(self._split_namespaces, self.empty_directories)
+
+    def split_and_roll_back_two(self) -> None:
+        self._roll_back_after(self._split_namespaces)
+
+    def join_and_kill_one(self) -> None:
+        self.cluster.add_node()
+        self._sleep()
+        self.kill_one()
+
+    def join_and_drain(self) -> None:
+        self.cluster.add_node()
+        self._inject_during(self._split_namespaces, self.drain_node)
+
+    def pause_idle_nodes(self) -> None:
+        """Depose idle leaders, and wake them when the clients resume after newer commits."""
+        nodes = self.random.sample(self.cluster.nodes, 2)
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            self.signals.traffic.clear()
+            time.sleep(6)
+            self.signals.traffic.set()
+            for node in nodes:
+                node.send_signal(number)
+            self._probe_service()
+            time.sleep(2)
+
+    def erase_and_kill_two(self) -> None:
+        """Delete a group with copies on NVMe and in the archive, and search all files for it."""
+        recorder, client = self.recorder, self.recorder.client
+        values = [self.workload.create_value(5000) for _ in range(2)]
+        address = ("user-0", f"secret-{values[0].token}")
+        # A stored key has each byte of a name plus one.
+        markers = [bytes(byte + 1 for byte in address[1].encode())]
+        markers += [value.generate_data()[:32] for value in values]
+        events = [
+            recorder.record_commit(address, Commit(puts={"a": values[0]})),
+            recorder.record_move(address, "archive"),
+            recorder.record_commit(address, Commit(puts={"b": values[1]})),
+        ]
+        if errors := [event.message for event in events if event.error]:
+            raise LivenessError(f"cannot write {address}: {errors}")
+        if missing := [marker for marker in markers if not self._find_files([marker])]:
+            raise LivenessError(f"the search does not find {missing} before the deletion")
+        recorder.record_commit(address, Commit(delete_group=True))
+        self._inject_during(lambda: client.erase(timeout=240), self.kill_two)
+        if paths := self._find_files([*markers, address[1].encode()]):
+            raise LivenessError(f"the erased group {address} remains in {paths}")
+
+    def _find_files(self, markers: list[bytes]) -> list[Path]:
+        paths = []
+        for server in [*self.cluster.nodes, self.cluster.archive]:
+            for directory, _, names in os.walk(server.data_directory):
+                for path in (Path(directory, name) for name in names):
+                    with contextlib.suppress(FileNotFoundError):
+                        if any(map(path.read_bytes().__contains__, markers)):
+                            paths.append(path)
+        return paths
 
     def _corrupt_files(self, pattern: str) -> None:
         nodes = self.loss_candidates = self.random.sample(self.loss_candidates, 2)

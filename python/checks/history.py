@@ -105,6 +105,7 @@ class Event:
     request_id: str | None = None
     unknown_count: int = 0
     repeated_result: CommitResult | str | None = None
+    tenant: str = ""
 
 
 def save_events(path: Path, events: Iterable[Event]) -> None:

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -34,6 +35,16 @@ def wait_until(description: str, condition: Callable[[], object]) -> None:
         if time.monotonic() > deadline:
             raise LivenessError(f"timeout of {RECOVERY_TIMEOUT} s while waiting for {description}")
         time.sleep(0.1)
+
+
+def find_free_ports(port_count: int) -> int:
+    """Return the first of `port_count` consecutive free ports."""
+    while True:
+        base_port = random.SystemRandom().randrange(10_000, 29_900)
+        with contextlib.suppress(OSError):
+            for port in range(base_port, base_port + port_count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base_port
 
 
 @dataclass
@@ -105,7 +116,7 @@ class Cluster:
         self.status: dict[str, Any] = {}
         config = output_directory / "config.toml"
         config.write_text(CONFIG.format(nvme_capacity=nvme_capacity))
-        base_port = random.SystemRandom().randrange(10_000, 29_900)
+        base_port = find_free_ports(4 * node_count)
         command = [str(binary), "up", "--data-dir", str(self.directory), "--config", str(config)]
         command += ["--base-port", str(base_port), "--nodes", str(node_count)]
         with (output_directory / "up.log").open("wb") as log:
@@ -117,7 +128,7 @@ class Cluster:
         if not manifest_path.exists():
             raise RuntimeError(f"`up` failed: {(output_directory / 'up.log').read_text()}")
         manifest = json.loads(manifest_path.read_text())
-        *self.nodes, self.archive = servers = [
+        *self.nodes, self.archive = self.servers = [
             Server(
                 item["name"],
                 item["pid"],
@@ -133,7 +144,7 @@ class Cluster:
             if filesystem_size:
                 self._mount_filesystems(cleanup, filesystem_size)
         finally:
-            cleanup.callback(kill_servers, servers)
+            cleanup.callback(kill_servers, self.servers)
 
     def _mount_filesystems(self, cleanup: contextlib.ExitStack, size: str) -> None:
         kill_servers(self.nodes)
@@ -147,12 +158,40 @@ class Cluster:
             shutil.rmtree(original)
         start_servers(self.nodes)
 
+    def add_node(self) -> None:
+        """Start a node with the options of the first one, a new name and an empty directory."""
+        name, endpoint = f"node-{len(self.servers)}", f"127.0.0.1:{find_free_ports(4)}"
+        directory, log = self.directory / name, self.nodes[0].log.with_stem(name)
+        command = list(self.nodes[0].command)
+        seeds = ",".join(node.endpoint for node in self.nodes)
+        options = {"--name": name, "--data-dir": directory, "--listen": endpoint, "--join": seeds}
+        for option, value in options.items():
+            command[command.index(option) + 1] = str(value)
+        node = Server(name, 0, endpoint, directory, log, command)
+        node.start_process()
+        self.servers.append(node)
+        self.nodes.append(node)
+        self.endpoints.append(endpoint)
+
+        def has_joined() -> bool:
+            self.is_healthy()
+            return any(item["name"] == name for item in self.status.get("nodes", []))
+
+        wait_until(f"the join of {name}", has_joined)
+
+    def create_tenant(self, name: str) -> str:
+        """Return the token of a new tenant."""
+        path = self.directory / f"{name}.token"
+        self.run_operator_command("tenant", "create", name)
+        self.run_operator_command("token", "create", name, "--output", str(path))
+        return path.read_text().strip()
+
     def run_operator_command(self, *arguments: str) -> None:
         options = ["--endpoints", ",".join(self.endpoints), "--timeout", "60s"]
-        command = [str(self.binary), "node", *arguments, *options]
+        command = [str(self.binary), *arguments, *options]
         process = subprocess.run(command, capture_output=True, text=True, timeout=300)
         if process.returncode != 0:
-            raise LivenessError(f"node {arguments} failed: {process.stderr}")
+            raise LivenessError(f"{arguments} failed: {process.stderr}")
 
     def is_healthy(self) -> bool:
         command = [str(self.binary), "status", "--json", "--endpoints", ",".join(self.endpoints)]

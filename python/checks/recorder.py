@@ -38,9 +38,8 @@ def create_put(value: Value) -> tiermem.Put:
 
 
 class Recorder:
-    def __init__(self, endpoints: list[str], timeout: float) -> None:
-        self.endpoints = endpoints
-        self.client = tiermem.Client(endpoints, timeout)
+    def __init__(self, endpoints: list[str], client: tiermem.Client) -> None:
+        self.endpoints, self.client = endpoints, client
         self.events: list[Event] = []
         self.cursors: list[str | None] = []
 

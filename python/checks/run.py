@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from checker import check_history
@@ -22,11 +23,11 @@ from history import Read, load_events, save_events
 from mutations import check_mutations
 from processes import Cluster, LivenessError
 from recorder import Recorder
-from workload import CLIENT_ROLES, TRACE_NAMES, run_client
+from workload import CLIENT_ROLES, TENANT, TRACE_NAMES, Signals, run_client
 
-from tiermem import RangeRead
+from tiermem import Client, RangeRead
 
-SCENARIOS = ["crash", "loss", "corruption", "membership", "tier-full", "disk-full"]
+SCENARIOS = ["crash", "loss", "corruption", "membership", "elastic", "tier-full", "disk-full"]
 
 
 def inject_faults(injector: FaultInjector, round_count: int) -> None:
@@ -56,7 +57,8 @@ def read_final_state(recorder: Recorder, addresses: set[tuple[str, str]]) -> Non
 
 def record_run(arguments: argparse.Namespace, scenario: str, output_directory: Path) -> None:
     context = multiprocessing.get_context("spawn")
-    stop_signal = context.Event()
+    signals = Signals(traffic=context.Event(), stop=context.Event())
+    signals.traffic.set()
     with contextlib.ExitStack() as cleanup:
         cluster = Cluster(
             cleanup,
@@ -68,28 +70,39 @@ def record_run(arguments: argparse.Namespace, scenario: str, output_directory: P
             filesystem_size="1g" if scenario == "disk-full" else None,
         )
         cluster.wait_until_healthy()
-        recorder = Recorder(cluster.endpoints, 60)
+        tokens = {"": None, TENANT: cluster.create_tenant(TENANT)}
+        recorders = {
+            tenant: Recorder(cluster.endpoints, Client(cluster.endpoints, 60, token))
+            for tenant, token in tokens.items()
+        }
         clients = []
-        for index, (role, timeout) in enumerate(CLIENT_ROLES):
+        for index, role in enumerate(CLIENT_ROLES):
             seed, path = f"{arguments.seed}-{index}", output_directory / f"client-{index}.events"
-            parameters = (role, timeout, seed, cluster.endpoints, cluster.binary, path, stop_signal)
+            target = (cluster.endpoints, cluster.binary, path, signals)
+            parameters = (role, tokens[role.tenant], seed, *target)
             clients.append(context.Process(target=run_client, args=parameters))
             clients[-1].start()
             cleanup.callback(clients[-1].kill)
-        inject_faults(FaultInjector(cluster, recorder, scenario, arguments.seed), arguments.rounds)
-        stop_signal.set()
+        injector = FaultInjector(cluster, recorders[""], signals, scenario, arguments.seed)
+        inject_faults(injector, arguments.rounds)
+        signals.stop.set()
         for client in clients:
             client.join(300)
             if client.exitcode != 0:
                 raise LivenessError(f"a client ended with exitcode={client.exitcode}")
-        recorder.resolve_commits()
-        events = load_events(output_directory) + recorder.events
+        recorders[""].resolve_commits()
+        events = load_events(output_directory) + recorders[""].events
         try:
-            read_final_state(
-                recorder, {(item.namespace, item.group) for item in events if item.group}
-            )
+            for tenant, recorder in recorders.items():
+                own_events = [item for item in events if item.group and item.tenant == tenant]
+                read_final_state(recorder, {(item.namespace, item.group) for item in own_events})
         finally:
-            save_events(output_directory / "final.events", recorder.events)
+            final_events = (
+                replace(event, tenant=tenant)
+                for tenant, recorder in recorders.items()
+                for event in recorder.events
+            )
+            save_events(output_directory / "final.events", final_events)
 
 
 def run_scenario(arguments: argparse.Namespace, scenario: str) -> bool:

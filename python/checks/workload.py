@@ -3,29 +3,53 @@
 import contextlib
 import random
 import time
-from dataclasses import replace
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
 from multiprocessing.synchronize import Event as Signal
 from pathlib import Path
 
 from history import Commit, Event, Read, Value, save_events
 from recorder import Recorder
 
-from tiermem import NameRange, ObjectRead, RangeRead, Tier, TraceRead, UnavailableError
+from tiermem import Client, NameRange, ObjectRead, RangeRead, Tier, TraceRead, UnavailableError
 
 NAMESPACES = ["user-0", "user-1", "user-2", "user-3", "usér/4", "erased"]
 OBJECT_NAMES = [f"{prefix}/{index:02}" for prefix in ("a", "b", "é", "😀") for index in range(30)]
 TRACE_NAMES = ["log", "b/log"]
 TIERS: list[Tier] = ["dram", "nvme", "archive"]
+SMALL_NAMESPACE = "small"
+SMALL_GROUP_COUNT = 64
+TENANT = "other"
+
+
+@dataclass(frozen=True)
+class ClientRole:
+    """One process. Its threads share one `Client`, and so one stream for each node."""
+
+    name: str
+    timeout: float
+    thread_count: int = 1
+    tenant: str = ""
+
+
 # Short timeouts produce unknown outcomes even without a fault.
 CLIENT_ROLES = [
-    ("mixed", 0.05),
-    ("mixed", 0.3),
-    ("mixed", 1.0),
-    ("mixed", 3.0),
-    ("mixed", 10.0),
-    ("holds", 10.0),
-    ("large", 5.0),
+    *(ClientRole("mixed", timeout) for timeout in (0.05, 0.3, 1.0, 3.0, 10.0)),
+    ClientRole("holds", 10.0),
+    ClientRole("large", 5.0),
+    # A stream carries 256 calls, so a paused node makes the others wait in the client.
+    ClientRole("small", 2.0, thread_count=300),
+    # It uses the same names as the previous role, and must see none of its writes.
+    ClientRole("small", 0.3, thread_count=16, tenant=TENANT),
 ]
+
+
+@dataclass(frozen=True)
+class Signals:
+    """The clients send calls while `traffic` is set. `stop` is set when the cluster is healthy."""
+
+    traffic: Signal
+    stop: Signal
 
 
 class Workload:
@@ -186,27 +210,49 @@ class Workload:
             self.recorder.record_download(address, selection)
         time.sleep(2)
 
+    def run_small_step(self) -> None:
+        rng, recorder = self.random, self.recorder
+        address = (SMALL_NAMESPACE, f"group-{rng.randrange(SMALL_GROUP_COUNT)}")
+        read = Read([ObjectRead("state")], traces={"log": 3})
+        snapshot = recorder.record_read(address, read, touch=True).result
+        commit = Commit({"state": self.create_value(200)}, {"log": [self.create_value(50)]})
+        if snapshot is not None and rng.random() < 0.3:
+            commit.if_version = snapshot.version
+        recorder.record_commit(address, commit)
+        # The sleeps of all threads end at the same few moments, so that their calls form batches.
+        time.sleep(rng.randrange(8) / 4 + -time.monotonic() % 0.25)
+        if rng.random() < 0.7 and (unresolved := recorder.get_unresolved_commits()):
+            recorder.retry_commit(unresolved[0])
+
 
 def run_client(
-    role: str,
-    timeout: float,
+    role: ClientRole,
+    token: str | None,
     seed: str,
     endpoints: list[str],
     binary: Path,
     path: Path,
-    stop_signal: Signal,
+    signals: Signals,
 ) -> None:
-    """Run until `stop_signal`, which is set when the cluster is healthy, and save the record."""
-    recorder = Recorder(endpoints, timeout)
-    workload = Workload(recorder, seed, binary)
-    run_step = {
-        "mixed": workload.run_mixed_step,
-        "holds": workload.run_holds_step,
-        "large": workload.run_large_step,
-    }[role]
-    try:
-        while not stop_signal.is_set():
+    """Run until `signals.stop`, and save the record."""
+    client = Client(endpoints, role.timeout, token)
+    recorders = [Recorder(endpoints, client) for _ in range(role.thread_count)]
+
+    def run_thread(index: int) -> None:
+        workload = Workload(recorders[index], f"{seed}-{index}", binary)
+        run_step = {
+            "mixed": workload.run_mixed_step,
+            "holds": workload.run_holds_step,
+            "large": workload.run_large_step,
+            "small": workload.run_small_step,
+        }[role.name]
+        while signals.traffic.wait() and not signals.stop.is_set():
             run_step()
-        recorder.resolve_commits()
+        recorders[index].resolve_commits()
+
+    try:
+        with ThreadPoolExecutor(role.thread_count) as executor:
+            list(executor.map(run_thread, range(role.thread_count)))
     finally:
-        save_events(path, recorder.events)
+        events = (event for recorder in recorders for event in recorder.events)
+        save_events(path, (replace(event, tenant=role.tenant) for event in events))
