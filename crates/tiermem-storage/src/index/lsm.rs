@@ -28,6 +28,7 @@ use super::write_buffer::WriteBuffer;
 use super::{Changes, Index, IndexRead, WriteBatch, lsm_purge, lsm_scrub};
 use crate::failure::catch_panic;
 use crate::scheduler::Scheduler;
+use crate::scrub::run_blocking;
 use crate::{Result, StorageError, Tasks};
 
 /// The size of the changed rows that starts a flush. A row that changes again counts once.
@@ -206,7 +207,13 @@ impl Index for LsmIndex {
         // Each flush wakes the compaction thread.
         self.flush().await?;
         let closed = |_| StorageError::Unavailable("the index was closed during a purge".into());
-        lsm_purge::wait_for_deletion(&self.shared.tree, result.await.map_err(closed)??).await
+        lsm_purge::wait_for_deletion(&self.shared.tree, result.await.map_err(closed)??).await?;
+        let shared = self.shared.clone();
+        run_blocking(move || {
+            shared.get_view().rows.purge_rows(|| shared.buffer.lock().list_read_points());
+            Ok(())
+        })
+        .await
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -350,5 +357,28 @@ impl Shared {
             }
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn purge_frees_deleted_keys_and_overwritten_values_in_memory() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
+        index.write(vec![("secret".into(), Some("a".into())), ("b".into(), Some("secret".into()))]);
+        index.flush().await.unwrap();
+        let snapshot = index.snapshot();
+        index.write(vec![("secret".into(), None), ("b".into(), Some("kept".into()))]);
+        drop(snapshot);
+        index.flush().await.unwrap();
+        let rows = index.shared.get_view().rows.clone();
+        assert!(rows.contains_bytes(b"secret"));
+        index.purge().await.unwrap();
+        assert!(!rows.contains_bytes(b"secret"));
+        assert_eq!(index.snapshot().get(b"secret").unwrap(), None);
+        assert_eq!(index.snapshot().get(b"b").unwrap().unwrap(), "kept");
     }
 }

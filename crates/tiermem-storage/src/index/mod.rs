@@ -89,8 +89,8 @@ pub trait Index: Send + Sync {
     /// `Corrupt`, and does not stop the node.
     async fn scrub(&self, scheduler: &Scheduler) -> Result<u64>;
 
-    /// Flushes, and returns once no file holds a row that was deleted or overwritten before the
-    /// call. It rewrites the whole index, and waits for the snapshots that use the old files.
+    /// Flushes, and returns once no file or cache holds a row that was deleted or overwritten before
+    /// the call. It rewrites the whole index, and waits for the snapshots that use the old files.
     async fn purge(&self) -> Result<()>;
 
     /// The size of the index files.

@@ -135,6 +135,16 @@ impl Version {
         self.prune_versions(context.readers);
     }
 
+    /// Whether all `readers` find the row in their tables. The last one is the current state.
+    fn is_in_tables(&self, readers: &[ReadPoint]) -> bool {
+        let is_flushed = |reader: &ReadPoint| {
+            let visible = self.find_visible(reader.sequence);
+            visible.is_none_or(|version| version.sequence < reader.flushed_sequence)
+        };
+        readers.last().is_some_and(|current| self.sequence < current.flushed_sequence)
+            && readers.iter().all(is_flushed)
+    }
+
     /// Whether the row was created and deleted without reaching a table.
     fn is_cancelled(&self) -> bool {
         self.is_new && self.is_deleted
@@ -181,13 +191,7 @@ impl Partition {
     /// all `readers` find in their tables. The last reader is the state of the index at the call.
     fn evict_rows(&mut self, readers: &[ReadPoint]) {
         let Some(current) = readers.last() else { return };
-        let is_evictable = |row: &Version| {
-            let is_flushed = |reader: &ReadPoint| {
-                let visible = row.find_visible(reader.sequence);
-                visible.is_none_or(|version| version.sequence < reader.flushed_sequence)
-            };
-            row.sequence < current.flushed_sequence && readers.iter().all(is_flushed)
-        };
+        let is_evictable = |row: &Version| row.is_in_tables(readers);
         let Self { rows, bytes, clock } = self;
         let mut candidates = Vec::with_capacity(rows.len());
         *bytes = 0;
@@ -213,6 +217,18 @@ impl Partition {
         let is_evicted =
             |row: &mut Version| clock.wrapping_sub(row.use_time) >= min_age && is_evictable(row);
         *bytes -= rows.extract_if(is_evicted).map(|row| row.compute_total_size()).sum::<usize>();
+    }
+
+    /// Drops unread versions, and the deleted rows that all `readers` find in their tables.
+    fn purge_rows(&mut self, readers: &[ReadPoint]) {
+        let Some(current) = readers.last() else { return };
+        self.rows.retain(|row| {
+            if row.sequence < current.sequence {
+                row.prune_versions(readers);
+            }
+            !(row.is_deleted && row.is_in_tables(readers))
+        });
+        self.bytes = self.rows.iter().map(Version::compute_total_size).sum();
     }
 }
 
@@ -361,5 +377,24 @@ impl RowTable {
                 partition.lock().evict_rows(&readers);
             }
         }
+    }
+
+    /// Frees the keys of deleted rows and the overwritten values, which stay in a partition until
+    /// it is full. `list_readers` is as for [`Self::evict_rows`].
+    pub fn purge_rows(&self, list_readers: impl Fn() -> Vec<ReadPoint>) {
+        for partition in &self.partitions {
+            let readers = list_readers();
+            partition.lock().purge_rows(&readers);
+        }
+    }
+
+    /// Whether the key or the value of any version includes `marker`.
+    #[cfg(test)]
+    pub fn contains_bytes(&self, marker: &[u8]) -> bool {
+        self.partitions.iter().any(|partition| {
+            let partition = partition.lock();
+            let mut versions = partition.rows.iter().flat_map(Version::iterate_versions);
+            versions.any(|version| version.bytes.windows(marker.len()).any(|part| part == marker))
+        })
     }
 }
