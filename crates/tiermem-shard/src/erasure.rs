@@ -128,6 +128,9 @@ impl Writer<'_> {
         let deletion_count = record.deletion_count;
         match step {
             ErasureStep::Synchronize { node, token, is_forced } => {
+                // A cursor keeps the key of its entry after the deletion of that group.
+                self.advance_due_cursor()?;
+                self.advance_expiry_cursor()?;
                 record.nodes.entry(node).or_default().token = token;
                 if is_forced {
                     record.forced_count = deletion_count;

@@ -83,7 +83,9 @@ impl Engine {
 
         // An attempt that begins after a deletion does not see its group.
         let last_epoch = self.get_shard_record()?.counter;
-        while self.get_shard_record()?.open_attempts.first().is_some_and(|e| e.0 <= last_epoch) {
+        while self.get_shard_record()?.open_attempts.first().is_some_and(|e| e.0 <= last_epoch)
+            || node.has_ancestor_attempt(&self.get_shard_record()?).await?
+        {
             self.report_activity("waits for running migrations".to_owned());
             sleep(RETRY_DELAY).await;
         }

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Error, ErrorKind, FileId, KeyRange, PackId, Result, api};
-use tiermem_shard::{Command, Outcome, OverrideAddress, WriteOutcome, is_pack_released, query};
+use tiermem_proto::{Epoch, Error, ErrorKind, FileId, KeyRange, PackId, Result, api};
+use tiermem_shard::{
+    Command, Outcome, OverrideAddress, ShardRecord, WriteOutcome, is_pack_released, query,
+};
 use tiermem_storage::index::compute_prefix_end;
 use tokio::time::Instant;
 
@@ -33,13 +35,15 @@ pub(crate) enum SplitCall {
     Prefetch { prefix: Vec<u8>, max_bytes: u64 },
     /// Yields `Key`.
     SelectKey,
+    /// Yields `OldestAttempt`.
+    GetOldestAttempt,
 }
 
 impl SplitCall {
     fn get_timeout(&self) -> Duration {
         match self {
             Self::Write(command) if !matches!(**command, Command::SetOverrides(_)) => CALL_TIMEOUT,
-            Self::CheckPacks(_) => CALL_TIMEOUT,
+            Self::CheckPacks(_) | Self::GetOldestAttempt => CALL_TIMEOUT,
             _ => SCAN_TIMEOUT,
         }
     }
@@ -51,6 +55,7 @@ enum SplitResult {
     ReleasedPacks(Vec<PackId>),
     Prefetched { groups: Vec<String>, logical_bytes: u64 },
     Key(Bytes),
+    OldestAttempt(Option<Epoch>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +92,11 @@ impl Node {
             }
             SplitCall::SelectKey => {
                 SplitResult::Key(super::select_default_key(self, &shard).await?)
+            }
+            SplitCall::GetOldestAttempt => {
+                let rows = shard.take_linearizable_snapshot().await?.rows;
+                let record = self.check_index(query::get_shard(&rows))?;
+                SplitResult::OldestAttempt(record.open_attempts.first().copied())
             }
         };
         // The range is read last. If it has shrunk since the call, the caller also calls the child.
@@ -242,6 +252,27 @@ impl Node {
             key = reply.end;
         }
         Ok(())
+    }
+
+    /// Whether an ancestor of the shard with `record` may still run a migration from before the
+    /// split, whose packs have groups of both halves. Ancestors keep the lower keys.
+    pub(crate) async fn has_ancestor_attempt(
+        self: &Arc<Self>,
+        record: &ShardRecord,
+    ) -> Result<bool> {
+        let Some(lineage) = &record.lineage else { return Ok(false) };
+        let mut key = Some(lineage.root_range.start.clone());
+        while let Some(start) = key.filter(|key| *key < record.range.start) {
+            let reply = self.call_owner(&start, SplitCall::GetOldestAttempt).await?;
+            let SplitResult::OldestAttempt(epoch) = reply.result else {
+                return Err(create_reply_error(&reply.result));
+            };
+            if epoch.is_some_and(|epoch| epoch.0 <= lineage.split_counter) {
+                return Ok(true);
+            }
+            key = Some(reply.end).filter(|end| !end.is_empty());
+        }
+        Ok(false)
     }
 
     /// Selects those of `packs`, which `shard` has released, that every key range has released.

@@ -129,6 +129,35 @@ fn erasure_survives_a_crash_at_any_time_under_load() -> Result<()> {
     Ok(())
 }
 
+async fn split_after_first_group(scenario: &Scenario) -> Result<()> {
+    let (namespace, group) = scenario.workload.name_group(0);
+    let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+    scenario.get_service(scenario.find_leader()?)?.split_shard(&request).await?;
+    Ok(())
+}
+
+/// The pack has groups of both halves. With the long latency, it reaches the archive after the
+/// deletion in the child. With the short one, the cursor of the due-time index rests on the group.
+#[test]
+fn group_is_erased_from_an_upload_that_began_before_its_split() -> Result<()> {
+    for latency_ms in [200, 4900] {
+        run_script_with_options(create_options(), async |scenario| {
+            let breakpoint = scenario.breakpoints.set("Demotion.after_begin");
+            tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(1))?;
+            let hit = breakpoint.wait_for_hit().await?;
+            scenario.cluster.archive.set_latency(latency_ms..latency_ms + 1);
+            drop(hit);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            scenario.cluster.archive.set_latency(10..20);
+            split_after_first_group(scenario).await?;
+            scenario.delete_group(1).await?;
+            erase_group(scenario, 1).await
+        })
+        .with_context(|| format!("latency_ms={latency_ms}"))?;
+    }
+    Ok(())
+}
+
 /// The pack of the deleted group was written by the other half, which still uses it.
 #[test]
 fn group_is_erased_from_both_halves_of_a_split() -> Result<()> {
@@ -140,9 +169,7 @@ fn group_is_erased_from_both_halves_of_a_split() -> Result<()> {
                 scenario.delete_group(1).await?;
                 poll_erasure(scenario).await;
             }
-            let (namespace, group) = scenario.workload.name_group(0);
-            let request = api::SplitShardRequest { namespace, group, ..Default::default() };
-            scenario.get_service(scenario.find_leader()?)?.split_shard(&request).await?;
+            split_after_first_group(scenario).await?;
             if let Some(seconds) = delay_seconds {
                 sleep_seconds(seconds).await;
                 scenario.delete_group(1).await?;
