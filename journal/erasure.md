@@ -62,3 +62,5 @@ first commits an entry without names.
   before the deletion, and after a first erasure has moved the rows to the compressed level.
 - Each of the three tests on real processes, with 5 nodes and 2.5 MB of data, took under 35 s on a
   shared machine. The cost of a pass on a large index or during a benchmark has not been measured.
+- An independent reading found three places in which a deleted group stayed; see
+  `independent-check.md`.

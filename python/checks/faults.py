@@ -195,6 +195,7 @@ class FaultInjector:
         self.cluster.run_operator_command("node", "drain", node.name)
         kill_servers([node])
         self.cluster.nodes.remove(node)
+        self.cluster.run_operator_command("node", "declare-lost", node.name)
 
     def kill_all_and_declare_two_lost(self) -> None:
         nodes = self.random.sample(self.cluster.nodes, 2)
