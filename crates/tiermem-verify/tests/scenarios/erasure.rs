@@ -129,13 +129,6 @@ fn erasure_survives_a_crash_at_any_time_under_load() -> Result<()> {
     Ok(())
 }
 
-async fn split_after_first_group(scenario: &Scenario) -> Result<()> {
-    let (namespace, group) = scenario.workload.name_group(0);
-    let request = api::SplitShardRequest { namespace, group, ..Default::default() };
-    scenario.get_service(scenario.find_leader()?)?.split_shard(&request).await?;
-    Ok(())
-}
-
 /// The pack has groups of both halves. With the long latency, it reaches the archive after the
 /// deletion in the child. With the short one, the cursor of the due-time index rests on the group.
 #[test]
@@ -149,7 +142,10 @@ fn group_is_erased_from_an_upload_that_began_before_its_split() -> Result<()> {
             drop(hit);
             tokio::time::sleep(Duration::from_millis(100)).await;
             scenario.cluster.archive.set_latency(10..20);
-            split_after_first_group(scenario).await?;
+            // Once it knows of the split, the balancer may move the leader, which abandons the PUT.
+            let breakpoint = scenario.breakpoints.set("Split.after_apply");
+            scenario.spawn_split()?;
+            let _hit = breakpoint.wait_for_hit().await?;
             scenario.delete_group(1).await?;
             erase_group(scenario, 1).await
         })
@@ -169,7 +165,9 @@ fn group_is_erased_from_both_halves_of_a_split() -> Result<()> {
                 scenario.delete_group(1).await?;
                 poll_erasure(scenario).await;
             }
-            split_after_first_group(scenario).await?;
+            let (namespace, group) = scenario.workload.name_group(0);
+            let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+            scenario.get_service(scenario.find_leader()?)?.split_shard(&request).await?;
             if let Some(seconds) = delay_seconds {
                 sleep_seconds(seconds).await;
                 scenario.delete_group(1).await?;
