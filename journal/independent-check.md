@@ -105,3 +105,69 @@ The two about request IDs were then fixed in the code: an ID counts for one grou
 
 All six scenarios ran again with seed 77 against a release build of commit 501355e: 60,669 calls and no
 violation. `tier-full` was started twice, because a parallel run had taken its port the first time.
+
+## Second check: splits, tenants, erasure and shared streams
+
+A reader who wrote none of the new code extended the check and read the riskiest parts. No run had a
+wrong answer or a lost write. The reading found three gaps in erasure, and a run found one in the docs.
+
+### New promises
+
+| Promise | Check |
+|---|---|
+| P1 to P6 hold across a split, also inside a namespace | Three splits at a time, while two or all nodes are killed, two are emptied, or one is drained; two disks roll back to before the splits |
+| A listing continues across shards; a namespace deletion is complete when it returns | The namespace that is deleted, and three others, span shards |
+| Joins and drains lose nothing | A join with a kill, and a join with a drain and splits |
+| An idle shard fails over, and its deposed leader answers no stale read | Two nodes are paused after 6 s without calls. They resume together with the clients, after newer commits and another 6 s |
+| Calls that share a stream keep their own outcome; `Unavailable` after overload means no effect | 300 threads share one client, whose window has 256 calls, and send in bursts. This load is in every scenario |
+| Equal names of two tenants never meet | A second tenant writes the same 64 groups, and has its own linearization |
+| After `erase`, no file has the name or the bytes of a deleted group, and other data is intact | A group with copies on NVMe and in the archive is erased under load while two nodes are killed. The same search must find it before |
+
+### Runs
+
+Dev profile, on a shared 32-core machine with a load average from 60 to 160. Each run rejected all 14
+doctored records.
+
+| Server | Scenario | Seed | Faults | Calls checked | Violations |
+|---|---|---|---|---|---|
+| 201d15f | `elastic` | 1 | 8 | 71,724 | 0 |
+| 201d15f | `elastic`, two rounds | 2 | 16 | 247,516 | 0 |
+| 201d15f | `crash` | 1 | 7 | 38,859 | 0 |
+| 201d15f | `loss` | 2 | 5 | 74,899 | 0 |
+| 201d15f | `tier-full` | 2 | 3 | 12,356 | 0 |
+| 201d15f | `membership` | 3 | 3 | 14,690 | 0 |
+| 201d15f | `corruption` | 3 | 5 | 26,704 | 0 |
+
+The first attempt at seed 1 stopped at its own control: it searched for the plain name of a group,
+but keys have each byte raised by one. Seed 2 needed an operator, as the last finding describes.
+
+### Findings
+
+| Finding | Evidence | Action |
+|---|---|---|
+| A child shard confirmed an erasure while its parent still uploaded a pack from before the split. The pack had live groups of the parent, so nothing deleted it, and no later pass looked for that group. | Reading; then a scenario with a PUT of 4.9 s | The child waits for those migrations of its ancestors. |
+| The cursor of the due-time index kept the key of a deleted group. That of the expiry index has the same code. | The same scenario, with a PUT of 200 ms | Each pass advances both. |
+| The row table of the index kept deleted keys and overwritten values in memory until a partition was full. | Reading; then a unit test | A purge drops them. |
+| `erase` waits for a node that was drained and stopped, until it is declared lost. The steps of a drain omitted that. | Seed 2 waited for about 150 s, until `declare-lost` was run by hand | The wait is right, since that disk may have the bytes. The docs and the check now include the command. |
+
+With the first fix, the scenario still failed in 13 of 17 seeds. In exactly those, the balancer moved
+the leader of the parent during the PUT, which then completed without a sender. That is the documented
+limit for late uploads: `erase` can return before the sweep for orphans deletes such a pack. The
+scenario now delays the report of the split, and passes all 17. The limit remains.
+
+### Read without a finding
+
+| Code | Question | Answer |
+|---|---|---|
+| `pipeline.rs` of the client | Can an applied commit be reported as having no effect? | No. Only a response, the refusal of the stream, a failed connection or a call still waiting for the window is definite. Any other end of the stream loses its error detail and counts as no reply. |
+| `copy_batch.rs` | Can a commit get the locations of another? | No. Writes and replies are appended under one lock, and a failure precedes every proposal. |
+| Splits and the deletion rule | Can one half delete a file of the other? | No. A release counts only if its range equals that in the holder's map, and the check of a pack walks the range of the oldest ancestor by the ends that the replies name. |
+| Idle groups | Does a read depend on ticks? | No. There is no lease. |
+| The row table | Can a flush omit a deletion, or an eviction expose an old row? | No. The sealed snapshot pins its versions, and a row is evicted only if every reader finds it in its tables. This relies on `create` being used for absent keys only, which holds for both callers. |
+
+### Not checked
+
+- The limit of 512 slots on a node: the clients have fewer calls in flight. No run shows whether the
+  window of 256 calls filled.
+- Quotas, revocation, TLS, automatic splits, export and import, and the erasure deadline without `erase`.
+- `disk-full` with the new load, and everything that the first check lists as not checked.
