@@ -120,6 +120,7 @@ def run_scenario(arguments: argparse.Namespace, scenario: str) -> bool:
         outcomes["resolved by request ID"] = sum(
             event.operation == "commit" and event.unknown_count > 0 for event in events
         )
+        outcomes["overloaded"] = sum("is overloaded" in event.message for event in events)
         outcomes["repeated"] = sum(event.repeated_result is not None for event in events)
         print(f"{len(events)} calls: {dict(sorted(outcomes.items()))}")
         if not violations:
