@@ -14,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::uring::Ring;
 use super::{BLOCK_BYTES, Disk, Durability, FileName, round_up_to_block};
 use crate::{Result, StorageError};
 
@@ -28,6 +29,8 @@ thread_local! {
 /// Files that bypass the page cache, so that DRAM use is what the configuration says.
 pub struct DirectDisk {
     directory: Arc<Directory>,
+    /// Created by the first write, because it needs a runtime.
+    ring: std::sync::OnceLock<Option<Arc<Ring>>>,
 }
 
 impl DirectDisk {
@@ -45,7 +48,7 @@ impl DirectDisk {
         let opened = open_directory().map_err(|error| {
             convert_error(&error, format_args!("cannot open directory {}", directory.display()))
         })?;
-        Ok(Self { directory: Arc::new(opened) })
+        Ok(Self { directory: Arc::new(opened), ring: Default::default() })
     }
 
     async fn run_blocking<T: Send + 'static>(
@@ -125,6 +128,14 @@ impl Disk for DirectDisk {
         buffers: Vec<Bytes>,
         durability: Durability,
     ) -> Result<()> {
+        if let Some(ring) = self.ring.get_or_init(Ring::create_from_environment) {
+            let file = self.directory.open_file(name)?;
+            let result = ring.write(file, offset, &buffers, durability).await;
+            return result.map_err(|error| match durability {
+                Durability::Deferred => self.directory.describe_error("write", name)(error),
+                Durability::Synced => convert_sync_error(&error, &self.directory.get_path(name)),
+            });
+        }
         self.run_blocking(move |directory| {
             let file = directory.open_file(name)?;
             write_aligned(&file, offset, &buffers)
@@ -292,20 +303,24 @@ fn read_aligned(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
     Ok(Bytes::from(buffer).slice(start + prefix_length.min(end)..start + end))
 }
 
+/// Copies `buffers` to whole, aligned blocks of `storage`, and returns those.
+pub(super) fn copy_aligned<'a>(storage: &'a mut Vec<u8>, buffers: &[Bytes]) -> &'a [u8] {
+    let length = round_up_to_block(buffers.iter().map(|buffer| buffer.len() as u64).sum()) as usize;
+    let start = align_buffer(storage, length);
+    let aligned = &mut storage[start..start + length];
+    let mut position = 0;
+    for buffer in buffers {
+        aligned[position..position + buffer.len()].copy_from_slice(buffer);
+        position += buffer.len();
+    }
+    aligned[position..].fill(0);
+    aligned
+}
+
 fn write_aligned(file: &File, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
     assert!(offset.is_multiple_of(BLOCK_BYTES), "offset={offset} is not block-aligned");
-    let length = round_up_to_block(buffers.iter().map(|buffer| buffer.len() as u64).sum()) as usize;
-    WRITE_BUFFER.with_borrow_mut(|storage| {
-        let start = align_buffer(storage, length);
-        let aligned = &mut storage[start..start + length];
-        let mut position = 0;
-        for buffer in buffers {
-            aligned[position..position + buffer.len()].copy_from_slice(buffer);
-            position += buffer.len();
-        }
-        aligned[position..].fill(0);
-        file.write_all_at(aligned, offset)
-    })
+    WRITE_BUFFER
+        .with_borrow_mut(|storage| file.write_all_at(copy_aligned(storage, buffers), offset))
 }
 
 #[cfg(test)]

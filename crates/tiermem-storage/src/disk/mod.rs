@@ -8,6 +8,7 @@ mod direct;
 mod memory;
 #[cfg(test)]
 mod tests;
+mod uring;
 
 use std::fmt;
 
