@@ -245,6 +245,9 @@ impl Job {
             Purpose::Repair => topology.needs_repair(file),
             _ => self.evacuated.contains(&file),
         };
+        if payload.is_inline() {
+            return false;
+        }
         !self.purpose.is_maintenance() || payload.locations.iter().any(|c| is_affected(c.file))
     }
 

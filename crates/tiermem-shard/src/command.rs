@@ -165,8 +165,10 @@ pub struct NewPayload {
     pub size: u32,
     /// The CRC-32C of its bytes.
     pub checksum: u32,
-    /// Three segments on distinct nodes.
+    /// Three segments on distinct nodes, or none for an inline payload.
     pub locations: Vec<Location>,
+    /// The bytes of an inline payload, which every replica stores in its index. Otherwise empty.
+    pub inline_data: bytes::Bytes,
 }
 
 /// A condition of a commit.

@@ -299,7 +299,7 @@ impl GroupEditor<'_, '_> {
     fn add_payloads(&mut self, kind: ObjectKind, payloads: Vec<NewPayload>) -> Result<PayloadRun> {
         let first_slot = Slot { version: self.record.version, ordinal: self.next_ordinal };
         let sizes = payloads.iter().map(|payload| payload.size).collect();
-        for NewPayload { id, size, checksum, locations } in payloads {
+        for NewPayload { id, size, checksum, locations, inline_data } in payloads {
             let slot = Slot { ordinal: self.next_ordinal, ..first_slot };
             self.next_ordinal += 1;
             for location in &locations {
@@ -315,7 +315,12 @@ impl GroupEditor<'_, '_> {
             self.record.logical_bytes += u64::from(size);
             self.record.usage += payload.usage();
             self.writer.shard.usage += payload.usage();
-            self.writer.create(&keys::encode_payload(self.group, slot), &payload);
+            let key = keys::encode_payload(self.group, slot);
+            self.writer.create(&key, &payload);
+            if payload.is_inline() {
+                let append_data = |buffer: &mut Vec<u8>| buffer.extend_from_slice(&inline_data);
+                self.writer.rows.create_with(&keys::encode_inline_data(&key), append_data);
+            }
         }
         Ok(PayloadRun { first_slot, sizes })
     }
@@ -363,10 +368,14 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
     Ok(())
 }
 
-fn validate_payload(NewPayload { id, size, locations, .. }: &NewPayload) -> Result<(), Error> {
+fn validate_payload(payload: &NewPayload) -> Result<(), Error> {
+    let NewPayload { id, size, locations, inline_data, .. } = payload;
     if !(1..=MAX_PAYLOAD_BYTES).contains(&(*size as usize)) {
         let message = format!("{id:?} has size {size}, outside 1..={MAX_PAYLOAD_BYTES}");
         return Err(Error::internal(message));
+    }
+    if locations.is_empty() && inline_data.len() == *size as usize {
+        return Ok(());
     }
     if locations.len() != LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
         || !locations.iter().map(Location::segment).all(|segment| segment.is_some())

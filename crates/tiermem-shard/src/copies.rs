@@ -46,6 +46,11 @@ pub(crate) fn is_confirmed(
 }
 
 impl PayloadRecord {
+    /// Whether the bytes are in the index of every replica, and in no file.
+    pub fn is_inline(&self) -> bool {
+        self.locations.is_empty()
+    }
+
     /// The share of this payload in the [`Usage`] of its group and shard.
     pub fn usage(&self) -> Usage {
         let has_archive_copy = self.locations.iter().any(|location| location.pack().is_some());

@@ -76,6 +76,9 @@ impl Writer<'_> {
         for location in &payload.locations {
             self.remove_reference(location, payload.size)?;
         }
+        if payload.is_inline() {
+            self.delete(&keys::encode_inline_data(key));
+        }
         self.shard.usage -= payload.usage();
         self.dropped_payloads.push(payload.id);
         self.delete(key);

@@ -59,6 +59,7 @@ pub(crate) enum Table {
     DramGroups = 13,
     Erasure = 20,
     Deletions = 21,
+    InlineData = 30,
 }
 
 /// A row key or a prefix of one.
@@ -196,6 +197,11 @@ pub(crate) fn encode_payload(group: &GroupKey, slot: Slot) -> Key {
     encode_group(Table::Payloads, group)
         .with_integer(slot.version)
         .with_integer(slot.ordinal.into())
+}
+
+/// The key of the bytes of the inline payload whose row has `payload_key`.
+pub(crate) fn encode_inline_data(payload_key: &[u8]) -> Key {
+    Key::new(Table::InlineData).with_bytes(&payload_key[1..])
 }
 
 /// The key in `Table::DueTimes` or `Table::ExpiryTimes`.

@@ -37,6 +37,15 @@ pub fn get_payload(
     get_row(index, &keys::encode_payload(group, slot))
 }
 
+/// Reads the bytes of the inline payload in `slot`, unless it has been collected.
+pub fn get_inline_data(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    slot: Slot,
+) -> Result<Option<bytes::Bytes>> {
+    index.get(&keys::encode_inline_data(&keys::encode_payload(group, slot)))
+}
+
 /// Reads the recorded result of a request: `Duplicate` or `Refused`.
 pub fn get_request_result(
     index: &dyn IndexRead,

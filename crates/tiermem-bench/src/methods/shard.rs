@@ -141,6 +141,7 @@ impl LocalShard {
             id: payload.id,
             size: payload.data.len() as u32,
             checksum: payload.checksum,
+            inline_data: Default::default(),
             locations: copies.iter().map(|locations| locations[index]).collect(),
         };
         Ok(payloads.iter().enumerate().map(describe_payload).collect())

@@ -196,6 +196,9 @@ async fn replace_stale_copies(
     payload: &mut NewPayload,
     stale: &[SegmentId],
 ) -> Result<()> {
+    if !payload.inline_data.is_empty() {
+        return Ok(());
+    }
     let NewPayload { id, size, checksum, .. } = *payload;
     let locations = payload.locations.clone();
     payload

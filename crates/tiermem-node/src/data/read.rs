@@ -145,6 +145,20 @@ impl Reader {
         let Self { node, group, .. } = self;
         let ids: Vec<PayloadId> = slices.iter().map(|slice| slice.payload.id).collect();
         let mut values = node.dram.get(group, &ids, self.touch_time);
+        let mut snapshot = None;
+        for (value, slice) in values.iter_mut().zip(&slices) {
+            if value.is_none() && slice.payload.is_inline() {
+                let rows = &snapshot.get_or_insert_with(|| self.shard.take_snapshot()).rows;
+                let data = node.check_index(query::get_inline_data(rows, group, slice.slot))?;
+                let Some(data) = data else { return Ok(None) };
+                if tiermem_proto::codec::compute_checksum(&data) != slice.payload.checksum {
+                    let message = format!("inline payload {:?} is corrupt", slice.payload.id);
+                    return Err(Error::unavailable(message));
+                }
+                *value = Some(data);
+            }
+        }
+        drop(snapshot);
         loop {
             let missing: Vec<usize> = (0..ids.len()).filter(|i| values[*i].is_none()).collect();
             if missing.is_empty() {

@@ -1,7 +1,7 @@
 //! Cuts the data of a commit into payloads and writes their copies, in bounded memory.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tiermem_proto::fault::reach_failpoint;
@@ -28,6 +28,14 @@ const MAX_BATCHES_IN_FLIGHT: usize = 4;
 const MAX_PAYLOAD_COUNT: u64 = 65_536;
 /// Bounds what one commit writes through to DRAM.
 const MAX_CACHED_BYTES: usize = 8 << 20;
+
+/// Payloads of at most this size are in the Raft entry; see `journal/inline-payloads.md`.
+static MAX_INLINE_BYTES: LazyLock<usize> = LazyLock::new(|| {
+    let value = std::env::var("TIERMEM_INLINE_BYTES");
+    value.map_or(0, |text| text.parse().expect("TIERMEM_INLINE_BYTES must be a byte count"))
+});
+/// Bounds what one batch of payloads adds to the Raft entry.
+const MAX_INLINE_BATCH_BYTES: usize = 64 << 10;
 
 /// A put or an append.
 pub(super) struct Value {
@@ -294,7 +302,9 @@ impl CommitUpload {
         {
             let (value, payload) = (&mut self.values[owner], write.payload);
             let (id, checksum, size) = (payload.id, payload.checksum, payload.data.len() as u32);
-            value.payloads.push(NewPayload { id, size, checksum, locations });
+            let inline_data =
+                if locations.is_empty() { payload.data.clone() } else { Bytes::new() };
+            value.payloads.push(NewPayload { id, size, checksum, locations, inline_data });
             if self.cached_bytes < MAX_CACHED_BYTES && migration::is_cacheable(value.kind, size) {
                 self.cached_bytes += payload.data.len();
                 self.cached.push(payload);
@@ -305,9 +315,29 @@ impl CommitUpload {
 }
 
 async fn write_batch(node: &Arc<Node>, shard: &Arc<Shard>, batch: Batch) -> WrittenBatch {
-    let locations = match batch.writes.is_empty() {
-        true => Ok(Vec::new()),
-        false => node.write_copies(shard, &batch.writes).await,
+    let mut inline_bytes = 0;
+    let select_inline = |write: &SegmentWrite| {
+        let size = write.payload.data.len();
+        let is_inline = size <= *MAX_INLINE_BYTES && inline_bytes + size <= MAX_INLINE_BATCH_BYTES;
+        inline_bytes += if is_inline { size } else { 0 };
+        is_inline
+    };
+    let inline_flags: Vec<bool> = batch.writes.iter().map(select_inline).collect();
+    let locations = if inline_flags.iter().all(|is_inline| *is_inline) {
+        Ok(vec![Vec::new(); inline_flags.len()])
+    } else if inline_bytes == 0 {
+        node.write_copies(shard, &batch.writes).await
+    } else {
+        let writes = batch.writes.iter().zip(&inline_flags).filter(|(_, is_inline)| !**is_inline);
+        let writes: Vec<_> = writes.map(|(write, _)| write.clone()).collect();
+        node.write_copies(shard, &writes).await.map(|copies| {
+            let mut copies = copies.into_iter();
+            let get_locations = |is_inline: &bool| match is_inline {
+                true => Vec::new(),
+                false => copies.next().expect("each write has copies"),
+            };
+            inline_flags.iter().map(get_locations).collect()
+        })
     };
     (batch, locations)
 }

@@ -90,7 +90,7 @@ pub(crate) fn is_cached_on_read(payload: &PayloadRecord) -> bool {
 }
 
 pub(crate) fn is_only_in_archive(payload: &PayloadRecord) -> bool {
-    payload.locations.iter().all(|location| location.pack().is_some())
+    !payload.is_inline() && payload.locations.iter().all(|location| location.pack().is_some())
 }
 
 /// The engine of one shard during one term. The Raft event loop calls `start` and `stop`, so they

@@ -105,7 +105,13 @@ impl TestShard {
                 kind: self.object_kind,
                 metadata: BTreeMap::new(),
                 if_absent: false,
-                payloads: vec![NewPayload { id, size, checksum: 0, locations }],
+                payloads: vec![NewPayload {
+                    id,
+                    size,
+                    checksum: 0,
+                    locations,
+                    inline_data: Default::default(),
+                }],
             }
         };
         let operations = (0..count).map(&mut build_put).collect();

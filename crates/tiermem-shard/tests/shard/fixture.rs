@@ -239,7 +239,13 @@ pub fn locate_in_pack(epoch: Epoch) -> Location {
 /// A payload on the nodes 1, 2 and 3.
 pub fn create_payload(sequence: u64, size: u32) -> NewPayload {
     let id = PayloadId { boot: BootId([1; 16]), sequence };
-    NewPayload { id, size, checksum: 0, locations: [1, 2, 3].map(locate_on_node).to_vec() }
+    NewPayload {
+        id,
+        size,
+        checksum: 0,
+        locations: [1, 2, 3].map(locate_on_node).to_vec(),
+        inline_data: Default::default(),
+    }
 }
 
 pub fn build_put(name: &str, payloads: Vec<NewPayload>) -> Operation {

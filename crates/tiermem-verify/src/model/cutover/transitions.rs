@@ -275,7 +275,13 @@ fn commit_write(state: &mut State, write: usize) {
         kind: ObjectKind::State,
         metadata: Default::default(),
         if_absent: false,
-        payloads: vec![NewPayload { id, size: PAYLOAD_BYTES, checksum: 0, locations }],
+        payloads: vec![NewPayload {
+            id,
+            size: PAYLOAD_BYTES,
+            checksum: 0,
+            locations,
+            inline_data: Default::default(),
+        }],
     };
     if apply_commit(state, write as u8, operation) {
         state.expected_payload = Some(id);
