@@ -8,6 +8,7 @@ mod demo;
 mod erasure;
 mod errors;
 mod failures;
+mod formats;
 mod grpc;
 mod membership;
 mod migration;
