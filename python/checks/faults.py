@@ -7,18 +7,19 @@ import os
 import random
 import shutil
 import signal
+import threading
 import time
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from history import Commit, Event, Read
+from history import Commit, Event, Read, Value
 from processes import Cluster, LivenessError, Server, kill_servers, start_servers, wait_until
 from recorder import Recorder
 from workload import NAMESPACES, SMALL_GROUP_COUNT, SMALL_NAMESPACE, Signals, Workload
 
-from tiermem import ObjectRead
+from tiermem import Client, ObjectRead
 
 
 class FaultInjector:
@@ -40,7 +41,7 @@ class FaultInjector:
         crashes = [self.kill_one, self.kill_two, self.kill_all, self.pause_nodes, self.kill_archive]
         losses = [self.empty_directories, self.roll_back_directories, self.kill_all_and_empty_two]
         return {
-            "crash": [*crashes, self.degrade_archive, self.restart_in_sequence],
+            "crash": [*crashes, self.degrade_archive, self.restart_in_sequence, self.flood_shard],
             "loss": [*losses, self.empty_pairs_in_sequence, self.hide_only_current_node],
             "membership": [self.drain_node, self.kill_all_and_declare_two_lost, self.kill_two],
             "elastic": [
@@ -109,6 +110,31 @@ class FaultInjector:
         self._sleep()
         for node in nodes:
             node.send_signal(signal.SIGCONT)
+
+    def flood_shard(self) -> None:
+        """Queue more commits at a paused leader than it has slots, and than a client may send."""
+        endpoints, call_count = self.cluster.endpoints, 1200
+        timeouts = (0.3, 0.55, 0.6, 8)
+        recorders = [Recorder(endpoints, Client(endpoints, timeout)) for timeout in timeouts]
+        barrier = threading.Barrier(call_count + 1)
+
+        def send_commit(index: int, value: Value) -> Event:
+            barrier.wait()
+            address, commit = ("flood", f"group-{index % 101}"), Commit(appends={"log": [value]})
+            return recorders[index % len(recorders)].record_commit(address, commit)
+
+        with ThreadPoolExecutor(call_count) as executor:
+            values = [self.workload.create_value(50) for _ in range(call_count)]
+            events = executor.map(send_commit, range(call_count), values)
+            for recorder in recorders:
+                recorder.record_read(("flood", "group-0"), Read([ObjectRead("a")]), touch=False)
+            for node in self.cluster.nodes:
+                node.send_signal(signal.SIGSTOP)
+            barrier.wait()
+            time.sleep(0.4)
+            for node in self.cluster.nodes:
+                node.send_signal(signal.SIGCONT)
+        self.recorder.events += events
 
     def _set_archive_faults(self, faults: dict[str, object]) -> None:
         address = self.cluster.archive.endpoint.removeprefix("http://")
