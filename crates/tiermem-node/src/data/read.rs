@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
+use tiermem_shard::GroupRecord;
 use tiermem_shard::query::{self, Slice};
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
 use tokio::time::Instant;
@@ -100,11 +101,6 @@ async fn read(
         reach_failpoint(node.id, "Read.after_snapshot").await;
         let Some(record) = plan.group else { return Ok((response, None)) };
         response.set_tier(get_serving_tier(node, &reader.group, &record));
-        let record_touch = |reader: &Reader| {
-            if let (Some(time), Ok(leadership)) = (touch_time, reader.shard.get_leadership()) {
-                leadership.record_touch(&reader.group, &record, time);
-            }
-        };
         let data_bytes = measure_slices(&slices);
         let needs_archive =
             slices.iter().any(|slice| migration::is_only_in_archive(&slice.payload));
@@ -112,9 +108,8 @@ async fn read(
             return Ok((api::ReadResponse { streamed: true, ..Default::default() }, None));
         }
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
-            record_touch(&reader);
             response.streamed = true;
-            return Ok((response, Some(reader.stream(slices))));
+            return Ok((response, Some(reader.stream(slices, record))));
         }
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;
@@ -129,7 +124,7 @@ async fn read(
                     .scheduler()
                     .record_latency(LatencyClass::Request, start_time.elapsed());
             }
-            record_touch(&reader);
+            reader.record_touch(&record);
             fill_response(&mut response, parts.into());
             return Ok((response, None));
         }
@@ -192,14 +187,23 @@ impl Reader {
         }
     }
 
-    fn stream(self, slices: Vec<Slice>) -> DataStream {
+    /// It follows the fetch: a promotion that began first would not share its GET with the read.
+    fn record_touch(&self, record: &GroupRecord) {
+        if let (Some(time), Ok(leadership)) = (self.touch_time, self.shard.get_leadership()) {
+            leadership.record_touch(&self.group, record, time);
+        }
+    }
+
+    fn stream(self, slices: Vec<Slice>, record: GroupRecord) -> DataStream {
         let pin = Pin::new(&self.node, slices.iter().flat_map(|slice| &slice.payload.locations));
         let windows = split_windows(slices, WINDOW_BYTES);
-        let state = Arc::new((self, pin));
+        let state = Arc::new((self, record, pin));
         let fetch_window = move |window| {
             let state = state.clone();
             async move {
-                let parts = state.0.fetch(window).await?.ok_or_else(create_overwritten_error)?;
+                let (reader, record, _) = &*state;
+                let parts = reader.fetch(window).await?.ok_or_else(create_overwritten_error)?;
+                reader.record_touch(record);
                 Ok::<_, Error>(stream::iter(merge_small_parts(parts)).map(Ok))
             }
         };
