@@ -7,6 +7,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::StorageError;
 
+/// Bounds the concurrent file operations of background tasks, and the memory of their threads.
+const MAX_BACKGROUND_IO_THREAD_COUNT: usize = 16;
+
 /// Spawns the tasks of one node. A shutdown, a fatal error or a simulated crash stops them all.
 #[derive(Clone, Debug, Default)]
 pub struct Tasks {
@@ -32,8 +35,11 @@ impl Tasks {
         let mut tasks = Self::default();
         let token = tasks.token.clone();
         let start_thread = || {
-            let runtime =
-                Builder::new_current_thread().enable_all().thread_name("background-io").build()?;
+            let runtime = Builder::new_current_thread()
+                .enable_all()
+                .thread_name("background-io")
+                .max_blocking_threads(MAX_BACKGROUND_IO_THREAD_COUNT)
+                .build()?;
             let handle = runtime.handle().clone();
             let thread = std::thread::Builder::new().name("background".into());
             thread.spawn(move || runtime.block_on(token.cancelled())).map(|_| handle)

@@ -27,6 +27,9 @@ use clap::{Parser, Subcommand};
 
 /// The worker threads of every command that is not a server.
 const CLIENT_WORKER_THREADS: usize = 2;
+/// Bounds the concurrent file operations. Each thread holds about 4 MB of allocator pages and
+/// buffers, and under steady load none is idle long enough to exit. See `journal/scale.md`.
+const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
 /// Tiered long-term memory for AI agents.
 #[derive(Parser)]
@@ -162,6 +165,7 @@ fn run_command(command: Command) -> Result<()> {
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_threads.get())
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()
         .context("cannot start the runtime")?;
