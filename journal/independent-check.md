@@ -119,13 +119,14 @@ wrong answer or a lost write. The reading found three gaps in erasure, and a run
 | A listing continues across shards; a namespace deletion is complete when it returns | The namespace that is deleted, and three others, span shards |
 | Joins and drains lose nothing | A join with a kill, and a join with a drain and splits |
 | An idle shard fails over, and its deposed leader answers no stale read | Two nodes are paused after 6 s without calls. They resume together with the clients, after newer commits and another 6 s |
-| Calls that share a stream keep their own outcome; `Unavailable` after overload means no effect | 300 threads share one client, whose window has 256 calls, and send in bursts. This load is in every scenario |
+| Calls that share a stream keep their own outcome | 300 threads share one client and send in bursts. This load is in every scenario |
+| A commit that an overloaded node sheds has no effect | Four clients queue 1,200 commits at a paused leader. 320 commits in two runs ended as overloaded |
 | Equal names of two tenants never meet | A second tenant writes the same 64 groups, and has its own linearization |
 | After `erase`, no file has the name or the bytes of a deleted group, and other data is intact | A group with copies on NVMe and in the archive is erased under load while two nodes are killed. The same search must find it before |
 
 ### Runs
 
-Dev profile, on a shared 32-core machine with a load average from 60 to 160. Each run rejected all 14
+Dev profile, on a shared 32-core machine with a load average from 20 to 160. Each run rejected all 14
 doctored records.
 
 | Server | Scenario | Seed | Faults | Calls checked | Violations |
@@ -137,6 +138,12 @@ doctored records.
 | 201d15f | `tier-full` | 2 | 3 | 12,356 | 0 |
 | 201d15f | `membership` | 3 | 3 | 14,690 | 0 |
 | 201d15f | `corruption` | 3 | 5 | 26,704 | 0 |
+| e72958f, with the fixes below | `elastic` | 4 | 8 | 79,398 | 0 |
+| e72958f | `crash`, with a flood that shed no call | 4 | 8 | 42,887 | 0 |
+| e72958f | The present flood alone | 5 | 3 | 14,349 | 0 |
+| 7324b27 | `elastic` | 6 | 8 | 76,047 | 0 |
+| 7324b27 | `crash` | 6 | 8 | 45,704 | 0 |
+| 7324b27 | `loss` | 6 | 5 | 69,240 | 0 |
 
 The first attempt at seed 1 stopped at its own control: it searched for the plain name of a group,
 but keys have each byte raised by one. Seed 2 needed an operator, as the last finding describes.
@@ -153,7 +160,8 @@ but keys have each byte raised by one. Seed 2 needed an operator, as the last fi
 With the first fix, the scenario still failed in 13 of 17 seeds. In exactly those, the balancer moved
 the leader of the parent during the PUT, which then completed without a sender. That is the documented
 limit for late uploads: `erase` can return before the sweep for orphans deletes such a pack. The
-scenario now delays the report of the split, and passes all 17. The limit remains.
+scenario now delays the report of the split, and passes all 17; without the fix, seed 0 still fails.
+The limit remains. 300 random seeds of the simulation pass with the fixes.
 
 ### Read without a finding
 
@@ -167,7 +175,6 @@ scenario now delays the report of the split, and passes all 17. The limit remain
 
 ### Not checked
 
-- The limit of 512 slots on a node: the clients have fewer calls in flight. No run shows whether the
-  window of 256 calls filled.
+- The shares of tenants under overload, and a call that times out while it waits in the client.
 - Quotas, revocation, TLS, automatic splits, export and import, and the erasure deadline without `erase`.
 - `disk-full` with the new load, and everything that the first check lists as not checked.

@@ -37,7 +37,7 @@ the diff, and the tests that were added and then changed within it.
 | Change | Was the test wrong? | Was the replacement as strict? | Action |
 |---|---|---|---|
 | `corrupt_pack_is_repaired_from_the_local_copy`: the slow disk takes 3 s, not 1 s | Yes. The delay only makes a read try the pack, which now starts after 2 s. | Yes. The read must succeed, and only it can find the damage. | None. |
-| `deposed_leader_does_not_revive_three_empty_voters`: the new leader keeps its disk | Yes. Three of four machines hold the second turn, and the script wiped three fixed ones. That hits all copies in one run of four, and 2 of 8 seeds failed. It was no loss by the product. | No. The case in which the new leader is among the wiped machines was gone. | Both cases run. The script asserts three holders, and keeps one of them. |
+| `deposed_leader_does_not_revive_three_empty_voters`: the new leader keeps its disk | Yes. Three of four machines hold the second turn, and the script wiped three fixed ones. That hits all copies in one run of four, and 2 of 8 seeds failed. It was no loss by the product. | No. The case in which the new leader is among the wiped machines was gone. | Both cases run. The script asserts three holders, and keeps one of them. 17 seeds pass. |
 | DRAM residency: the cases count promotions, not moves | Yes. The parameter changed. | Yes, and the budget is 11 promotions instead of 12. The expiry after a day moved to `entries_count_for_at_least_a_day`. | None. |
 | `move_finishes_under_continuous_writer`: states are not caught up | Yes. `docs/placement.md` states the new rule. | Yes. Blobs keep the exact old count, and states have an exact one. | None. |
 | Packs: payloads of a dense read need not be `is_unique` | Yes. Readers now share a completed GET. | Yes. A sparse read must still be unique, and the DRAM tier copies what it keeps. | None. |
