@@ -84,8 +84,57 @@ recall from about 60 ms to 9 ms, and raised the CPU time of a turn from 3.1 to 5
 - An idle node used 2.7% of a core on these VMs against 1.0% locally, with the same figure for 10 and 50
   machines. I measured it only 8 to 18 s after `init`, and more polling loops had been added by then.
 
+## The memory growth
+
+With large blocks in the system allocator (`93fe672`), five local nodes at 133 turns/s each grew by 2 MB/s
+instead of 8, to about 0.8 GB in 300 s, on a shared machine. That looked like the DRAM tier and the index filling up. To
+get past those, I ran five nodes with a 64 MiB DRAM tier at 4,000 turns/s on an 8-vCPU VM. They passed 2 GB.
+
+I suspected slices that pin network buffers. They do not: the peer protocol decodes into owned values, and the DRAM tier copies.
+One node of 2.0 GB had instead:
+
+- 242 threads, 233 of them Tokio workers and blocking threads. A burst of reads starts threads, up to 512 for each runtime.
+- 1.46 GB in mimalloc's arenas, all in huge pages. Of 6,000 sampled pages, 41% held only zeros. Each thread has its
+  own pages for each size class, and a huge page makes their unused parts resident.
+- 238 MB in 195 blocks of 1 to 2 MiB, which matches the thread-local write buffers.
+
+`936c4ee` limits the blocking threads to 32, and to 16 for background work. One run each, in MB for the five nodes; the
+second build also had nine minutes of unrelated commits:
+
+| Time | Without a limit | With it |
+|---|---|---|
+| 85 s | 901-1,054 | 737-748 |
+| 145 s, when the disk became full | 1,112-1,515 | 781-804 |
+| 480 s | 1,854-2,261 | 1,107-1,171 |
+| After the final read | 3,326-3,838 | 1,575-2,166 |
+
+On ten machines at 133 turns/s each, the median after 150 s fell from 874 to 681 MB, and the peak from 1,478 to 735 MB; the first run
+had 30 s more of turns. Turns for each CPU second were 180 and 192, which is within the noise.
+
+The limit may cost latency in overload. On the saturated VM, recall p99 in the first four 30 s windows was 105, 287, 303
+and 377 ms without it, and 76, 250, 558 and 574 ms with it. With the full disk it was at most 0.64 s without, and up to
+5.6 s with it. Several hundred other VMs started during the second run, and I did not repeat it or try another limit.
+The growth with a full disk, and the gigabyte that the final read adds, are not explained.
+
+## 300 machines
+
+One run; [the manual](../docs/scaling.md#300-machines) has the figures. `init` succeeded at the first attempt, and the preload of 120 GB
+took 28 s. Throughput and correctness held. What did not:
+
+- **Recall p99.** It was 57 ms before any event, and 45 to 94 ms in the stages of a ten-machine run of the same build, so size is not the
+  main cause. A UDP echo between a generator and a node alone had a p99 of 25 to 43 ms. But every 10 s window had a recall of 0.8 s or
+  more, against at most 0.4 s on ten machines with a thirtieth of the samples. I did not find out why.
+- **The wave.** I sized the archive from the 50-machine run, where two machines took 5 GB within 20 s. Eight took 80 to 90 s for 30 GB, and only
+  2.3 GB had arrived after the first 30 s. The nodes logged 8,542 failed copies, all with "no response" to a PUT, and the archives logged 31,000
+  connections that were closed during the TLS handshake. So the archives were saturated, the PUT timeout expired, and the retries added
+  load: 74 GB were written. A limit on concurrent uploads that shrinks after a timeout should prevent that. It is not built.
+- **Repair.** The machines were marked down after 20 s. Ten of the twelve shards were whole 14 s later, and two took 19 s more. They
+  probably waited for the same uploads, but I have no evidence for it.
+- **Status.** Two of its 16 samples lacked running nodes, which also distorts the CPU figure of single windows. CPU times from `/proc` give
+  90% of the ten-machine efficiency, where the status gives 93%.
+
 ## What I would do next
 
-Find the memory growth. Then cut the messages of a turn: a read could ask two followers instead of four,
+Make uploads back off from an overloaded archive, and bound the memory of large reads. Then cut the messages of a turn: a read could ask two followers instead of four,
 and appends to the other two could wait for the next tick. After a restart, a node also asks every shard
 of the cluster to release its old segments, which is the one cost left that grows with shards times nodes.
