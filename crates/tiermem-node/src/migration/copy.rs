@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use tiermem_placement::planner::Topology;
 use tiermem_placement::{CopyReport, CopyTask, PACK_BYTES, Purpose};
 use tiermem_proto::{
     Epoch, Error, ErrorKind, FileId, GroupKey, Location, NodeId, PackId, PayloadId, Result, Tier,
@@ -23,7 +24,6 @@ use tokio::time::Instant;
 use super::engine::{Engine, TICK};
 use super::{is_cacheable, is_only_in_archive};
 use crate::data::Pin;
-use crate::node::Node;
 
 /// The payload bytes of one peer call, which shares its connection with foreground calls.
 const TRANSFER_BYTES: u64 = 1 << 20;
@@ -52,12 +52,10 @@ pub(super) fn split_by_size<T>(
     runs
 }
 
-/// The archive is read if it has a copy, and no holder answers.
-fn get_source_tier(node: &Node, payload: &PayloadRecord) -> Tier {
-    let mut holders = payload.locations.iter().filter_map(|location| location.holder());
-    let is_archived = payload.locations.iter().any(|location| location.pack().is_some());
-    let has_holder = holders.any(|holder| node.get_peer_health(holder).is_responsive);
-    if is_archived && !has_holder { Tier::Archive } else { Tier::Nvme }
+/// Without `topology`, no holder counts as silent.
+fn get_source_tier(topology: Option<&Topology>, payload: &PayloadRecord) -> Tier {
+    let is_holder_silent = topology.is_some_and(|topology| topology.needs_rebuild(payload));
+    if is_only_in_archive(payload) || is_holder_silent { Tier::Archive } else { Tier::Nvme }
 }
 
 impl Engine {
@@ -229,11 +227,12 @@ impl<'a> Copier<'a> {
         }
         self.write_local_copies(&mut items, priority).await;
         let pack_sizes = self.upload_pack(&mut items).await.into_iter().collect();
+        let topology = self.engine.take_view().ok().map(|view| view.topology);
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
             for location in added {
                 let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
                 node.migration_counters.record_flow(
-                    get_source_tier(node, payload),
+                    get_source_tier(topology.as_ref(), payload),
                     target,
                     payload.size,
                 );
