@@ -237,10 +237,15 @@ impl<'a> Copier<'a> {
                     payload.size,
                 );
             }
-            if self.purpose == Purpose::Repair {
-                let bytes = added.len() as u64 * u64::from(payload.size);
-                node.migration_counters.record_relocation(bytes);
-            }
+            // A compaction on a node that is being replaced writes to its successor.
+            let is_relocated = |location: &&Location| {
+                let is_new_holder =
+                    payload.locations.iter().all(|l| l.holder() != location.holder());
+                self.purpose == Purpose::Repair
+                    || self.purpose == Purpose::SegmentCompaction && is_new_holder
+            };
+            let relocated_count = added.iter().filter(is_relocated).count() as u64;
+            node.migration_counters.record_relocation(relocated_count * u64::from(payload.size));
             if self.purpose == Purpose::Promotion && !is_cacheable(payload.kind, payload.size) {
                 self.transient_copies.lock().push((group.clone(), payload.id));
             }
