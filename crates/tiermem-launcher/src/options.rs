@@ -60,7 +60,7 @@ impl ClusterOptions {
             config: None,
             cpus: Vec::new(),
             worker_threads: None,
-            shard_count: 0,
+            shard_count: std::env::var("SHARDS").map_or(0, |v| v.parse().unwrap()),
             environment: Vec::new(),
             nodes: BTreeMap::new(),
             timeout: Duration::from_secs(120),

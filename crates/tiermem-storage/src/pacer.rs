@@ -16,7 +16,7 @@ pub struct BatchPacer {
 impl BatchPacer {
     /// Records that a batch with `write_count` writes starts now.
     pub fn record_batch(&mut self, write_count: usize) {
-        self.next_start = (write_count > 1).then(|| Instant::now() + SHARED_BATCH_INTERVAL);
+        self.next_start = (write_count > 1).then(|| Instant::now() + Duration::from_millis(crate::x!("PACE",2)));
     }
 
     /// Waits until the next batch may start.
@@ -42,3 +42,7 @@ mod tests {
         }
     }
 }
+
+/// Experiment switch.
+#[macro_export]
+macro_rules! x { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).ok().map_or($d, |v| v.parse().unwrap())); *V }} }

@@ -1,6 +1,7 @@
 //! The data path of a shard leader.
 
 mod commit;
+mod copy_batch;
 mod fetch;
 mod group;
 mod overrides;
@@ -10,6 +11,7 @@ mod replicate;
 mod upload;
 
 pub(crate) use commit::delete_namespace;
+pub(crate) use copy_batch::CopyBatches;
 pub(crate) use group::{
     create_absent_group_error, describe_group, explain, list_groups, list_namespaces, move_group,
     prefetch, stat,

@@ -120,7 +120,7 @@ impl Node {
         holders.sort_by_cached_key(|holder| {
             let health = self.get_peer_health(*holder);
             let is_full = health.available_bytes < bytes;
-            (!health.is_responsive, is_full, *holder != self.id, self.draw_random())
+            (!health.is_responsive, is_full, *holder != self.id, if tiermem_storage::x!("STICKY",0)==1 { u64::from(holder.0.wrapping_sub(self.id.0)) } else { self.draw_random() })
         });
         let first_holders = &holders[..copy_count.min(holders.len())];
         let mut holders = holders.iter().copied();
@@ -179,7 +179,7 @@ fn assign_lifetimes(
     writes
 }
 
-fn measure_writes(writes: &[SegmentWrite]) -> u64 {
+pub(super) fn measure_writes(writes: &[SegmentWrite]) -> u64 {
     writes.iter().map(|write| write.payload.data.len() as u64).sum()
 }
 

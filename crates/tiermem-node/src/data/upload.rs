@@ -260,10 +260,10 @@ impl CommitUpload {
     }
 }
 
-async fn write_batch(node: &Arc<Node>, shard: &Shard, batch: Batch) -> WrittenBatch {
+async fn write_batch(node: &Arc<Node>, shard: &Arc<Shard>, batch: Batch) -> WrittenBatch {
     let locations = match batch.writes.is_empty() {
         true => Ok(Vec::new()),
-        false => node.replicate(shard, &batch.writes, commit::get_copy_count(), &[]).await,
+        false => node.write_copies(shard, &batch.writes).await,
     };
     (batch, locations)
 }

@@ -116,6 +116,7 @@ impl EventLoop {
                 self.handle_input(input)?;
             }
             self.process_changed_replicas()?;
+            if tiermem_storage::x!("SLEEP",0)==1 { tokio::time::sleep(std::time::Duration::from_micros(1)).await; }
             // Lets the woken tasks run, so that the next round finds a larger batch.
             tokio::task::yield_now().await;
         }

@@ -44,6 +44,7 @@ pub(super) fn split_into_parts(
     let mut last_writes: [Option<(usize, &SegmentWrite)>; WRITER_COUNT] = [None; _];
     for write in writes {
         let writer_index = match priority {
+            Priority::Foreground if crate::x!("ONE",0)==1 && write.payload.data.len() < 32<<10 => 0,
             Priority::Foreground => write.lifetime as usize,
             _ => BACKGROUND_WRITER,
         };

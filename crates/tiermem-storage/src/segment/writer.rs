@@ -105,7 +105,7 @@ impl Writer {
         let idle_timer = tokio::time::sleep(IDLE_TIMEOUT);
         tokio::pin!(idle_timer);
         loop {
-            let can_submit = self.in_flight.len() < PIPELINE_DEPTH;
+            let can_submit = self.in_flight.len() < crate::x!("DEPTH",2) as usize;
             let receive_batch = async {
                 self.pacer.wait_for_next_batch().await;
                 receiver.recv_many(&mut messages, usize::MAX).await

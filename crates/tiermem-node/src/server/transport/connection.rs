@@ -141,6 +141,7 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     let write_frames = async {
         let mut next_item = first_item;
         loop {
+            if tiermem_storage::x!("YIELD",0)==1 { tokio::task::yield_now().await; }
             while let Some(item) = next_item {
                 if let Some(frame) = prepare_frame(item) {
                     writer.feed(frame).await?;
