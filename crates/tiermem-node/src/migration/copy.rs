@@ -159,9 +159,8 @@ impl<'a> Copier<'a> {
             Purpose::Move | Purpose::Promotion => Priority::Promotion,
             Purpose::SpaceRelief => Priority::SpaceRelief,
             Purpose::SegmentCompaction if is_space_short() => Priority::SpaceRelief,
-            Purpose::SegmentCompaction | Purpose::Demotion | Purpose::PackCompaction => {
-                Priority::Demotion
-            }
+            Purpose::Demotion => Priority::Demotion,
+            Purpose::SegmentCompaction | Purpose::PackCompaction => Priority::Compaction,
         }
     }
 
