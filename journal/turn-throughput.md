@@ -154,3 +154,16 @@ node more than the work (computed, not measured). So there are two limits. A cli
 for each node and queues the rest where they cost the server nothing, and does not send a call that has less
 than a tenth of its timeout left. A node admits 512 slots, and beyond that only tenants below an equal share.
 Reads that wait for the archive hold neither, or an archive outage would stop commits.
+
+## Against tuned peers
+
+docs/benchmarks.md has the runs. Two things that I believed were wrong.
+
+- **The bar is twice as high as I thought.** Valkey's 7,146 turns/s was limited by its 128 clients. With 1,024 clients
+  and 8 shards it does 14,638, and may do more. Twice that is the limit of the disk, so on this machine the target
+  needs the whole roofline. We went from 0.65x an untuned Valkey to 0.77x a tuned one, and 0.57x over five minutes.
+- **The short runs flattered us.** 21,000 turns/s on 3,000 groups became 11,246 on the real 20,000, and 8,295 over
+  five minutes at 799 us a turn. In the 15 s runs the CPUs were partly idle (7,921 x 614 us is 4.9 of 8 cores) and
+  commit p99 was over 100 ms, which points at the disk; I did not isolate it. In the long run they are busy (6.6).
+
+Commit f193c53 has the switches of the second table. The stream, shared calls and pacing are on main.

@@ -226,3 +226,9 @@ An earlier full run, before the allocator change and with stalls of 20 ms, had p
    change hit my time limit without a report, so it is not kept yet.
 2. **The quiet period is not quiet.** The nodes use 5.8 of 8 vCPUs, which makes the ratio easier and month-old p99 harder.
 3. Three runs of one configuration are still missing.
+
+## Not measured: the end of a wave
+
+89% of the full wave ran at 175 MB/s, and the rest slowed once deletion and compaction began. Commit c6bbab5 has
+a likely fix. It is in the history only: its one run hit a timeout of 300 s (allow 420 s), and it fails
+`large_file_shrinks_in_paced_steps_and_counts_as_used`.
