@@ -167,3 +167,8 @@ docs/benchmarks.md has the runs. Two things that I believed were wrong.
   commit p99 was over 100 ms, which points at the disk; I did not isolate it. In the long run they are busy (6.6).
 
 Commit f193c53 has the switches of the second table. The stream, shared calls and pacing are on main.
+
+I suspected DRAM misses for the gap between 3,000 and 20,000 groups. One run each at 43bb6cb with 1,024 clients says
+mostly not: 16,072 turns/s (446 us, commit p99 82 ms) on 3,000 groups, 9,041 (567 us, 346 ms) on 20,000, and 9,817
+(498 us, 242 ms) on 20,000 with 2 GiB of DRAM. The next thing to look at is what the disk does after the preload of
+9 GB: the compaction and deletion of its segments, and the host's own write-back.
