@@ -91,3 +91,24 @@ load of the machine. Three further runs of 25 trials at commit c323e5c had 537 s
 Seeds 104 to 106 each ran for 60 minutes at commit c323e5c: 182 rounds and 1.9 million commits, with no
 violation. Seeds 200 to 203 each ran for 16 minutes at 501355e, after the speed changes and the overrides:
 72 rounds and 633,000 commits, with no violation. The operator ran `declare-lost` 22 and 11 times.
+
+## With splits, joins and all scrubs: an open failure
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 15a2501 | 7101 | Round 1: "node-1 has not rejoined". It predates 74c8636, which drops empty replicas of term 0. |
+| 5de78be | 7201, 7202 | Rounds 1 and 12: a restarted node could not bind its HTTP port. Those VMs take ephemeral ports from 16,384, inside the launcher's range, and both ports were above that. The next runs had their own network namespace, and did not show it. |
+| bdf4fa8 | 7301, 7302, 7303 | 15 rounds each pass. |
+| bdf4fa8 | 7101, 7201, 7202 | Rounds 12, 5 and 12: "has not rejoined" after 120 s. |
+
+In all three, `status` is healthy, and exactly one replica is inactive: `applied_index=0`, no members, no leader, and
+a term of 71, 37 and 92. So 74c8636 was half of the fix. `is_stray` requires term 0, because dropping a replica
+would forget its vote. A replica that has heard from a leader, but got no snapshot before its shard moved on, stays
+for ever. The history checks of the 71 completed rounds passed; those of the three failed rounds were not reached.
+
+Not fixed. The fix that I would try: drop such a replica from the event loop, but keep its hard state for
+`create_empty_replica`, as a restart already does for a log without a state. The check must stay as it is.
+
+The logs of those nodes also have "error while trying to reuse recycled file" from raft-engine every 40 s, which is
+the period of the erasure passes in these runs. I assume that the purge deletes files that the engine still lists;
+I saw no other effect.
