@@ -144,6 +144,7 @@ doctored records.
 | 7324b27 | `elastic` | 6 | 8 | 76,047 | 0 |
 | 7324b27 | `crash` | 6 | 8 | 45,704 | 0 |
 | 7324b27 | `loss` | 6 | 5 | 69,240 | 0 |
+| 7324b27 | `elastic`, two rounds in 3.5 minutes | 7 | 16 | 173,818 | 0 |
 
 The first attempt at seed 1 stopped at its own control: it searched for the plain name of a group,
 but keys have each byte raised by one. Seed 2 needed an operator, as the last finding describes.
