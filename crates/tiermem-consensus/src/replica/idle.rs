@@ -10,7 +10,7 @@ use tiermem_proto::NodeId;
 
 use super::Replica;
 use crate::Standing;
-use crate::message::{Body, MessageKind};
+use crate::message::MessageKind;
 
 /// An idle replica performs one tick in this many.
 pub const IDLE_TICK_DIVISOR: u32 = 10;
@@ -28,8 +28,7 @@ impl Replica {
     /// Returns the group to the normal speed, because a client or an operator needs it.
     pub fn wake_group(&mut self) {
         if self.wake_replica() && !self.is_leader() {
-            let membership = self.applied.membership.clone();
-            membership.members.keys().for_each(|node| self.send(*node, Body::Probe));
+            self.send_probes(&[]);
         }
     }
 

@@ -4,7 +4,7 @@ mod idle;
 mod output;
 mod receive;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -151,6 +151,11 @@ impl Replica {
         self.raw.raft.term
     }
 
+    /// The current term, vote and commit index.
+    pub fn hard_state(&self) -> HardState {
+        self.raw.raft.hard_state()
+    }
+
     /// The leader, as far as this replica knows.
     pub fn leader(&self) -> Option<NodeId> {
         let leader = self.raw.raft.leader_id;
@@ -282,9 +287,17 @@ impl Replica {
         }
         self.request_rejoin();
         if self.leader().is_none() && self.tick_count.is_multiple_of(PROBE_INTERVAL_TICKS) {
-            let membership = self.applied.membership.clone();
-            for node in membership.members.keys() {
-                self.send(*node, Body::Probe);
+            self.send_probes(desired_voters);
+        }
+    }
+
+    /// Asks whether this replica has been removed. All members that it knows may have left too, so
+    /// it also asks `desired_voters`. An empty replica has no state to remove, and asks nobody.
+    fn send_probes(&mut self, desired_voters: &[NodeId]) {
+        if self.applied.index > 0 {
+            let members = self.applied.membership.members.keys();
+            for node in BTreeSet::from_iter(members.chain(desired_voters).copied()) {
+                self.send(node, Body::Probe);
             }
         }
     }

@@ -41,6 +41,8 @@ pub(super) struct EventLoop {
     pub node: Arc<Node>,
     pub replicas: BTreeMap<ShardId, HostedReplica>,
     pub tombstones: BTreeMap<ShardId, Tombstone>,
+    /// The term and vote of each empty replica that is not open. The log store has them too.
+    closed_logs: BTreeMap<ShardId, StoredLog>,
     /// The shards from this ID on were created after the index of this node.
     pub first_younger_shard: ShardId,
     last_keyspace: KeyspaceId,
@@ -61,6 +63,7 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
         node: node.clone(),
         replicas: BTreeMap::new(),
         tombstones: BTreeMap::new(),
+        closed_logs: BTreeMap::new(),
         first_younger_shard: layout::load_first_younger_shard(
             &*node.environment.index,
             node.get_map().get_next_shard_id(),
@@ -91,7 +94,11 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
     }
     for (id, log) in logs {
         // Entries are of no use without the state that they continue, but the vote still counts.
-        event_loop.create_empty_replica(id, StoredLog { entries: Vec::new(), ..log });
+        if !log.entries.is_empty() {
+            event_loop.log_batch.needs_index_flush = true;
+            event_loop.log_batch.writes.push((id, LogWrite::ClearEntries));
+        }
+        event_loop.closed_logs.insert(id, StoredLog { entries: Vec::new(), ..log });
     }
     spawn_essential(node, run_log_writer(node.clone(), batches));
     spawn_essential(node, run_index_flusher(node.clone()));
@@ -133,8 +140,11 @@ impl EventLoop {
 
     fn tick(&mut self) {
         let map = self.node.get_map();
-        for (id, _) in self.replicas.extract_if(.., |_, hosted| hosted.is_stray(&self.node, &map)) {
+        let strays = self.replicas.extract_if(.., |_, hosted| hosted.is_stray(&self.node, &map));
+        for (id, hosted) in strays {
             self.node.shards.write().remove(&id);
+            let log = StoredLog { hard_state: hosted.replica.hard_state(), entries: Vec::new() };
+            self.closed_logs.insert(id, log);
         }
         for (id, hosted) in &mut self.replicas {
             hosted.tick(&self.node, &map);
@@ -147,7 +157,8 @@ impl EventLoop {
         self.replicas.get_mut(&id)
     }
 
-    pub fn create_empty_replica(&mut self, id: ShardId, log: StoredLog) {
+    pub fn create_empty_replica(&mut self, id: ShardId) {
+        let log = self.closed_logs.remove(&id).unwrap_or_default();
         let tombstone = self.tombstones.get(&id).copied().unwrap_or_default();
         let row = ReplicaRow { tombstone, ..ReplicaRow::default() };
         self.replicas.insert(id, HostedReplica::open(&self.node, id, row, log));
@@ -159,7 +170,7 @@ impl EventLoop {
             Input::Messages(from, messages) => {
                 for (id, envelope) in messages {
                     if !self.replicas.contains_key(&id) && envelope.creates_replica() {
-                        self.create_empty_replica(id, StoredLog::default());
+                        self.create_empty_replica(id);
                     }
                     let is_request = envelope.creates_replica();
                     if let Some(hosted) = self.get_replica(id) {

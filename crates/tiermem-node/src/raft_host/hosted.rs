@@ -100,11 +100,11 @@ impl HostedReplica {
         self.shard.id != ShardId::CONTROL && self.row.applied.index > 0
     }
 
-    /// Whether only a stale message has created this replica. It has neither a state nor a vote,
-    /// so it can be dropped, and the next message creates it again.
+    /// Whether this is an empty replica that no leader contacts, of a shard that belongs on other
+    /// nodes. It can be closed if its term and vote are kept; the next message opens it again.
     pub fn is_stray(&self, node: &Node, map: &ClusterMap) -> bool {
         self.row.applied.index == 0
-            && self.replica.term() == 0
+            && self.replica.leader().is_none()
             && !self.is_downloading
             && self.tick_count >= STRAY_TICKS
             && map.shards.get(&self.shard.id).is_some_and(|s| !s.replicas.contains(&node.id))

@@ -15,7 +15,6 @@ use tiermem_proto::{NodeId, ShardId};
 use tiermem_shard::{Command, Half};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Transaction, WriteBatch};
-use tiermem_storage::log::StoredLog;
 use tokio::sync::oneshot;
 
 use super::Input;
@@ -88,7 +87,7 @@ impl EventLoop {
             return false;
         }
         if !self.replicas.contains_key(&child) {
-            self.create_empty_replica(child, StoredLog::default());
+            self.create_empty_replica(child);
         }
         let hosted = self.get_replica(child).expect("the replica exists");
         hosted.row.applied.index == 0 && hosted.replica.install_snapshot(applied.clone())

@@ -386,18 +386,36 @@ impl Cluster {
         while healthy_count < 6 {
             if start.elapsed() > timeout {
                 let missing_count = self.auditor.lock().count_missing_copies();
-                let statuses = self.collect_statuses().into_iter();
-                let lines = statuses.flat_map(|node| {
-                    node.replicas
-                        .into_iter()
-                        .map(move |r| format!("{} {}: {r:?}", node.node_id, node.state))
-                });
-                let lines = lines.collect::<Vec<_>>().join("\n");
+                let lines = self.describe_replicas();
                 bail!("not healthy after {timeout:?}; {missing_count} copies are missing\n{lines}");
             }
             tokio::time::sleep(POLL_INTERVAL).await;
             healthy_count = if self.is_healthy() { healthy_count + 1 } else { 0 };
         }
         Ok(())
+    }
+
+    /// Waits until each node that is not lost has only active replicas, as `tiermem up` does.
+    pub async fn wait_until_rejoined(&self, timeout: Duration) -> Result<()> {
+        let has_rejoined = |node: &api::NodeStatus| {
+            node.state == "lost" || node.replicas.iter().all(|replica| replica.active)
+        };
+        let start = Instant::now();
+        while !self.collect_statuses().iter().all(has_rejoined) {
+            if start.elapsed() > timeout {
+                bail!("a replica is inactive after {timeout:?}\n{}", self.describe_replicas());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn describe_replicas(&self) -> String {
+        let lines = self.collect_statuses().into_iter().flat_map(|node| {
+            node.replicas
+                .into_iter()
+                .map(move |r| format!("{} {}: {r:?}", node.node_id, node.state))
+        });
+        lines.collect::<Vec<_>>().join("\n")
     }
 }

@@ -96,6 +96,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     let mut nemesis = Nemesis::new(cluster.clone());
     nemesis.run(FAULT_DURATION).await;
     cluster.recover().await?;
+    cluster.wait_until_rejoined(RECOVERY_TIMEOUT).await?;
 
     let (counts, client) = (&workload.counts, SimulatedClient::new(cluster.clone()));
     let deadline = cluster.get_elapsed_time() + RECOVERY_TIMEOUT;

@@ -69,6 +69,7 @@ pub fn run_script_with_options(
         scenario.wait_for_preferred_leader().await?;
         script(&scenario).await?;
         scenario.wait_until_healthy().await?;
+        scenario.cluster.wait_until_rejoined(Duration::from_secs(60)).await?;
         scenario.write_turn(GROUP_COUNT - 1).await?;
         scenario.workload.stop();
         scenario.join_tasks().await?;

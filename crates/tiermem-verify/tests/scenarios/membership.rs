@@ -364,12 +364,9 @@ fn replica_that_a_stale_message_created_is_dropped() -> Result<()> {
         let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
         let (stale, drained) = (followers[0], followers[1]);
         let image = cluster.capture_image(stale);
-        cluster.add_machine();
-        sleep_seconds(2).await;
+        replace_by_drain(scenario, drained).await?;
         let service = scenario.get_service(drained)?;
-        service.drain(&cluster.get_machine(drained).name()).await?;
         let has_no_replica = async || service.get_node_status().replicas.is_empty();
-        wait_until("the node is drained", 60, has_no_replica).await?;
 
         cluster.restore_image(stale, &image);
         cluster.partition(&[stale, drained]);
@@ -378,5 +375,79 @@ fn replica_that_a_stale_message_created_is_dropped() -> Result<()> {
             .await?;
         scenario.wait_until_healthy().await?;
         wait_until("the replica is dropped", 10, has_no_replica).await
+    })
+}
+
+/// Drains `machine` after a new one has joined, and waits until it has no replica.
+async fn replace_by_drain(scenario: &Scenario, machine: usize) -> Result<()> {
+    scenario.cluster.add_machine();
+    sleep_seconds(2).await;
+    let service = scenario.get_service(machine)?;
+    service.drain(&scenario.cluster.get_machine(machine).name()).await?;
+    let has_no_replica = async || service.get_node_status().replicas.is_empty();
+    wait_until("the node is drained", 60, has_no_replica).await
+}
+
+#[test]
+fn empty_replica_is_dropped_after_its_shard_has_moved_but_keeps_its_term() -> Result<()> {
+    for has_restart in [false, true] {
+        run_script(async |scenario| {
+            let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+            let (empty, stale) = (followers[0], followers[1]);
+            let get_status = || scenario.get_replica_status(empty, DATA_SHARD);
+            // The term must exceed that of the image, or a pre-vote would say nothing about it.
+            let image = cluster.capture_image(stale);
+            for _ in 0..3 {
+                cluster.power_off(scenario.find_leader()?);
+                sleep_seconds(2).await;
+                scenario.wait_until_healthy().await?;
+            }
+            cluster.wipe(empty);
+            cluster.power_on(empty);
+            while get_status().is_none_or(|status| status.term == 0) {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            cluster.partition(&[empty]);
+            let term = get_status().context("the replica is gone")?.term;
+            cluster.add_machine();
+            wait_for_replacement(scenario, empty).await?;
+            ensure!(get_status().is_some_and(|status| status.applied_index == 0), "it has state");
+            let leader = scenario.get_service(scenario.find_leader()?)?;
+            leader.drain(&cluster.get_machine(empty).name()).await?;
+            if has_restart {
+                cluster.power_off(empty);
+            }
+            scenario.wait_until_healthy().await?;
+            wait_until("the replica is dropped", 10, async || get_status().is_none()).await?;
+
+            cluster.restore_image(stale, &image);
+            cluster.partition(&[stale, empty]);
+            cluster.power_on(stale);
+            wait_until("a pre-vote has created a replica", 10, async || get_status().is_some())
+                .await?;
+            ensure!(get_status().is_some_and(|status| status.term == term), "it lost term={term}");
+            Ok(())
+        })
+        .with_context(|| format!("has_restart={has_restart}"))?;
+    }
+    Ok(())
+}
+
+/// None of the members that the old replica knows can tell it of its removal.
+#[test]
+fn replica_is_removed_after_all_its_peers_were_replaced() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_turns().await?;
+        let image = cluster.capture_image(0);
+        for machine in 0..5 {
+            replace_by_drain(scenario, machine).await?;
+        }
+        cluster.restore_image(0, &image);
+        cluster.power_on(0);
+        sleep_seconds(1).await;
+        let service = scenario.get_service(0)?;
+        let has_no_replica = async || service.get_node_status().replicas.is_empty();
+        wait_until("the old replicas are removed", 30, has_no_replica).await
     })
 }
