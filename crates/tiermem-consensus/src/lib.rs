@@ -26,6 +26,4 @@ pub use replica::{
     CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, Output, Replica, ReplicaOptions, TICK_INTERVAL,
 };
 pub use state::{AppliedState, Tombstone};
-
-/// The number of voters of every Raft group.
-pub const VOTER_COUNT: usize = 5;
+pub use tiermem_proto::VOTER_COUNT;

@@ -2,9 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Error, NodeId, ShardId};
+use tiermem_proto::{Error, NodeId, ShardId, VOTER_COUNT};
 
-use crate::map::REPLICA_COUNT;
 use crate::{ClusterMap, NodeInfo, NodeRecord, NodeState, ShardChange};
 
 /// A change of the cluster map.
@@ -123,10 +122,10 @@ impl ClusterMap {
     fn drain(&mut self, node: NodeId) -> Result<(), Error> {
         let remaining_count =
             self.nodes.keys().filter(|id| **id != node && self.is_up(**id)).count();
-        if remaining_count < REPLICA_COUNT {
+        if remaining_count < VOTER_COUNT {
             return Err(Error::invalid_argument(format!(
                 "draining would leave {remaining_count} nodes up, and a cluster needs \
-                 {REPLICA_COUNT}; join another node first"
+                 {VOTER_COUNT}; join another node first"
             )));
         }
         if !matches!(self.nodes.get(&node).map(|node| node.state), Some(NodeState::Lost { .. })) {

@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId};
+use tiermem_proto::{AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId, VOTER_COUNT};
 
 use crate::SplitRequest;
 
-/// The voters of every Raft group.
-pub(crate) const REPLICA_COUNT: usize = 5;
 pub(crate) const MAX_SHARD_COUNT: u32 = 4096;
 
 /// The default ratio of shards to nodes, which growth splits keep.
@@ -107,9 +105,9 @@ impl ClusterMap {
         time_scale: f64,
     ) -> Result<Self, Error> {
         let names: BTreeSet<&str> = founders.iter().map(|node| node.info.name.as_str()).collect();
-        if names.len() < REPLICA_COUNT || names.len() != founders.len() {
+        if names.len() < VOTER_COUNT || names.len() != founders.len() {
             return Err(Error::invalid_argument(format!(
-                "a cluster needs at least {REPLICA_COUNT} nodes with distinct names, but the {} \
+                "a cluster needs at least {VOTER_COUNT} nodes with distinct names, but the {} \
                  endpoints have the names {names:?}",
                 founders.len()
             )));
@@ -132,7 +130,7 @@ impl ClusterMap {
         let ranges =
             std::iter::once(KeyRange::default()).chain(KeyRange::split_evenly(shard_count));
         let shards = ranges.enumerate().map(|(index, range)| {
-            let replicas = ring.iter().cycle().skip(index % ring.len()).take(REPLICA_COUNT);
+            let replicas = ring.iter().cycle().skip(index % ring.len()).take(VOTER_COUNT);
             (
                 ShardId(index as u32),
                 ShardAssignment { range, replicas: replicas.copied().collect(), moves: Vec::new() },

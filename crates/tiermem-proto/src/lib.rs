@@ -21,7 +21,7 @@ pub use api::{ErrorKind, Kind, Tier};
 pub use error::{Error, Result};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};
-pub use membership::{Member, Membership};
+pub use membership::{Member, Membership, VOTER_COUNT};
 pub use time::{AgingClock, AgingTime};
 
 /// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BootId, NodeId};
 
+/// The number of voters of every Raft group.
+pub const VOTER_COUNT: usize = 5;
+
 /// The rejoin state of one voter or learner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{NodeId, ShardId};
+use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 use weight::{Distribution, Weight, measure_hash_share};
 
 use crate::{ClusterMap, Command, ShardChange};
@@ -198,7 +198,7 @@ impl Round<'_> {
     }
 
     fn weigh_replicas(&self) -> Distribution {
-        self.weigh_shards(crate::map::REPLICA_COUNT, 1.0 / crate::map::REPLICA_COUNT as f64)
+        self.weigh_shards(VOTER_COUNT, 1.0 / VOTER_COUNT as f64)
     }
 
     /// A change of the leader moves no bytes, so they do not count.

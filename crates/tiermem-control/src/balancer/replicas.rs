@@ -3,12 +3,11 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiermem_proto::{NodeId, ShardId};
+use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 
 use super::weight::{Distribution, Weight};
 use super::{Mobility, Round};
 use crate::assignment::MAX_ZONE_REPLICAS;
-use crate::map::REPLICA_COUNT;
 use crate::{ReplicaMove, ShardChange};
 
 /// Bounds the time of a round: it tries this many of the lightest nodes of each zone.
@@ -40,7 +39,7 @@ pub(super) fn plan_moves(round: &Round<'_>) -> Vec<(ShardId, ShardChange)> {
     let distribution = round.weigh_replicas();
     let zones = round.map.list_up_nodes().map(|node| &round.map.nodes[&node].info.zone);
     let zone_capacity = zones.collect::<BTreeSet<_>>().len() * MAX_ZONE_REPLICAS;
-    let unavoidable_excess = REPLICA_COUNT.saturating_sub(zone_capacity);
+    let unavoidable_excess = VOTER_COUNT.saturating_sub(zone_capacity);
     let (mut units, mut move_counts) = (Vec::new(), BTreeMap::new());
     for shards in round.map.list_move_units() {
         for ReplicaMove { source, target } in &round.map.shards[&shards[0]].moves {
