@@ -42,10 +42,6 @@ pub struct Inputs {
     pub reads_per_month: f64,
     /// The p99 of the time to the first byte of an archive GET.
     pub archive_p99: Duration,
-    /// The NVMe tier has space for another copy.
-    pub has_nvme_space: bool,
-    /// The data has an archive copy, or may be uploaded now.
-    pub can_use_archive: bool,
 }
 
 /// Estimates the p99 of a read of the first MiB.
@@ -69,8 +65,7 @@ pub fn estimate_monthly_cost(state: State, prices: &Prices, inputs: &Inputs) -> 
     let archive = gigabytes * prices.archive + upload / HORIZON_MONTHS;
     let warm = gigabytes * prices.nvme + archive;
     match state {
-        State::Hot if inputs.can_use_archive => gigabytes * prices.dram + fresh.min(warm),
-        State::Hot => gigabytes * prices.dram + fresh,
+        State::Hot => gigabytes * prices.dram + fresh.min(warm),
         State::Fresh => fresh,
         State::Warm => warm,
         State::Cold => archive + inputs.reads_per_month * prices.archive_get / 1e6,
@@ -87,16 +82,12 @@ pub fn compute_monthly_rent(prices: &Prices, usage: Usage, dram_bytes: u64) -> M
     }
 }
 
-/// Drops the states that are unavailable or miss the target, and picks the cheapest of the rest.
-/// If every available state misses the target, it picks the fastest.
+/// Picks the cheapest state that meets the target, or the fastest if none does. [`crate::space`]
+/// overrides the result when the NVMe tier is full.
 pub fn choose_state(prices: &Prices, inputs: &Inputs) -> State {
-    if !inputs.has_nvme_space && inputs.can_use_archive {
-        return State::Cold;
-    }
     let estimate_cost = |state: &State| estimate_monthly_cost(*state, prices, inputs);
     [State::Hot, State::Fresh, State::Warm, State::Cold]
         .into_iter()
-        .filter(|state| inputs.can_use_archive || matches!(state, State::Hot | State::Fresh))
         .filter(|state| estimate_latency(*state, inputs) <= inputs.latency_target)
         .min_by(|left, right| estimate_cost(left).total_cmp(&estimate_cost(right)))
         .unwrap_or(State::Hot)
@@ -114,20 +105,16 @@ mod tests {
             latency_target: millis(50),
             reads_per_month: 0.0,
             archive_p99: millis(200),
-            has_nvme_space: true,
-            can_use_archive: true,
         };
         let idle = Inputs { latency_target: millis(1000), ..recall };
         let cases = [
             ("DRAM target", Inputs { latency_target: millis(1), ..recall }, State::Hot),
             ("unreachable target", Inputs { latency_target: millis(0), ..recall }, State::Hot),
             ("recall target", recall, State::Warm),
-            ("recently written", Inputs { can_use_archive: false, ..recall }, State::Fresh),
             ("idle", idle, State::Cold),
             ("fast archive", Inputs { archive_p99: millis(10), ..recall }, State::Cold),
             ("slow archive", Inputs { archive_p99: millis(2000), ..idle }, State::Warm),
             ("GETs exceed rent", Inputs { reads_per_month: 1000.0, ..idle }, State::Warm),
-            ("NVMe is full", Inputs { has_nvme_space: false, ..recall }, State::Cold),
         ];
         for (case_name, inputs, expected) in cases {
             assert_eq!(choose_state(&Prices::default(), &inputs), expected, "case: {case_name}");

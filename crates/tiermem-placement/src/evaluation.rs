@@ -160,9 +160,6 @@ pub(crate) fn plan_tier(
     context: &Context<'_>,
 ) -> TierPlan {
     let (requirement, now) = (record.placement.requirement, context.now);
-    let policy = context.policy.apply_requirement(requirement);
-    let access_time = record.placement.last_access_time;
-    let build_plan = |reason, move_time| TierPlan { reason, move_time };
     let plan_pin = |tier| {
         let move_time = if record.placement.tier == tier { AgingTime::NEVER } else { now };
         build_plan(Reason::Pinned, move_time)
@@ -176,25 +173,48 @@ pub(crate) fn plan_tier(
     if requirement.is_pinned_to_archive() {
         return plan_pin(DurableTier::Archive);
     }
-    let excludes_archive = policy.excludes_archive(record.logical_bytes);
-    if record.placement.tier == DurableTier::Nvme {
-        let Some(idle) = policy.find_demotion_threshold(record.logical_bytes) else {
-            let reason =
-                if excludes_archive { Reason::LatencyTarget } else { Reason::ArchiveUnsuitable };
-            return build_plan(reason, AgingTime::NEVER);
-        };
-        // A touch may be later than the persisted one by up to the granularity.
-        let cooling_time = access_time + idle + policy.get_touch_granularity();
-        let residency_end =
-            if policy.damping().nvme_residency { history.residency_end } else { cooling_time };
-        let reason = match () {
-            () if now < cooling_time && requirement.ignores_idle_time => Reason::RecentReads,
-            () if now < cooling_time => Reason::RecallWindow,
-            () if now < residency_end => Reason::MinimumResidency,
-            () => Reason::Idle,
-        };
-        return build_plan(reason, residency_end.max(cooling_time));
+    let policy = &context.policy.apply_requirement(requirement);
+    let context = Context { policy, ..*context };
+    match record.placement.tier {
+        DurableTier::Nvme => plan_demotion(record, history, &context),
+        DurableTier::Archive => plan_promotion(record, history, &context),
     }
+}
+
+fn build_plan(reason: Reason, move_time: AgingTime) -> TierPlan {
+    TierPlan { reason, move_time }
+}
+
+/// [`plan_tier`] for a group on NVMe. The policy of `context` includes its requirement.
+fn plan_demotion(record: &GroupRecord, history: &History, context: &Context<'_>) -> TierPlan {
+    let Context { policy, now, .. } = *context;
+    let (requirement, access_time) =
+        (record.placement.requirement, record.placement.last_access_time);
+    let Some(idle) = policy.find_demotion_threshold(record.logical_bytes) else {
+        let reason = match policy.excludes_archive(record.logical_bytes) {
+            true => Reason::LatencyTarget,
+            false => Reason::ArchiveUnsuitable,
+        };
+        return build_plan(reason, AgingTime::NEVER);
+    };
+    // A touch may be later than the persisted one by up to the granularity.
+    let cooling_time = access_time + idle + policy.get_touch_granularity();
+    let residency_end =
+        if policy.damping().nvme_residency { history.residency_end } else { cooling_time };
+    let reason = match () {
+        () if now < cooling_time && requirement.ignores_idle_time => Reason::RecentReads,
+        () if now < cooling_time => Reason::RecallWindow,
+        () if now < residency_end => Reason::MinimumResidency,
+        () => Reason::Idle,
+    };
+    build_plan(reason, residency_end.max(cooling_time))
+}
+
+/// [`plan_tier`] for a group in the archive. The policy of `context` includes its requirement.
+fn plan_promotion(record: &GroupRecord, history: &History, context: &Context<'_>) -> TierPlan {
+    let Context { policy, now, .. } = *context;
+    let access_time = record.placement.last_access_time;
+    let excludes_archive = policy.excludes_archive(record.logical_bytes);
     if now.duration_since(access_time) >= policy.find_promotion_threshold(record.logical_bytes) {
         return build_plan(Reason::Idle, AgingTime::NEVER);
     }

@@ -130,8 +130,8 @@ impl Policy {
         MAX_TOUCH_GRANULARITY.min(self.recall_window / 64)
     }
 
-    /// Applies the cost model to a group that may use the archive.
-    pub fn choose_state(&self, size_bytes: u64, idle: Duration, has_nvme_space: bool) -> State {
+    /// Applies the cost model to a group.
+    fn choose_state(&self, size_bytes: u64, idle: Duration) -> State {
         let default_target = match idle {
             _ if self.requirement.ignores_idle_time => Duration::MAX,
             _ if idle < self.hot_window => HOT_TARGET,
@@ -146,8 +146,6 @@ impl Policy {
             latency_target: default_target.min(self.get_override_latency()),
             reads_per_month: reads_per_second * SECONDS_PER_MONTH,
             archive_p99: self.archive_p99,
-            has_nvme_space,
-            can_use_archive: true,
         };
         cost::choose_state(&self.prices, &inputs)
     }
@@ -167,7 +165,7 @@ impl Policy {
             .into_iter()
             .chain(eighths)
             .chain([self.recall_window])
-            .find(|idle| self.choose_state(size_bytes, *idle, true) == State::Cold)
+            .find(|idle| self.choose_state(size_bytes, *idle) == State::Cold)
     }
 
     /// The idle time below which a group leaves the archive. It is lower than the demotion
@@ -186,8 +184,6 @@ fn build_reference_inputs(archive_p99: Duration) -> Inputs {
         latency_target: IDLE_TARGET,
         reads_per_month: 0.0,
         archive_p99,
-        has_nvme_space: true,
-        can_use_archive: true,
     }
 }
 
