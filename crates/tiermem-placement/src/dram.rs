@@ -1,17 +1,44 @@
-//! The payloads that follow a group into DRAM, and the damping of its entries and exits.
+//! The payloads that follow a group into DRAM, the limits on reservations, and the damping of
+//! entries and exits.
 
 use std::time::Duration;
 
 use tiermem_config::DampingConfig;
-use tiermem_shard::{ObjectKind, PayloadRecord, Slot};
+use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord, Slot};
 
 /// The newest rows of the version log that a promotion considers.
 pub const CANDIDATE_ROW_COUNT: usize = 1024;
+/// As [`CANDIDATE_ROW_COUNT`], for an explicit move or a target that needs DRAM.
+pub const FULL_LOAD_ROW_COUNT: usize = 1 << 14;
 /// Larger blobs enter DRAM only when they are read.
 const MAX_BLOB_BYTES: u32 = 16 << 10;
 /// Older trace records enter DRAM only when they are read.
 const TRACE_TAIL_BYTES: u64 = 16 << 10;
 const MAX_GROUP_BYTES: u64 = 4 << 20;
+/// The bookkeeping of a group and of each object in the DRAM tier, rounded up.
+const GROUP_OVERHEAD_BYTES: u64 = 1280;
+const OBJECT_OVERHEAD_BYTES: u64 = 192;
+
+/// Estimates the DRAM that all of a group needs.
+pub fn estimate_dram_bytes(record: &GroupRecord) -> u64 {
+    record.logical_bytes + GROUP_OVERHEAD_BYTES + record.object_count * OBJECT_OVERHEAD_BYTES
+}
+
+/// The most that one group may reserve or load of a tier with `capacity_bytes`.
+pub fn compute_group_limit(capacity_bytes: u64) -> u64 {
+    capacity_bytes / 5
+}
+
+/// The total of a node up to which a pin, or else a latency target, may reserve. Latency targets
+/// leave space for pins.
+pub fn compute_reservation_limit(capacity_bytes: u64, is_pin: bool) -> u64 {
+    capacity_bytes / if is_pin { 2 } else { 4 }
+}
+
+/// Whether a touch may promote the group to DRAM.
+pub fn is_dram_allowed(GroupRecord { placement, .. }: &GroupRecord) -> bool {
+    placement.hold_time.is_none() && placement.requirement.allows_dram()
+}
 
 /// Selects from the `newest_first` rows of a group what its next turn is likely to read, within a
 /// sixteenth of `capacity_bytes`.
@@ -36,13 +63,12 @@ pub fn select_payloads(
     newest_first
 }
 
-/// Selects all of the `newest_first` rows of a group that fit into a fifth of `capacity_bytes`,
-/// for an explicit move.
+/// Selects all of the `newest_first` rows of a group that fit into [`compute_group_limit`].
 pub fn select_all_payloads(
     mut newest_first: Vec<(Slot, PayloadRecord)>,
     capacity_bytes: u64,
 ) -> Vec<(Slot, PayloadRecord)> {
-    let mut remaining_bytes = capacity_bytes / 5;
+    let mut remaining_bytes = compute_group_limit(capacity_bytes);
     newest_first.retain(|(_, payload)| take_bytes(&mut remaining_bytes, payload.size.into()));
     newest_first
 }

@@ -1,45 +1,29 @@
 //! Keeps the groups in DRAM whose target needs it at every idle time, or that a move holds there.
 //!
 //! DRAM residency is local to the leader, but the shard indexes these groups, so a new leader loads
-//! them without a touch. Latency targets may reserve less than pins, so they leave space for those.
+//! them without a touch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_placement::dram::select_all_payloads;
+use tiermem_placement::dram::{
+    FULL_LOAD_ROW_COUNT, compute_group_limit, compute_reservation_limit, estimate_dram_bytes,
+    select_all_payloads,
+};
 use tiermem_proto::{AgingTime, GroupKey, Result};
-use tiermem_shard::{GroupRecord, Target, query};
+use tiermem_shard::{Target, query};
 
 use super::engine::{Engine, PAGE_LENGTH};
-use super::moves::MAX_DRAM_PAYLOAD_COUNT;
 use super::promotion::lacks_local_copies;
 
 /// Bounds the CPU share of a pass over many groups.
 const PAGE_DELAY: Duration = Duration::from_millis(20);
-/// The bookkeeping of a group and of each object in the DRAM tier, rounded up.
-const GROUP_OVERHEAD_BYTES: u64 = 1280;
-const OBJECT_OVERHEAD_BYTES: u64 = 192;
 
 /// The groups with a reservation or a hold, and the version up to which each has been loaded, or 0.
 pub(super) type LoadedVersions = BTreeMap<GroupKey, u64>;
 
-/// The DRAM that all of a group needs.
-pub(super) fn estimate_dram_bytes(record: &GroupRecord) -> u64 {
-    record.logical_bytes + GROUP_OVERHEAD_BYTES + record.object_count * OBJECT_OVERHEAD_BYTES
-}
-
 impl Engine {
-    /// The most that one group may reserve.
-    pub(super) fn get_group_reservation_limit(&self) -> u64 {
-        self.node.config.dram.capacity.as_u64() / 5
-    }
-
-    /// The total of the node up to which a pin, or else a latency target, may reserve.
-    pub(super) fn get_reservation_limit(&self, is_pin: bool) -> u64 {
-        self.node.config.dram.capacity.as_u64() / if is_pin { 2 } else { 4 }
-    }
-
     pub(super) async fn run_dram_targets(self: Arc<Self>) {
         loop {
             let result = self.reconcile_dram_index().await;
@@ -126,9 +110,11 @@ impl Engine {
         if loaded_version == record.version {
             return Ok(());
         }
-        let bytes = estimate_dram_bytes(&record).min(self.get_group_reservation_limit()).max(1);
+        let capacity_bytes = self.node.config.dram.capacity.as_u64();
+        let bytes = estimate_dram_bytes(&record).min(compute_group_limit(capacity_bytes)).max(1);
+        let limit_bytes = compute_reservation_limit(capacity_bytes, is_pin);
         // A group that has grown beyond the limit keeps its earlier reservation.
-        if !dram.pin_group(group, bytes, self.get_reservation_limit(is_pin), now) && !is_intact {
+        if !dram.pin_group(group, bytes, limit_bytes, now) && !is_intact {
             return Ok(());
         }
         loaded.insert(group.clone(), loaded_version);
@@ -137,9 +123,8 @@ impl Engine {
         }
         let min_version = record.created_version.max(loaded_version + 1);
         let rows = self.shard.take_snapshot().rows;
-        let newest = query::list_newest_payloads(&rows, group, min_version, MAX_DRAM_PAYLOAD_COUNT);
+        let newest = query::list_newest_payloads(&rows, group, min_version, FULL_LOAD_ROW_COUNT);
         drop(rows);
-        let capacity_bytes = self.node.config.dram.capacity.as_u64();
         let selected = select_all_payloads(self.node.check_index(newest)?, capacity_bytes);
         self.load_into_dram(group, self.list_missing_payloads(group, selected), now).await?;
         dram.mark_resident(group, now);

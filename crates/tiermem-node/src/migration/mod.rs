@@ -8,7 +8,8 @@
 //! |---|---|---|
 //! | `due` | The due-time index | Uploads and demotions; new due times after a policy change |
 //! | `touches` | Reads and commits | Persists touches |
-//! | `promotion` | Touches | Promotions to NVMe and DRAM |
+//! | `promotion` | Touches | Promotions to NVMe |
+//! | `dram_promotion` | Touches | Promotions to DRAM |
 //! | `moves` | Clients | Explicit moves |
 //! | `explain` | Clients | Reports the decision for one group |
 //! | `prefetch` | Clients | Touches groups before they are read |
@@ -27,6 +28,7 @@
 
 mod attempt;
 mod copy;
+mod dram_promotion;
 mod dram_targets;
 mod due;
 mod engine;

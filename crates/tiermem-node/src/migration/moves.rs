@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tiermem_placement::Job;
-use tiermem_placement::dram::select_all_payloads;
+use tiermem_placement::dram::{FULL_LOAD_ROW_COUNT, select_all_payloads};
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
 use tiermem_shard::{Command, DurableTier, GroupRecord, Target};
 
@@ -14,8 +14,6 @@ use crate::data::create_absent_group_error;
 const MAX_FAILURE_COUNT: u32 = 5;
 /// The pause while a repair or another move has the group. It grows with each failure.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A move to DRAM loads at most this many of the newest payloads.
-pub(super) const MAX_DRAM_PAYLOAD_COUNT: usize = 1 << 14;
 
 /// Refuses a move to a slower tier than an object of the group is pinned to.
 fn check_pins(group: &GroupKey, record: &GroupRecord, tier: Tier) -> Result<()> {
@@ -117,7 +115,7 @@ impl Engine {
 
     /// Loads the newest payloads of `group`, and returns their size.
     pub(super) async fn load_held_group(&self, group: &GroupKey) -> Result<u64> {
-        let rows = self.list_newest_payloads(group, MAX_DRAM_PAYLOAD_COUNT)?;
+        let rows = self.list_newest_payloads(group, FULL_LOAD_ROW_COUNT)?;
         let selected = select_all_payloads(rows, self.node.config.dram.capacity.as_u64());
         let required_bytes = selected.iter().map(|(_, payload)| u64::from(payload.size)).sum();
         let missing = self.list_missing_payloads(group, selected);

@@ -1,12 +1,14 @@
 //! Admission of pins. A pin to a full tier is refused before it is proposed.
 
+use tiermem_placement::dram::{
+    compute_group_limit, compute_reservation_limit, estimate_dram_bytes,
+};
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, PACK_BYTES};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
 use tiermem_shard::{GroupRecord, OverrideAddress, Target};
 
 use super::Leadership;
-use super::dram_targets::estimate_dram_bytes;
 use super::engine::{Engine, PAGE_LENGTH};
 
 /// A pin to the archive uploads up to this much first, which shows whether the archive is full.
@@ -67,8 +69,9 @@ impl Engine {
 
     /// Returns the groups to load.
     async fn check_dram_space(&self, address: &OverrideAddress) -> Result<Vec<GroupKey>> {
-        let dram = &self.node.dram;
-        let free_bytes = self.get_reservation_limit(true).saturating_sub(dram.reserved_bytes());
+        let (dram, capacity_bytes) = (&self.node.dram, self.node.config.dram.capacity.as_u64());
+        let free_bytes =
+            compute_reservation_limit(capacity_bytes, true).saturating_sub(dram.reserved_bytes());
         let (mut groups, mut required_bytes, mut largest_bytes) = (Vec::new(), 0, 0);
         let add_group = |group, record: GroupRecord| {
             let bytes = estimate_dram_bytes(&record);
@@ -79,7 +82,7 @@ impl Engine {
             }
         };
         self.visit_affected_groups(address, add_group).await?;
-        let limit_bytes = self.get_group_reservation_limit();
+        let limit_bytes = compute_group_limit(capacity_bytes);
         if largest_bytes > limit_bytes {
             let detail = format_args!(
                 "a group has required_bytes={largest_bytes}, but one group may pin \

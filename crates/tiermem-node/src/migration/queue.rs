@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
-use tiermem_proto::GroupKey;
+use tiermem_proto::{AgingTime, GroupKey};
 use tokio::sync::Notify;
 
 /// Requests for further groups are dropped. Their source repeats them: a touch, a holder or the
@@ -58,5 +59,25 @@ impl<T: Default> GroupQueue<T> {
     pub fn take_all(&self) -> Vec<(GroupKey, T)> {
         let entries = std::mem::take(&mut *self.entries.lock());
         entries.into_iter().collect()
+    }
+}
+
+impl GroupQueue<AgingTime> {
+    /// Adds `group` if it is absent, and raises its time to `time`.
+    pub fn record_time(&self, group: GroupKey, time: AgingTime) {
+        self.update(group, |latest| *latest = time.max(*latest));
+    }
+
+    /// Yields the entries as they arrive, at most `page_length` at a time.
+    pub fn stream_pages(
+        &self,
+        page_length: usize,
+    ) -> impl Stream<Item = Vec<(GroupKey, AgingTime)>> + Send {
+        let take_pages = move |()| async move {
+            self.wait_for_groups().await;
+            let pages: Vec<_> = self.take_all().chunks(page_length).map(<[_]>::to_vec).collect();
+            Some((stream::iter(pages), ()))
+        };
+        stream::unfold((), take_pages).flatten()
     }
 }

@@ -47,10 +47,6 @@ impl Touches {
             recent[1] = std::mem::take(&mut recent[0]);
         }
     }
-
-    fn enqueue_touch(&self, group: &GroupKey, time: AgingTime) {
-        self.pending.update(group.clone(), |latest| *latest = time.max(*latest));
-    }
 }
 
 impl Engine {
@@ -58,7 +54,7 @@ impl Engine {
         self.touches.record_recent_time(group, time);
         let must_persist = plan_touch(group, record, time, &self.policy.lock()).is_some();
         if must_persist || !self.node.dram.is_resident(group) {
-            self.touches.enqueue_touch(group, time);
+            self.touches.pending.record_time(group.clone(), time);
         }
     }
 
@@ -67,7 +63,7 @@ impl Engine {
             // The commit has written all of the group through.
             self.node.dram.mark_resident(group, time);
         } else if !self.node.dram.is_resident(group) {
-            self.touches.enqueue_touch(group, time);
+            self.touches.pending.record_time(group.clone(), time);
         }
     }
 
@@ -79,9 +75,9 @@ impl Engine {
             let mut result = Ok(true);
             for touches in self.touches.pending.take_all().chunks(ENTRY_TOUCH_COUNT) {
                 if let Err(error) = self.flush_touches(touches).await {
-                    touches
-                        .iter()
-                        .for_each(|(group, time)| self.touches.enqueue_touch(group, *time));
+                    touches.iter().for_each(|(group, time)| {
+                        self.touches.pending.record_time(group.clone(), *time)
+                    });
                     result = Err(error);
                 }
             }
@@ -110,7 +106,7 @@ impl Engine {
             self.shard.propose(&Command::Touch(persisted)).await?;
         }
         for (queue, group, time) in promotions {
-            queue.update(group.clone(), |latest| *latest = time.max(*latest));
+            queue.record_time(group.clone(), time);
         }
         Ok(())
     }
