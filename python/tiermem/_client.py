@@ -92,7 +92,7 @@ def delete_namespace(
 
 
 def erase(self: ClientBase, *, timeout: float | timedelta = math.inf) -> Operation[list[str]]:
-    """Remove all deleted groups and namespaces from every disk now, and wait for that.
+    """Remove all deleted data from every disk now, and wait for that.
 
     It needs the admin role. After `timeout` seconds it raises `UnavailableError`, which names what
     the erasure still waits for. It returns the names of the lost nodes, which it cannot erase.

@@ -1,4 +1,4 @@
-//! Forces the erasure of deleted groups and namespaces.
+//! Forces the erasure of deleted data.
 
 use std::time::Duration;
 

@@ -42,7 +42,7 @@ pub struct Config {
     pub scheduler: SchedulerConfig,
     /// The search for damage in index files, log files and packs.
     pub scrub: ScrubConfig,
-    /// The removal of deleted groups and namespaces from all files.
+    /// The removal of deleted data from all files.
     pub erasure: ErasureConfig,
     /// Prices in US dollars.
     pub prices: Prices,

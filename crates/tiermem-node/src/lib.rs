@@ -11,7 +11,7 @@
 //! | `raft_host` | Drives all replicas: log, apply, snapshots |
 //! | `data` | Commits, reads and payload copies |
 //! | `migration` | The placement loop and migration engine of each shard leader |
-//! | `erasure` | Removes deleted groups and namespaces from the files of this node |
+//! | `erasure` | Removes deleted data from the files of this node |
 //! | `holder` | Checks, scrubs, compacts and deletes the segments of this node |
 
 mod cluster;

@@ -79,6 +79,7 @@ impl Writer<'_> {
             deletion_budget: INLINE_DELETION_BUDGET,
             receipt: Receipt { version, ..Receipt::default() },
             stale_segments: BTreeSet::new(),
+            has_deleted_objects: false,
         };
         for operation in operations {
             match editor.apply_operation(operation)? {
@@ -89,9 +90,12 @@ impl Writer<'_> {
                 Err(error) => return Ok(Execution::Refused(error)),
             }
         }
-        let GroupEditor { mut record, receipt, stale_segments, .. } = editor;
+        let GroupEditor { mut record, receipt, stale_segments, has_deleted_objects, .. } = editor;
         if !stale_segments.is_empty() {
             return Ok(Execution::StaleLocations(stale_segments.into_iter().collect()));
+        }
+        if has_deleted_objects {
+            self.record_group_deletion(&group)?;
         }
         record.commit_time = record.commit_time.max(time);
         record.update_requirement(&self.shard.kind_targets, time);
@@ -169,6 +173,7 @@ struct GroupEditor<'w, 'a> {
     deletion_budget: usize,
     receipt: Receipt,
     stale_segments: BTreeSet<SegmentId>,
+    has_deleted_objects: bool,
 }
 
 impl GroupEditor<'_, '_> {
@@ -184,10 +189,16 @@ impl GroupEditor<'_, '_> {
                     self.deletion_budget = usize::MAX;
                 }
                 let Self { writer, group, record, deletion_budget, time, .. } = self;
-                return writer.delete_range(group, record, range, deletion_budget, *time);
+                let count_objects =
+                    |record: &GroupRecord| (record.object_count, record.range_deletions.len());
+                let previous_counts = count_objects(record);
+                let result = writer.delete_range(group, record, range, deletion_budget, *time);
+                self.has_deleted_objects |= count_objects(record) != previous_counts;
+                return result;
             }
             Operation::Delete { name } => {
                 if let (key, Some(object)) = self.get_object(&name)? {
+                    self.has_deleted_objects = true;
                     self.release_object(object)?;
                     self.writer.delete(&key);
                 }

@@ -1,7 +1,9 @@
-//! The deletions of groups and namespaces whose bytes may still be in some file.
+//! The deletions of objects, groups and namespaces whose bytes may still be in some file.
 //!
 //! Each deletion gets the next sequence number and a row with the hash of its key, which holds no
 //! name. The row is removed once the archive and every member have confirmed its erasure.
+//! Deleted objects are recorded under the key of their group. Those that are collected in the
+//! background are recorded again afterwards, because a migration may have copied them meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -106,7 +108,7 @@ pub fn list_unredacted_results(
 }
 
 impl Writer<'_> {
-    /// Records the deletion of `group`, unless it only leaves this shard.
+    /// Records the deletion of `group` or of objects in it, unless it only leaves this shard.
     pub fn record_group_deletion(&mut self, group: &GroupKey) -> Result<()> {
         if !self.shard.range.contains(group.as_bytes()) {
             return Ok(());

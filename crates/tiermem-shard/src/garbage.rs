@@ -240,6 +240,11 @@ impl Writer<'_> {
             if self.collect_rows(&mut garbage, &mut freed)? {
                 self.delete(&key);
                 self.collector.queue_head += 1;
+                if let GarbageKind::Trace { group, .. } | GarbageKind::Objects { group, .. } =
+                    &garbage.kind
+                {
+                    self.record_group_deletion(group)?;
+                }
             } else {
                 self.put(&key, &garbage);
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
 use tiermem_client::Client;
@@ -15,8 +15,8 @@ use crate::output::{escape_text, print_diagnostic, print_line};
 /// The arguments of `erase`.
 #[derive(Args)]
 pub struct EraseArguments {
-    /// Group or namespace to delete first
-    #[arg(value_name = "NAMESPACE[/GROUP]")]
+    /// Object, group or namespace to delete first
+    #[arg(value_name = "NAMESPACE[/GROUP[/OBJECT]]")]
     address: Option<Address>,
     /// Confirm the deletion of a whole namespace
     #[arg(short, long, requires = "address")]
@@ -34,9 +34,6 @@ impl EraseArguments {
         let client = self.connection.create_client()?;
         let mut is_absent = false;
         if let Some(address) = &self.address {
-            if address.names().len() > 2 {
-                bail!("'{address}' is an object; erasure covers whole groups and namespaces");
-            }
             is_absent = !has_data(&client, address).await?;
             crate::data::delete_address(&client, address, self.recursive).await?;
         }
@@ -65,10 +62,14 @@ impl EraseArguments {
     }
 }
 
-/// Whether the group or namespace at `address` exists.
+/// Whether the object, group or namespace at `address` exists.
 async fn has_data(client: &Client, address: &Address) -> Result<bool> {
     Ok(match address.names() {
         [namespace] => client.list_groups(namespace, "").try_next().await?.is_some(),
-        _ => address.resolve_group(client)?.stat().await?.version != 0,
+        [_, _] => address.resolve_group(client)?.stat().await?.version != 0,
+        _ => {
+            let (group, name) = address.resolve_object(client)?;
+            !group.read().metadata(name).no_touch().await?.objects.is_empty()
+        }
     })
 }

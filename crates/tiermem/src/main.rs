@@ -76,7 +76,7 @@ enum Command {
     Ls(data::ListArguments),
     /// Delete an object, a group or a namespace
     Rm(data::RemoveArguments),
-    /// Remove deleted groups and namespaces from all disks now, and wait for that
+    /// Remove deleted data from all disks now, and wait for that
     Erase(erase::EraseArguments),
     /// Describe a group or an object without touching it
     Stat(data::StatArguments),

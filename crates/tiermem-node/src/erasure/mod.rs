@@ -1,4 +1,4 @@
-//! Removes the bytes and names of deleted groups and namespaces from this node.
+//! Removes the bytes and names of deleted objects, groups and namespaces from this node.
 //!
 //! A pass erases everything that was deleted before it began. Each node runs three within
 //! `erasure.deadline`, and one for each `Admin.Erase`. It does not wait for the archive, which the
@@ -9,6 +9,7 @@
 //!   `holder::reclaim` has deleted the file under the deletion rule.
 //! - A pass can be interrupted at any step. Only its end is recorded, so the next one repeats it.
 
+mod live_bytes;
 mod metadata;
 mod replicas;
 mod segments;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+pub(crate) use live_bytes::LiveBytes;
 use parking_lot::Mutex;
 pub(crate) use replicas::load_hashes;
 pub(crate) use segments::request_evacuation;

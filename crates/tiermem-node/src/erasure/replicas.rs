@@ -66,22 +66,22 @@ async fn wait_for_progress(
     wait_until_done(node, describe_wait).await
 }
 
-/// Waits until no migration can copy a deleted group any more, and its rows are gone.
+/// Waits until the rows of the deletions are gone, and no migration can copy their payloads any more.
 pub(super) async fn wait_for_collection(node: &Node) -> Result<()> {
+    // The entry of a namespace queues those of its groups, which queue no further ones.
+    for _ in 0..2 {
+        wait_for_progress(node, "removed the rows of deleted data", |rows| {
+            get_garbage_queue(rows)
+        })
+        .await?;
+    }
+    // A migration may copy the payloads of a deleted range or trace until they are collected.
     wait_for_progress(node, "ended its running migrations", |rows| {
         let shard = query::get_shard(rows)?;
         let end = shard.counter + 1;
         Ok(shard.open_attempts.first().map_or(end, |epoch| epoch.0)..end)
     })
-    .await?;
-    // The entry of a namespace queues those of its groups, which queue no further ones.
-    for _ in 0..2 {
-        wait_for_progress(node, "removed the rows of deleted groups", |rows| {
-            get_garbage_queue(rows)
-        })
-        .await?;
-    }
-    Ok(())
+    .await
 }
 
 /// Blanks the messages of the recorded refusals. They are not stored by group, so it takes all.
@@ -128,9 +128,9 @@ impl Deletions {
         Ok(deletions)
     }
 
-    /// Selects those of `groups` whose copies on this node must go. Those of a group that exists
-    /// again may belong to its predecessor. Without a replica, the node cannot tell, and has no
-    /// use for the copies either.
+    /// Selects those of `groups` that may have deleted payloads. Those of an existing group belong
+    /// to a deleted object or to its predecessor. Without a replica, the node cannot tell, and has
+    /// no use for the copies either.
     pub fn select_erased<'a>(
         &self,
         node: &Node,

@@ -11,8 +11,8 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::{Instant, sleep};
 
-use super::POLL_INTERVAL;
 use super::replicas::Deletions;
+use super::{LiveBytes, POLL_INTERVAL};
 use crate::holder::{list_data_shards, propose};
 use crate::node::Node;
 use crate::peer::{MemberRequest, Response};
@@ -23,8 +23,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// The groups that are looked up before other tasks run.
 const GROUP_PAGE_LENGTH: usize = 256;
 
-fn list_groups(entries: Vec<DirectoryEntry>) -> Vec<GroupKey> {
-    Vec::from_iter(BTreeSet::from_iter(entries.into_iter().map(|entry| entry.group)))
+fn list_groups(entries: &[DirectoryEntry]) -> Vec<GroupKey> {
+    BTreeSet::from_iter(entries.iter().map(|entry| &entry.group)).into_iter().cloned().collect()
 }
 
 /// Asks the shard leaders to move the live payloads of `entries` out of `file`. The caller repeats
@@ -35,7 +35,7 @@ pub(crate) async fn request_evacuation(
     entries: Vec<DirectoryEntry>,
 ) {
     let (map, mut shards) = (node.get_map(), BTreeMap::<ShardId, Vec<GroupKey>>::new());
-    for group in list_groups(entries) {
+    for group in list_groups(&entries) {
         shards.entry(map.find_shard(group.as_bytes())).or_default().push(group);
     }
     let requests = shards.into_iter().map(|(shard, groups)| {
@@ -51,8 +51,9 @@ pub(super) async fn erase_segments(node: &Arc<Node>, deletions: &Deletions) -> R
     let listed = node.segments.list_segments();
     node.segments.seal_open_segments().await?;
     let mut remaining = BTreeMap::<SegmentId, Option<Instant>>::new();
+    let mut live_bytes = LiveBytes::default();
     for segment in listed {
-        if needs_erasure(node, deletions, segment.id).await? {
+        if needs_erasure(node, deletions, &mut live_bytes, segment.id).await? {
             remaining.insert(segment.id, None);
         }
     }
@@ -74,7 +75,12 @@ pub(super) async fn erase_segments(node: &Arc<Node>, deletions: &Deletions) -> R
     Ok(node.segments.erase_deleted_segments().await?)
 }
 
-async fn needs_erasure(node: &Node, deletions: &Deletions, segment: SegmentId) -> Result<bool> {
+async fn needs_erasure(
+    node: &Node,
+    deletions: &Deletions,
+    live_bytes: &mut LiveBytes,
+    segment: SegmentId,
+) -> Result<bool> {
     let entries = match node.segments.read_complete_directory(segment, PRIORITY).await {
         Ok(Some(entries)) => entries,
         // The file may have a torn write, or the bytes of the segment that used it before.
@@ -82,8 +88,9 @@ async fn needs_erasure(node: &Node, deletions: &Deletions, segment: SegmentId) -
         Err(StorageError::NotFound(_)) => return Ok(false),
         Err(error) => return Err(error.into()),
     };
-    for groups in list_groups(entries).chunks(GROUP_PAGE_LENGTH) {
-        if !deletions.select_erased(node, groups)?.is_empty() {
+    for groups in list_groups(&entries).chunks(GROUP_PAGE_LENGTH) {
+        let erased = deletions.select_erased(node, groups)?;
+        if live_bytes.has_dead_payload(node, FileId::Segment(segment), &entries, erased).await? {
             return Ok(true);
         }
         node.segments.scheduler().acquire_cpu_step().await;

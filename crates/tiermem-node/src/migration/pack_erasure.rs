@@ -1,22 +1,22 @@
-//! Removes the bytes and names of deleted groups from the archive.
+//! Removes the bytes and names of deleted data from the archive.
 //!
 //! The index does not know where the dead payloads of a group are, so the leader reads the
 //! directories of the packs that the archive lists, once in its term. It has the live payloads moved
-//! out of each pack that names a deleted group, and waits until `packs` has deleted it under the
+//! out of each pack that has a dead payload of a group with a deletion, and waits until `packs` has deleted it under the
 //! deletion rule. Only the end of a pass is recorded, so a new leader repeats it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
 use tiermem_shard::{Command, ShardRecord, query};
-use tiermem_storage::StorageError;
+use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::{Instant, sleep};
 
 use super::engine::{Engine, RETRY_DELAY};
-use crate::erasure::{load_hashes, measure_age, request_evacuation};
+use crate::erasure::{LiveBytes, load_hashes, measure_age, request_evacuation};
 
 const REQUEST_CONCURRENCY: usize = 8;
 const MAX_RUNNING_COUNT: usize = 128;
@@ -91,20 +91,49 @@ impl Engine {
         }
         self.report_activity("reads their directories".to_owned());
         self.read_contents(contents, last_epoch).await?;
+        self.evacuate_packs(self.select_packs(contents, &hashes).await?, last_epoch).await?;
+        let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
+        self.propose_erasure_step(step).await
+    }
+
+    /// Selects the packs of `contents` that may have a payload of the deletions with `hashes`.
+    async fn select_packs(
+        &self,
+        contents: &Contents,
+        hashes: &BTreeSet<u64>,
+    ) -> Result<Vec<PackId>> {
         let is_affected = |content: &[u64]| content.iter().any(|hash| hashes.contains(hash));
         let affected =
             contents.iter().filter(|(_, content)| content.as_deref().is_none_or(is_affected));
-        self.evacuate_packs(affected.map(|(pack, _)| *pack).collect(), last_epoch).await?;
-        let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
-        self.propose_erasure_step(step).await
+        let mut directories = self.read_directories(affected.map(|(pack, _)| *pack).collect());
+        let (mut packs, mut live_bytes) = (Vec::new(), LiveBytes::default());
+        while let Some((pack, directory)) = directories.next().await {
+            if let Ok(entries) = directory {
+                let groups = entries.iter().map(|entry| &entry.group);
+                let groups = Vec::from_iter(groups.filter(|g| is_affected(&hash_group_scopes(g))));
+                let file = FileId::Pack(pack);
+                if !live_bytes.has_dead_payload(&self.node, file, &entries, groups).await? {
+                    continue;
+                }
+            }
+            packs.push(pack);
+        }
+        Ok(packs)
+    }
+
+    fn read_directories(
+        &self,
+        packs: BTreeSet<PackId>,
+    ) -> impl Stream<Item = (PackId, Result<Vec<DirectoryEntry>, StorageError>)> {
+        let read = move |pack| async move { (pack, self.node.packs.read_directory(pack).await) };
+        stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY)
     }
 
     /// Makes `contents` describe the packs of [`Self::list_candidate_packs`].
     async fn read_contents(&self, contents: &mut Contents, last_epoch: u64) -> Result<()> {
         let mut packs = self.list_candidate_packs(last_epoch).await?;
         contents.retain(|pack, _| packs.remove(pack));
-        let read = |pack| async move { (pack, self.node.packs.read_directory(pack).await) };
-        let mut directories = stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY);
+        let mut directories = self.read_directories(packs);
         while let Some((pack, directory)) = directories.next().await {
             let content = match directory {
                 Ok(entries) => {

@@ -1,11 +1,11 @@
-//! The bytes and names of deleted groups and namespaces leave the disks of all processes.
+//! The bytes and names of deleted objects, groups and namespaces leave the disks of all processes.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tiermem_client::{Bytes, Group, Put, Tier};
+use tiermem_client::{Bytes, CommitBuilder, Group, NameRange, Put, Tier};
 
 use crate::support::command::{CommandLine, expect_failure};
 use crate::support::files::find_files;
@@ -165,7 +165,44 @@ async fn erase_removes_all_markers_and_keeps_other_data() {
     verify_survivors(&mut cluster).await;
     assert_eq!(find_all_markers(&cluster), []);
     expect_failure(command_line.run(&["erase", "shared"], b"").await, &["--recursive"]);
-    expect_failure(command_line.run(&["erase", "a/b/c"], b"").await, &["is an object"]);
+}
+
+#[tokio::test]
+async fn erase_removes_deleted_objects_and_rewrites_only_their_packs() {
+    let cluster = start_cluster(Duration::from_secs(86_400)).await;
+    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let (group, data) = create_survivor(&cluster, 0);
+    let upload = async || group.move_to(Tier::Archive).await.unwrap();
+    put_marked(&group, create_value(OVERWRITTEN_PAYLOAD, 1)).await;
+    let put_item = |commit: CommitBuilder, index| commit.put(format!("{GROUP}/{index}"), PAYLOAD);
+    (0..3000).fold(group.commit().put("state", data.clone()), put_item).await.unwrap();
+    upload().await;
+    // The compaction of this pack would not pay.
+    let large_data = generate_data(1, 3_000_000);
+    group.commit().put("large", large_data.clone()).await.unwrap();
+    put_marked(&group, create_value(PAYLOAD, 2)).await;
+    upload().await;
+
+    let other = cluster.client.group("shared", "other");
+    other.commit().put("kept", create_value(NAMESPACE, 3)).await.unwrap();
+    other.move_to(Tier::Archive).await.unwrap();
+    let find_packs =
+        |marker: &str| find_files(cluster.archive().unwrap().data_directory(), marker.as_bytes());
+    let intact_packs = find_packs(NAMESPACE);
+    assert!(!intact_packs.is_empty() && !find_packs(PAYLOAD).is_empty());
+    other.commit().append("trace", [PAYLOAD]).await.unwrap();
+    other.commit().delete("trace").await.unwrap();
+
+    let range = NameRange { prefix: GROUP.into(), ..NameRange::default() };
+    group.commit().delete_range(range).await.unwrap();
+    let address = format!("shared/{}/{OBJECT}", group.name());
+    assert_eq!(command_line.get_text(&["erase", &address, "--max-wait=120s"]).await, "erased\n");
+    let mut found = find_all_markers(&cluster);
+    found.retain(|(marker, _)| *marker != NAMESPACE);
+    assert_eq!(found, []);
+    assert_eq!(find_packs(NAMESPACE), intact_packs);
+    assert_eq!(group.get("state").await.unwrap(), Some(data));
+    assert_eq!(group.get("large").await.unwrap(), Some(large_data));
 }
 
 #[tokio::test]
@@ -173,7 +210,13 @@ async fn erase_warns_of_an_absent_address() {
     let cluster = TestCluster::start().await;
     let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
     cluster.client.group("alice", "chat").commit().put("state", "value").await.unwrap();
-    for (address, is_absent) in [("alcie", true), ("alice/caht", true), ("alice", false)] {
+    for (address, is_absent) in [
+        ("alcie", true),
+        ("alice/caht", true),
+        ("alice/chat/stat", true),
+        ("alice/chat/state", false),
+        ("alice", false),
+    ] {
         let output = command_line.run(&["erase", address, "-r", "--max-wait=120s"], b"").await;
         let diagnostics = String::from_utf8_lossy(&output.stderr);
         assert_eq!(output.stdout, b"erased\n", "{diagnostics}");
