@@ -201,6 +201,8 @@ pub enum Operation {
     /// The concatenation of the records equals that of `payloads`; a record may span payloads.
     /// An append to an object that is not a trace is refused.
     Append { name: String, record_sizes: Vec<u32>, payloads: Vec<NewPayload> },
+    /// Makes a TTL count from `time` at the earliest. The time of an import is in the past.
+    RestartTtl { time: AgingTime },
 }
 
 /// An atomic change of one group.

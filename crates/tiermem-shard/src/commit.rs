@@ -54,7 +54,8 @@ impl Writer<'_> {
         let is_new_group = existing.is_none();
         let is_write =
             |operation| matches!(operation, &Operation::Put { .. } | &Operation::Append { .. });
-        if is_new_group && !operations.is_empty() && !operations.iter().any(is_write) {
+        let has_changes = operations.iter().any(|o| !matches!(o, Operation::RestartTtl { .. }));
+        if is_new_group && has_changes && !operations.iter().any(is_write) {
             return Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false });
         }
         let version = self.advance_counter();
@@ -97,7 +98,7 @@ impl Writer<'_> {
         if has_deleted_objects {
             self.record_group_deletion(&group)?;
         }
-        record.commit_time = record.commit_time.max(time);
+        record.restart_ttl(time);
         record.update_requirement(&self.shard.kind_targets, time);
         let is_archived = record.placement.tier == DurableTier::Archive;
         record.placement.touch(time, if is_archived { due_time.min(time) } else { due_time });
@@ -155,7 +156,7 @@ fn create_group(version: u64, inherited: Overrides) -> GroupRecord {
         logical_bytes: 0,
         usage: Usage::default(),
         placement: Placement { due_time: AgingTime::NEVER, ..Placement::default() },
-        commit_time: AgingTime::default(),
+        ttl_start_time: AgingTime::default(),
         overrides: GroupOverrides { inherited, ..GroupOverrides::default() },
         range_deletions: Vec::new(),
     }
@@ -209,6 +210,7 @@ impl GroupEditor<'_, '_> {
             Operation::Append { name, record_sizes, payloads } => {
                 return self.append_records(&name, record_sizes, payloads);
             }
+            Operation::RestartTtl { time } => self.record.restart_ttl(time),
         }
         Ok(Ok(()))
     }
@@ -349,6 +351,7 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
         let report = |defect: &str| Err(Error::internal(format!("operation {index} {defect}")));
         match operation {
             Operation::DeleteGroup if index == 0 => {}
+            Operation::RestartTtl { .. } => {}
             Operation::DeleteGroup => return report("deletes the group, but is not the first"),
             Operation::DeleteRange { prefix, start, end } => {
                 [prefix, start, end].iter().try_for_each(|name| validate_bound("object", name))?;

@@ -120,6 +120,10 @@ impl Writer<'_> {
             }
             self.put(&key, &row);
         } else {
+            // The TTL of the namespace may have ended long ago, and would delete the group at once.
+            if change.ttl == Some(None) && record.overrides.own.ttl.is_some() {
+                record.restart_ttl(change.time);
+            }
             record.overrides.own.apply_change(change);
         }
         record.update_requirement(&self.shard.kind_targets, change.time);

@@ -137,8 +137,8 @@ pub struct GroupRecord {
     pub usage: Usage,
     /// Where it is.
     pub placement: Placement,
-    /// The latest time of any of its commits. A TTL counts from it.
-    pub commit_time: AgingTime,
+    /// The time of its latest commit, or of the removal of its own TTL. A TTL counts from it.
+    pub ttl_start_time: AgingTime,
     /// The inputs of `placement.requirement`, and the TTL.
     pub overrides: GroupOverrides,
     /// Their objects count in the totals above until they are collected. The oldest is first.

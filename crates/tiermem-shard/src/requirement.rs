@@ -198,7 +198,11 @@ impl GroupRecord {
     /// When its TTL ends; [`AgingTime::NEVER`] without one.
     pub fn get_expiry_time(&self) -> AgingTime {
         let ttl = self.overrides.own.ttl.or(self.overrides.inherited.ttl);
-        ttl.map_or(AgingTime::NEVER, |ttl| self.commit_time.max(ttl.start_time) + ttl.duration)
+        ttl.map_or(AgingTime::NEVER, |ttl| self.ttl_start_time.max(ttl.start_time) + ttl.duration)
+    }
+
+    pub(crate) fn restart_ttl(&mut self, time: AgingTime) {
+        self.ttl_start_time = self.ttl_start_time.max(time);
     }
 
     /// Resolves the requirement. A changed one ends a hold and makes the group due at `time`.

@@ -109,11 +109,14 @@ impl PreparedCommit {
         });
         let time = import_time.unwrap_or(now);
         let deletes_group = header.delete_group;
+        let conditions = convert_conditions(&header);
+        let mut operations = convert_operations(header, values);
+        operations.extend(import_time.map(|_| Operation::RestartTtl { time: now }));
         let mut command = Command::Commit(Commit {
             request: convert_request_id(request, group.as_bytes()),
             group: group.clone(),
-            conditions: convert_conditions(&header),
-            operations: convert_operations(header, values),
+            conditions,
+            operations,
             time,
             due_time: migration::compute_commit_due_time(node, time),
         });

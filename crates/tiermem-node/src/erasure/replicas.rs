@@ -70,10 +70,8 @@ async fn wait_for_progress(
 pub(super) async fn wait_for_collection(node: &Node) -> Result<()> {
     // The entry of a namespace queues those of its groups, which queue no further ones.
     for _ in 0..2 {
-        wait_for_progress(node, "removed the rows of deleted data", |rows| {
-            get_garbage_queue(rows)
-        })
-        .await?;
+        wait_for_progress(node, "removed the rows of deleted data", |rows| get_garbage_queue(rows))
+            .await?;
     }
     // A migration may copy the payloads of a deleted range or trace until they are collected.
     wait_for_progress(node, "ended its running migrations", |rows| {

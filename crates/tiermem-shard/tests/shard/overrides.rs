@@ -181,13 +181,24 @@ fn ttl_counts_from_later_of_commit_and_change() {
         ("same TTL again", &namespace, Some(1000), 900, 1500),
         ("longer group TTL", &own, Some(5000), 50, 5100),
         ("exemption", &own, Some(u64::MAX), 900, u64::MAX),
-        ("group TTL removed", &own, None, 900, 1500),
+        ("group TTL removed", &own, None, 2000, 3000),
+        ("group TTL removed again", &own, None, 2500, 3000),
         ("namespace TTL removed", &namespace, None, 900, u64::MAX),
     ] {
         set_ttl(&mut shard, address, ttl_us, time);
         let expiry_time = shard.get_group(group).unwrap().get_expiry_time();
         assert_eq!(expiry_time, AgingTime(expected), "case: {case_name}");
     }
+}
+
+#[test]
+fn ttl_of_an_imported_group_counts_from_the_import() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+    set_ttl(&mut shard, &create_namespace_address(), Some(1000), 0);
+    shard.commit(&group, vec![Operation::RestartTtl { time: AgingTime(5000) }]);
+    assert_eq!(shard.get_group(&group).unwrap().placement.last_access_time, AgingTime(100));
+    assert!(!expire_group(&mut shard, &group, 5999));
+    assert!(expire_group(&mut shard, &group, 6001));
 }
 
 #[test]

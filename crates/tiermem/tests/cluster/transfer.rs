@@ -170,6 +170,19 @@ async fn tenant_keeps_data_ages_and_overrides_and_is_not_touched() {
 }
 
 #[tokio::test]
+async fn ttl_of_the_target_namespace_counts_from_the_import() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    fixture.command_line.get_text(&["override", "copy", "--ttl=30d"]).await;
+    client.group("source", "old").commit().put("a", "a").idle_time(100 * DAY).await.unwrap();
+    fixture.get_summary("export", &["--namespace=source"]).await;
+    let import_time = std::time::Instant::now();
+    fixture.get_summary("import", &["--namespace=copy"]).await;
+    let expiry_delay_us = client.group("copy", "old").explain().await.unwrap().expiry_delay_us;
+    assert!(Duration::from_micros(expiry_delay_us.unwrap()) >= 30 * DAY - import_time.elapsed());
+}
+
+#[tokio::test]
 async fn import_replaces_existing_data_only_on_request() {
     let fixture = Fixture::start().await;
     let client = &fixture.cluster.client;
