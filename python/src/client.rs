@@ -292,7 +292,7 @@ impl Client {
 
     fn list_namespaces(&self, py: Python<'_>, prefix: String, cursor: String) -> PyResult<Call> {
         let client = self.get_client(py)?;
-        let request = ListNamespacesRequest { prefix, cursor, limit: 0, shard_id: None };
+        let request = ListNamespacesRequest { prefix, cursor, ..Default::default() };
         Ok(Call::new(async move {
             client.list_namespaces_page(request).await.map(|page| (page.names, page.next_cursor))
         }))

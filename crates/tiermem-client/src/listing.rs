@@ -29,10 +29,22 @@ impl Client {
 
     /// Lists the namespaces whose name starts with `prefix`.
     pub fn list_namespaces(&self, prefix: &str) -> NameStream {
-        let (client, prefix) = (self.clone(), prefix.to_owned());
+        self.stream_namespaces(ListNamespacesRequest {
+            prefix: prefix.to_owned(),
+            ..Default::default()
+        })
+    }
+
+    /// Lists all namespaces, also those that have overrides but no groups.
+    pub fn list_all_namespaces(&self) -> NameStream {
+        self.stream_namespaces(ListNamespacesRequest { include_empty: true, ..Default::default() })
+    }
+
+    fn stream_namespaces(&self, request: ListNamespacesRequest) -> NameStream {
+        let client = self.clone();
         stream_pages(move |cursor| {
-            let (client, prefix) = (client.clone(), prefix.clone());
-            let request = ListNamespacesRequest { prefix, cursor, limit: 0, shard_id: None };
+            let (client, request) =
+                (client.clone(), ListNamespacesRequest { cursor, ..request.clone() });
             async move { client.list_namespaces_page(request).await }
         })
     }

@@ -261,12 +261,36 @@ pub fn list_namespaces(
     cursor: &str,
     limit: usize,
 ) -> Result<api::NamePage> {
-    let cursor = keys::encode_namespace(&GroupKey::encode_prefix(tenant, cursor, ""));
-    let range = keys::select_namespaces(tenant, prefix).starting_after(Some(cursor));
-    let page = collect_names(range.scan(index), limit, |value| {
+    let page = collect_names(scan_namespaces(index, tenant, prefix, cursor), limit, |value| {
         Ok(codec::decode::<NamespaceRow>(value)?.group_count > 0)
     })?;
     split::retain_owned_namespaces(index, tenant, page)
+}
+
+/// As [`list_namespaces`], with those that have only overrides.
+pub fn list_all_namespaces(
+    index: &dyn IndexRead,
+    tenant: &str,
+    prefix: &str,
+    cursor: &str,
+    limit: usize,
+) -> Result<api::NamePage> {
+    let mut page =
+        collect_names(scan_namespaces(index, tenant, prefix, cursor), limit, |_| Ok(true))?;
+    // After a split, the rows of the other half remain until they are trimmed.
+    let range = get_shard(index)?.range;
+    page.names.retain(|name| range.overlaps_prefix(&GroupKey::encode_prefix(tenant, name, "")));
+    Ok(page)
+}
+
+fn scan_namespaces<'a>(
+    index: &'a dyn IndexRead,
+    tenant: &str,
+    prefix: &str,
+    cursor: &str,
+) -> Rows<'a> {
+    let cursor = keys::encode_namespace(&GroupKey::encode_prefix(tenant, cursor, ""));
+    keys::select_namespaces(tenant, prefix).starting_after(Some(cursor)).scan(index)
 }
 
 /// Builds a page of the names of those `rows` whose value passes `is_live`.

@@ -157,7 +157,7 @@ async fn empty_tenant(client: &Client, name: &str) -> Result<()> {
             client.revoke_token(token.id).await?;
         }
     }
-    let mut namespaces = tenant_client.list_namespaces("");
+    let mut namespaces = tenant_client.list_all_namespaces();
     while let Some(namespace) = namespaces.try_next().await? {
         tenant_client.delete_namespace(namespace.as_str()).await?;
     }

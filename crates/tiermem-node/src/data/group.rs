@@ -148,6 +148,8 @@ pub(crate) async fn list_namespaces(
     if next_shard.is_some_and(|id| map.shards[&id].range.start != end) {
         return Err(Error::unavailable(format!("the shard after shard {shard} is not known yet")));
     }
-    let page = node.check_index(query::list_namespaces(&rows, tenant, prefix, cursor, limit))?;
+    let list =
+        if request.include_empty { query::list_all_namespaces } else { query::list_namespaces };
+    let page = node.check_index(list(&rows, tenant, prefix, cursor, limit))?;
     Ok(api::NamePage { next_shard_id: next_shard.map(|id| id.0), ..page })
 }

@@ -49,7 +49,7 @@ impl Access for Gateway {
         if table.tenants.contains_key(name.as_str()) {
             let has_token =
                 table.tokens.values().any(|token| token.tenant.as_deref() == Some(&name));
-            let mut namespaces = self.get_forwarder(&name)?.list_namespaces("");
+            let mut namespaces = self.get_forwarder(&name)?.list_all_namespaces();
             if has_token || futures::TryStreamExt::try_next(&mut namespaces).await?.is_some() {
                 return Err(Error::invalid_argument(format!(
                     "tenant {name:?} still has tokens or namespaces; `tiermem tenant delete \

@@ -110,7 +110,7 @@ impl ExportArguments {
     ) -> Result<(BTreeMap<String, Overrides>, Vec<(String, String)>)> {
         let namespaces = match &self.namespace {
             Some(namespace) => stream::iter([Ok(namespace.clone())]).boxed(),
-            None => client.list_namespaces(""),
+            None => client.list_all_namespaces(),
         };
         let list_namespace = |namespace: String| async move {
             let request =

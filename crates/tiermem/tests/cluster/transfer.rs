@@ -140,6 +140,7 @@ async fn tenant_keeps_data_ages_and_overrides_and_is_not_touched() {
     let change =
         SetOverridesRequest { namespace: "large".into(), target, ttl_us, ..Default::default() };
     source.set_overrides(change).await.unwrap();
+    fixture.command_line.get_text(&["override", "no groups", "--ttl=30d"]).await;
     let empty = source.group("large", "empty");
     empty.commit().put("a", "a").await.unwrap();
     empty.commit().delete("a").await.unwrap();
@@ -162,7 +163,9 @@ async fn tenant_keeps_data_ages_and_overrides_and_is_not_touched() {
     }
     let idle_time_us = copy.group(namespace, name).stat().await.unwrap().idle_time_us;
     assert!((100 * DAY..101 * DAY).contains(&Duration::from_micros(idle_time_us)));
-    for names in [&["large"][..], &["large", "group"], &["large", "group", "value-999"]] {
+    for names in
+        [&["no groups"][..], &["large"], &["large", "group"], &["large", "group", "value-999"]]
+    {
         let expected = get_overrides(source, names).await;
         assert_ne!(expected, Overrides::default());
         assert_eq!(get_overrides(copy, names).await, expected, "{names:?}");

@@ -93,8 +93,11 @@ async fn commands_manage_tenants_on_a_loopback_cluster() {
     for (arguments, expected) in failures {
         expect_failure(admin.run(arguments, b"").await, &[expected]);
     }
+    admin.get_text(&["override", "no-groups", "--ttl=1s", "--tenant=acme"]).await;
     admin.get_text(&["tenant", "delete", "acme", "--recursive"]).await;
     admin.get_text(&["tenant", "create", "acme"]).await;
+    let overrides = admin.get_text(&["override", "no-groups", "--tenant=acme"]).await;
+    assert_eq!(overrides, "target  none\nttl     none\n");
     expect_failure(run_as_tenant(&["ls"], b"").await, &["revoked"]);
     assert_eq!(admin.get_text(&["ls", "--tenant=acme"]).await, "");
 }
