@@ -29,12 +29,10 @@ pub struct Hardware {
 impl Hardware {
     /// Describes this machine. `data_directory` is that of a local cluster.
     pub fn detect(cpus: &CpuAssignment, data_directory: Option<&Path>) -> Self {
-        let memory_kib = read_field("/proc/meminfo", "MemTotal")
-            .and_then(|value| value.trim_end_matches(" kB").parse::<u64>().ok());
         let device = data_directory.and_then(find_block_device);
         Self {
             cpu_model: read_field("/proc/cpuinfo", "model name"),
-            memory_bytes: memory_kib.map(|kib| kib * 1024),
+            memory_bytes: read_size_field("/proc/meminfo", "MemTotal"),
             kernel: fs::read_to_string("/proc/sys/kernel/osrelease").ok().map(|s| s.trim().into()),
             disk: device.and_then(|path| Some(path.file_name()?.to_string_lossy().into_owned())),
             server_cpus: data_directory.map(|_| cpus.server_cpus.clone()),
@@ -73,9 +71,7 @@ pub fn read_cpu_time_us(pid: u32) -> Option<u64> {
 
 /// Reads the peak resident set size of a process in bytes.
 pub fn read_peak_memory(pid: u32) -> Option<u64> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let size = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-    Some(size.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+    read_size_field(&format!("/proc/{pid}/status"), "VmHWM")
 }
 
 /// Lists the processes whose parent is one of `parent_pids`.
@@ -108,6 +104,11 @@ fn find_block_device(path: &Path) -> Option<PathBuf> {
     let device = fs::metadata(path).ok()?.dev();
     let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
     fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok()
+}
+
+/// Reads a field whose value has the form `123 kB`, in bytes.
+fn read_size_field(path: &str, key: &str) -> Option<u64> {
+    Some(read_field(path, key)?.strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
 
 /// Reads the first value of `key` in a file of `key: value` lines.

@@ -4,6 +4,7 @@
 //! binary, can run it. Every command verifies every answer and fails on a wrong one.
 
 mod affinity;
+mod aging;
 mod cluster;
 mod counters;
 mod density;

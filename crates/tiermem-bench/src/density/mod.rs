@@ -15,20 +15,23 @@ use anyhow::{Context, Result, ensure};
 use tiermem_client::Client;
 use tiermem_config::PolicyConfig;
 use tiermem_launcher::LocalCluster;
-use tiermem_proto::api::{ClusterStatus, SetTimeScaleRequest};
+use tiermem_proto::api::ClusterStatus;
 
+use crate::aging::{advance_clock, set_time_scale};
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
 use crate::host;
+use crate::run_arguments::RunArguments;
 use dataset::{Dataset, GROUP_LENGTH, OBJECT_BYTES, is_in_wave};
 use report::{DensityReport, Restart, Stage, Wave};
 
 const REPLICA_COUNT: usize = 5;
-const TIMEOUT: Duration = Duration::from_secs(300);
+const RESTART_TIMEOUT: Duration = Duration::from_secs(300);
 /// The most windows for which a stage waits for the end of compaction and placement work.
 const MAX_SETTLING_WINDOW_COUNT: usize = 20;
 
 /// The options of `density`.
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value("5m")))]
 pub struct DensityArguments {
     /// The index entries of each node. The five nodes need about 600 B of disk for each
     #[arg(long, value_name = "COUNT", default_value = "50000000")]
@@ -48,12 +51,8 @@ pub struct DensityArguments {
     /// The time after which the measurement of an unfinished wave ends
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_positive_duration)]
     wave_duration: Duration,
-    /// The seed of the names and payloads [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -67,10 +66,10 @@ pub fn run_benchmark(arguments: &DensityArguments, output: &mut dyn Write) -> Re
         "--baseline-entries is {baseline_entries} and --entries is {entries}, but each must add at \
          least {GROUP_LENGTH} entries"
     );
-    let report = arguments.cluster.run_with_cluster(TIMEOUT, async |cluster| {
+    let report = arguments.cluster.run_with_cluster(arguments.run.timeout, async |cluster| {
         run_until_signal(measure_density(arguments, cluster)).await
     })?;
-    crate::write_report(output, &report, arguments.json)
+    crate::write_report(output, &report, arguments.run.json)
 }
 
 async fn measure_density(
@@ -84,11 +83,10 @@ async fn measure_density(
         node_count == REPLICA_COUNT && group_count == 0,
         "the cluster has {node_count} nodes and {group_count} groups, expected {REPLICA_COUNT} and 0"
     );
-    client.set_time_scale(SetTimeScaleRequest { time_scale: 0.0 }).await?;
+    set_time_scale(&client, 0.0).await?;
     // One step of the clock makes the groups of the wave due for their upload, and no others.
     let step = PolicyConfig::default().upload_delay / 3;
-    // 53 bits survive JSON parsers that use floating point.
-    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
+    let seed = arguments.run.resolve_seed();
     let dataset = Dataset { client, seed, idle_times: [step * 5 / 2, step / 2] };
 
     let baseline_count = arguments.baseline_entries / GROUP_LENGTH;
@@ -178,9 +176,11 @@ async fn measure_restart(local: &mut LocalCluster) -> Result<Restart> {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(TIMEOUT, wait_until_serving).await.context("the node has not rejoined")?;
+    tokio::time::timeout(RESTART_TIMEOUT, wait_until_serving)
+        .await
+        .context("the node has not rejoined")?;
     let serving_seconds = start_time.elapsed().as_secs_f64();
-    local.wait_until_healthy_within(TIMEOUT).await?;
+    local.wait_until_healthy_within(RESTART_TIMEOUT).await?;
     Ok(Restart { serving_seconds, healthy_seconds: start_time.elapsed().as_secs_f64() })
 }
 
@@ -197,10 +197,7 @@ async fn measure_wave(
     let object_count =
         (0..group_count).filter(|index| is_in_wave(*index)).count() as u64 * GROUP_LENGTH;
     let (start, start_time) = (client.get_status().await?, Instant::now());
-    let time_scale = step.div_duration_f64(STEP_DURATION);
-    client.set_time_scale(SetTimeScaleRequest { time_scale }).await?;
-    tokio::time::sleep(STEP_DURATION).await;
-    client.set_time_scale(SetTimeScaleRequest { time_scale: 0.0 }).await?;
+    advance_clock(client, step, STEP_DURATION, 0.0).await?;
     let mut recalls = Vec::new();
     loop {
         let rate = arguments.rate.get();

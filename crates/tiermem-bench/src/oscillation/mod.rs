@@ -17,12 +17,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tiermem_client::Client;
 use tiermem_config::DampingConfig;
-use tiermem_proto::api::SetTimeScaleRequest;
 use tokio::time::Instant;
 
+use crate::aging::{DAY, set_time_scale};
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
 use crate::run_arguments::RunArguments;
-use plan::{DAY, MINUTE, Role};
+use plan::{MINUTE, Role};
 use report::{OscillationReport, Sample};
 use traffic::{Agent, Clock};
 
@@ -110,7 +110,7 @@ async fn measure_oscillation(
 
     let wall_duration = duration / arguments.time_scale;
     eprintln!("running {} groups for {} s; seed {seed}", agents.len(), wall_duration.as_secs());
-    client.set_time_scale(SetTimeScaleRequest { time_scale: arguments.time_scale.into() }).await?;
+    set_time_scale(client, arguments.time_scale.into()).await?;
     let clock = Clock { start_time: Instant::now(), time_scale: arguments.time_scale };
     let accesses = agents.iter().map(|agent| agent.run_accesses(clock, rng.random()));
     let (_, (), samples) = tokio::try_join!(

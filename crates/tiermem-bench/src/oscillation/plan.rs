@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use tiermem_config::{Config, KindTargets, PolicyConfig};
 
+use crate::aging::DAY;
+
 pub const MINUTE: Duration = Duration::from_secs(60);
-pub const DAY: Duration = Duration::from_secs(86_400);
 const POLICY: PolicyConfig = PolicyConfig {
     hot_window: MINUTE.saturating_mul(2),
     upload_delay: MINUTE.saturating_mul(3),

@@ -13,8 +13,9 @@ use tiermem_client::{StatResponse, Tier};
 use tiermem_config::DampingConfig;
 use tiermem_proto::api::ClusterStatus;
 
-use super::plan::{DAY, Role};
+use super::plan::Role;
 use super::traffic::Agent;
+use crate::aging::DAY;
 use crate::host::Hardware;
 
 /// The state of every group, in the order of the agents.

@@ -11,7 +11,8 @@ use tiermem_client::{Client, CommitBuilder, Group, Kind, Put, StatResponse, Tier
 use tiermem_proto::ErrorKind;
 use tokio::time::Instant;
 
-use super::plan::{DAY, Pattern, Role};
+use super::plan::{Pattern, Role};
+use crate::aging::DAY;
 use crate::payload::{PayloadCodec, WriteId};
 
 const STATE_BYTES: usize = 60 << 10;

@@ -15,15 +15,16 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use tiermem_client::{Client, Tier};
 use tiermem_config::PolicyConfig;
-use tiermem_proto::api::{ArchiveTraffic, ClusterStatus, SetTimeScaleRequest};
+use tiermem_proto::api::{ArchiveTraffic, ClusterStatus};
 
+use crate::aging::{DAY, set_time_scale};
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
+use crate::latency::LatencyHistogram;
 use crate::run_arguments::RunArguments;
 use cold_groups::ColdGroups;
 use first_reads::SizeClass;
 use report::RecallReport;
 
-const DAY: Duration = Duration::from_secs(86_400);
 const SIZES: [usize; 6] = [1 << 10, 16 << 10, 128 << 10, 1 << 20, 8 << 20, 64 << 20];
 const MAX_MONTH_OLD_BYTES: usize = 1 << 20;
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -95,8 +96,7 @@ async fn measure_recall(arguments: &RecallArguments, cluster: &Cluster) -> Resul
     }
     wait_until(client, "the upload of the files", |status| status.fresh_bytes == 0).await?;
 
-    let (mut first_reads, mut month_old) =
-        (Vec::new(), crate::latency::LatencyHistogram::default());
+    let (mut first_reads, mut month_old) = (Vec::new(), LatencyHistogram::default());
     for tier in [Tier::Nvme, Tier::Dram, Tier::Archive] {
         if tier == Tier::Archive {
             set_day_duration(client, Some(arguments.day / 50)).await?;
@@ -130,8 +130,7 @@ async fn measure_recall(arguments: &RecallArguments, cluster: &Cluster) -> Resul
 /// `None` stops the aging clock.
 async fn set_day_duration(client: &Client, duration: Option<Duration>) -> Result<()> {
     let time_scale = duration.map_or(0.0, |duration| DAY.div_duration_f64(duration));
-    client.set_time_scale(SetTimeScaleRequest { time_scale }).await?;
-    Ok(())
+    set_time_scale(client, time_scale).await
 }
 
 async fn wait_until(

@@ -9,12 +9,11 @@ use tokio::sync::Semaphore;
 use super::model::{GroupModel, ObjectSizes, Selection};
 use super::recorder::Tally;
 use super::session::{ReadSelection, Session};
-use super::{Groups, UNTIMED_CONCURRENCY};
+use super::{Groups, MAX_IN_FLIGHT_BYTES, UNTIMED_CONCURRENCY};
 use crate::tasks::run_concurrently;
 
 const MAX_READ_BYTES: u64 = 16 << 20;
 const MAX_READ_ITEM_COUNT: usize = 1000;
-const MAX_IN_FLIGHT_BYTES: usize = 128 << 20;
 
 /// Verifies all groups. No commit may be in flight.
 pub async fn read_all_objects(session: &Arc<Session>, groups: &Groups) -> Result<Tally> {

@@ -27,10 +27,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tiermem_client::Client;
-use tiermem_proto::api::SetTimeScaleRequest;
 use tokio_util::sync::CancellationToken;
 
+use crate::aging::set_time_scale;
 use crate::cluster::{self, Cluster, ClusterArguments, run_until_signal};
 use crate::schedule::run_dispatcher;
 use crate::tasks::run_concurrently;
@@ -44,6 +43,8 @@ use trace::{Header, Record, TraceReader};
 
 /// The requests in flight during the steps that are not timed.
 const UNTIMED_CONCURRENCY: usize = 128;
+/// The payload bytes of those requests.
+const MAX_IN_FLIGHT_BYTES: usize = 128 << 20;
 const REPORT_FILE: &str = "report.json";
 
 type Records = Peekable<TraceReader<BufReader<File>>>;
@@ -113,11 +114,6 @@ pub fn run_replay(arguments: &ReplayArguments, output: &mut dyn Write) -> Result
         }
         result.and(restoration)
     })
-}
-
-async fn set_time_scale(client: &Client, time_scale: f64) -> Result<()> {
-    let result = client.set_time_scale(SetTimeScaleRequest { time_scale }).await;
-    result.map(drop).with_context(|| format!("cannot set time_scale to {time_scale}"))
 }
 
 struct Replay<'a> {

@@ -14,13 +14,13 @@ use tiermem_proto::api::{CommitRequest, commit_request::Imported};
 use tiermem_proto::limits::MAX_OPERATION_COUNT;
 use tokio::sync::Semaphore;
 
+use super::MAX_IN_FLIGHT_BYTES;
 use super::messages::LineWriter;
 use super::session::{Group, Session};
-use super::trace::{GroupName, Kind, Preload};
+use super::trace::{GroupName, Kind, MAX_PAYLOAD_BYTES, Preload};
 
 /// The payload bytes of one commit, which is also the largest payload of a trace file.
-const MAX_COMMIT_BYTES: u64 = 16 << 20;
-const MAX_IN_FLIGHT_BYTES: usize = 128 << 20;
+const MAX_COMMIT_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The time for which placement must be idle to count as converged.
 const QUIET_PERIOD: Duration = Duration::from_secs(3);

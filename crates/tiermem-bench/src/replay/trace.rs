@@ -15,7 +15,8 @@ use crate::payload::MIN_PAYLOAD_BYTES;
 
 const FORMAT_VERSION: u64 = 1;
 const MAX_NAME_BYTES: usize = 64;
-const MAX_PAYLOAD_BYTES: u32 = 16 << 20;
+/// The largest value or record of a trace file.
+pub const MAX_PAYLOAD_BYTES: u32 = 16 << 20;
 const MAX_OPERATION_BYTES: u64 = 32 << 20;
 
 /// The first line.

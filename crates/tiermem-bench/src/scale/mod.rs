@@ -23,11 +23,12 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::Exp;
 use rustix::time::{ClockId, clock_gettime};
 use tiermem_client::Client;
-use tiermem_proto::api::SetTimeScaleRequest;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use crate::aging::{advance_clock, compute_clock_step};
 use crate::cluster::{ClusterArguments, parse_duration, parse_positive_duration, run_until_signal};
+use crate::run_arguments::RunArguments;
 use crate::schedule::run_dispatcher;
 use crate::tasks::run_concurrently;
 use crate::turn::{self, TiermemStore, Turn, Workload};
@@ -75,15 +76,8 @@ pub struct ScaleArguments {
     /// The `policy.upload_delay` of the cluster, whose `policy.time_scale` must be 1
     #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = parse_duration)]
     upload_delay: Duration,
-    /// The seed of the payloads and the traffic [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// The limit for one operation, retries included
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_positive_duration)]
-    timeout: Duration,
-    /// Print the report as JSON, which `scale-merge` reads
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -99,13 +93,6 @@ pub struct MergeArguments {
     json: bool,
 }
 
-impl ScaleArguments {
-    /// It exceeds the 64th of the upload delay to which the servers round due times down.
-    fn get_clock_step(&self) -> Duration {
-        self.upload_delay / 60
-    }
-}
-
 fn parse_window(text: &str) -> Result<Duration> {
     let window = parse_duration(text)?;
     ensure!(window >= Duration::from_millis(100), "the window must be at least 100 ms");
@@ -119,11 +106,11 @@ pub fn run_benchmark(arguments: &ScaleArguments, output: &mut dyn Write) -> Resu
     ensure!(slice.count <= groups.get(), "--groups is {groups}, below the count of --slice");
     let compute_rates = |rate: &f64| slice.compute_group_rates(groups.get(), *rate);
     let stages = arguments.rate.iter().map(compute_rates).collect::<Result<Vec<_>>>()?;
-    let results = arguments.cluster.run_with_cluster(arguments.timeout, async |cluster| {
+    let results = arguments.cluster.run_with_cluster(arguments.run.timeout, async |cluster| {
         run_until_signal(run_generator(arguments, stages, &cluster.client)).await
     })?;
     let report = Report::new(results);
-    crate::write_report(output, &report, arguments.json)?;
+    crate::write_report(output, &report, arguments.run.json)?;
     report.check_results()
 }
 
@@ -168,8 +155,7 @@ async fn run_generator(
     stages: Vec<Vec<f64>>,
     client: &Client,
 ) -> Result<Results> {
-    // 53 bits survive JSON parsers that use floating point.
-    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 52));
+    let seed = arguments.run.resolve_seed();
     let (seed, group_count) = (seed.wrapping_add(arguments.slice.index as u64), stages[0].len());
     let mut rng = SmallRng::seed_from_u64(seed);
     let workload = Workload::new(TiermemStore::new(client, group_count), seed, group_count)?;
@@ -243,11 +229,11 @@ async fn import_cohort(
     let bytes = arguments.wave_size.as_u64() / arguments.slice.count as u64;
     let (sizes, seed) = (draw_sizes(bytes, MEAN_FILE_BYTES, rng), rng.random());
     let (run_id, mut cohort) = (rand::random::<u64>(), Vec::new());
+    let step = compute_clock_step(arguments.upload_delay);
     let imports = sizes.chunks(FILES_PER_GROUP).map(|sizes| {
         let remaining = wave_time.duration_since(SystemTime::now()).unwrap_or_default();
         let namespace = format!("bench-{run_id:016x}-files-{}", cohort.len());
-        let idle_time =
-            arguments.upload_delay.saturating_sub(arguments.get_clock_step() + remaining);
+        let idle_time = arguments.upload_delay.saturating_sub(step + remaining);
         let group = FileGroup::new(client, seed, namespace, sizes.to_vec(), idle_time);
         cohort.push(group.clone());
         async move { import_groups(&[group]).await }
@@ -264,11 +250,8 @@ async fn start_wave(
 ) -> Result<()> {
     let Some(client) = admin.filter(|_| arguments.wave_size.as_u64() > 0) else { return Ok(()) };
     tokio::time::sleep_until((start_time + arguments.wave_after).into()).await;
-    let time_scale = arguments.get_clock_step().div_duration_f64(CLOCK_STEP_DURATION);
-    client.set_time_scale(SetTimeScaleRequest { time_scale }).await?;
-    tokio::time::sleep(CLOCK_STEP_DURATION).await;
-    client.set_time_scale(SetTimeScaleRequest { time_scale: 1.0 }).await?;
-    Ok(())
+    let step = compute_clock_step(arguments.upload_delay);
+    advance_clock(client, step, CLOCK_STEP_DURATION, 1.0).await
 }
 
 async fn verify_data(

@@ -21,6 +21,7 @@ use anyhow::{Result, ensure};
 
 use crate::cluster::{self, ClusterArguments, run_until_signal};
 use crate::host::Hardware;
+use crate::run_arguments::RunArguments;
 pub(crate) use generator::{Load, generate_load};
 pub use peers::exec::{ExecArguments, run_program};
 use peers::{Comparison, PeerArguments};
@@ -32,6 +33,7 @@ pub(crate) use workload::{Turn, Workload, ZIPF_EXPONENT};
 
 /// The options of `turn`.
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value("10s")))]
 pub struct TurnArguments {
     /// Closed loop: the number of clients that each run one turn at a time
     #[arg(long, value_name = "COUNT", default_value = "512")]
@@ -48,15 +50,8 @@ pub struct TurnArguments {
     /// The number of groups; each is preloaded with 150 KiB
     #[arg(long, value_name = "COUNT", default_value = "20000")]
     groups: NonZeroUsize,
-    /// The seed of the payloads and the traffic [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// The limit for one recall or commit, retries included
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = cluster::parse_positive_duration)]
-    timeout: Duration,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
     #[command(flatten)]
@@ -71,13 +66,12 @@ pub(crate) fn parse_rate(text: &str) -> Result<f64> {
 
 /// Runs the benchmark. Fails after the report if an answer was wrong or no turn completed.
 pub fn run_benchmark(arguments: &TurnArguments, output: &mut dyn Write) -> Result<()> {
-    // 53 bits survive JSON parsers that use floating point.
-    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
+    let seed = arguments.run.resolve_seed();
     let group_count = arguments.groups.get();
     let cpus = arguments.cluster.assign_cpus()?;
     let peers = peers::prepare_peers(arguments)?;
     let (report, verdict) =
-        arguments.cluster.run_with_cluster(arguments.timeout, async |cluster| {
+        arguments.cluster.run_with_cluster(arguments.run.timeout, async |cluster| {
             let store = TiermemStore::new(&cluster.client, group_count);
             let workload = Workload::new(store, seed, group_count)?;
             let result = run_until_signal(async {
@@ -108,7 +102,7 @@ pub fn run_benchmark(arguments: &TurnArguments, output: &mut dyn Write) -> Resul
     let mut comparison = Comparison::new(report);
     let verdict = verdict
         .and_then(|()| peers::measure_peers(&peers, arguments, seed, &cpus, &mut comparison));
-    crate::write_report(output, &comparison, arguments.json)?;
+    crate::write_report(output, &comparison, arguments.run.json)?;
     verdict
 }
 

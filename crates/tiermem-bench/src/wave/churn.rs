@@ -21,10 +21,9 @@ use super::{SATURATION_CONCURRENCY, SETUP_TIMEOUT, parse_wave_size};
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
 use crate::failures::FailureLog;
 use crate::host::Hardware;
+use crate::run_arguments::RunArguments;
 use crate::tasks::run_concurrently;
 use crate::turn::TiermemStore;
-
-const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The options of `churn`.
 #[derive(Debug, clap::Args)]
@@ -38,12 +37,8 @@ pub struct ChurnArguments {
     /// The length of the churn; its second half is measured
     #[arg(long, value_name = "DURATION", default_value = "20m", value_parser = parse_positive_duration)]
     duration: Duration,
-    /// The seed of the payloads and the traffic [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -76,11 +71,12 @@ impl fmt::Display for ChurnReport {
 pub fn run_benchmark(arguments: &ChurnArguments, output: &mut dyn Write) -> Result<()> {
     let mut config = arguments.cluster.load_local_config()?;
     size_tiers(arguments.size.as_u64(), &mut config)?;
-    let report =
-        arguments.cluster.run_with_config(Some(config.clone()), CALL_TIMEOUT, async |cluster| {
-            run_until_signal(measure_churn(arguments, cluster, &config)).await
-        })?;
-    crate::write_report(output, &report, arguments.json)?;
+    let report = arguments.cluster.run_with_config(
+        Some(config.clone()),
+        arguments.run.timeout,
+        async |cluster| run_until_signal(measure_churn(arguments, cluster, &config)).await,
+    )?;
+    crate::write_report(output, &report, arguments.run.json)?;
     ensure!(report.wrong_answers == 0, "{} answers were wrong", report.wrong_answers);
     Ok(())
 }
@@ -90,7 +86,7 @@ async fn measure_churn(
     cluster: &Cluster,
     config: &Config,
 ) -> Result<ChurnReport> {
-    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
+    let seed = arguments.run.resolve_seed();
     let (client, rng) = (&cluster.client, &mut SmallRng::seed_from_u64(seed));
     let sizes = draw_sizes(arguments.size.as_u64(), MEAN_FILE_BYTES, rng);
     let group_count = sizes.len().div_ceil(GROUP_FILE_COUNT);

@@ -21,11 +21,12 @@ use bytesize::ByteSize;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustix::process::{Pid, Signal, kill_process};
 use tiermem_config::{Config, SchedulerMode};
-use tiermem_proto::api::SetTimeScaleRequest;
 use tokio_util::sync::CancellationToken;
 
+use crate::aging;
 use crate::cluster::{Cluster, ClusterArguments, run_until_signal};
 use crate::cluster::{parse_duration, parse_positive_duration};
+use crate::run_arguments::RunArguments;
 use crate::tasks::run_concurrently;
 use crate::turn::{self, Load, TiermemStore, Workload};
 use dataset::{count_bytes, count_files, import_groups};
@@ -81,18 +82,11 @@ pub struct WaveArguments {
     /// Overrides `cluster.failure_timeout`
     #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
     failure_timeout: Option<Duration>,
-    /// The seed of the payloads and the traffic [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// The limit for one operation, retries included
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_positive_duration)]
-    timeout: Duration,
     /// Print the configuration that the servers behind --endpoints need, and exit
     #[arg(long)]
     print_config: bool,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -117,8 +111,7 @@ impl WaveArguments {
 
 /// Runs the benchmark. Fails after the report if an answer was wrong.
 pub fn run_benchmark(arguments: &WaveArguments, output: &mut dyn Write) -> Result<()> {
-    // 53 bits survive JSON parsers that use floating point.
-    let seed = arguments.seed.unwrap_or_else(|| rand::random_range(0..1 << 53));
+    let seed = arguments.run.resolve_seed();
     let mut config = match arguments.cluster.has_endpoints() {
         true => Config::default(),
         false => arguments.cluster.load_local_config()?,
@@ -129,12 +122,12 @@ pub fn run_benchmark(arguments: &WaveArguments, output: &mut dyn Write) -> Resul
     }
     let report = arguments.cluster.run_with_config(
         Some(config.clone()),
-        arguments.timeout,
+        arguments.run.timeout,
         async |cluster| {
             run_until_signal(Run::new(arguments, cluster, &config, seed)?.measure_wave()).await
         },
     )?;
-    crate::write_report(output, &report, arguments.json)?;
+    crate::write_report(output, &report, arguments.run.json)?;
     ensure!(report.wrong_answers == 0, "{} answers were wrong", report.wrong_answers);
     Ok(())
 }
@@ -288,12 +281,8 @@ impl<'a> Run<'a> {
     }
 
     async fn advance_clock(&self) -> Result<()> {
-        let step = plan::compute_clock_step(&self.config.policy);
-        let time_scale = 1.05 * step.div_duration_f64(CLOCK_STEP_DURATION);
-        self.cluster.client.set_time_scale(SetTimeScaleRequest { time_scale }).await?;
-        tokio::time::sleep(CLOCK_STEP_DURATION).await;
-        self.cluster.client.set_time_scale(SetTimeScaleRequest { time_scale: 0.0 }).await?;
-        Ok(())
+        let step = aging::compute_clock_step(self.config.policy.upload_delay).mul_f64(1.05);
+        aging::advance_clock(&self.cluster.client, step, CLOCK_STEP_DURATION, 0.0).await
     }
 
     /// Returns the time of the kill, or for a running cluster that of the last sample before it.

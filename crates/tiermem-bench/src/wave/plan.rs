@@ -13,8 +13,8 @@ use super::WaveArguments;
 use super::dataset::{FileGroup, MEAN_FILE_BYTES, count_bytes, count_files, draw_sizes};
 use super::monitor::IdealPlacement;
 use super::traffic::FileReference;
+use crate::aging::{DAY, compute_clock_step};
 
-const DAY: Duration = Duration::from_secs(86_400);
 const MONTH_OLD_IDLE_TIMES: std::ops::Range<Duration> =
     DAY.saturating_mul(20)..DAY.saturating_mul(61);
 const MAX_MONTH_OLD_FILE_BYTES: usize = 1 << 20;
@@ -26,12 +26,6 @@ const TURN_GROUP_BYTES: u64 = 150 << 10;
 const TURN_GROUP_OBJECT_COUNT: u64 = 4;
 /// The DRAM of one node for each turn group. It holds about a quarter of the groups.
 const DRAM_BYTES_PER_GROUP: u64 = 1800;
-
-/// The time by which the aging clock must advance to make the cohort due. The servers round due
-/// times down to a 64th of the upload delay, so a shorter one could start the wave early.
-pub fn compute_clock_step(policy: &PolicyConfig) -> Duration {
-    policy.upload_delay / 60
-}
 
 /// Makes DRAM so small that recalls need the disk, and all other limits so large that none binds.
 pub fn adjust_config(arguments: &WaveArguments, config: &mut Config) -> Result<()> {
@@ -73,7 +67,7 @@ pub struct Plan {
 impl Plan {
     pub fn new(arguments: &WaveArguments, client: &Client, seed: u64, rng: &mut impl Rng) -> Self {
         let policy = PolicyConfig::default();
-        let cohort_idle_time = policy.upload_delay - compute_clock_step(&policy);
+        let cohort_idle_time = policy.upload_delay - compute_clock_step(policy.upload_delay);
         let sizes = draw_sizes(arguments.wave_size.as_u64(), MEAN_FILE_BYTES, rng);
         let create_group = |(index, sizes): (usize, &[usize])| {
             FileGroup::new(

@@ -151,7 +151,7 @@ impl PeerRun<'_> {
         finish_preload: impl AsyncFnOnce(&S) -> Result<()>,
     ) -> Result<(PeerReport, Result<()>)> {
         let Self { arguments, seed, cpus, installation } = *self;
-        let store = TimeoutStore { inner: store, timeout: arguments.timeout };
+        let store = TimeoutStore { inner: store, timeout: arguments.run.timeout };
         let workload = Workload::new(store, seed, arguments.groups.get())?;
         let result = async {
             preload_workload(arguments, seed, &workload).await?;

@@ -314,5 +314,4 @@ impl GroupModel {
 }
 
 #[cfg(test)]
-#[path = "model_tests.rs"]
 mod tests;
