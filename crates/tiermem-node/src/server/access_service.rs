@@ -4,12 +4,10 @@ use tiermem_control::{AccessCommand, AccessTable, Quota, TokenRecord};
 use tiermem_proto::api::access_server::Access;
 use tiermem_proto::{Error, Result, api, limits};
 use tiermem_security::{Secret, Token};
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response};
 
-use super::grpc::{Effect, Gateway, run_until_stopped};
+use super::grpc::{Effect, Gateway, Reply, run_until_stopped};
 use crate::{NodeService, cluster};
-
-type Reply<T> = Result<Response<T>, Status>;
 
 /// Commits `command`, and returns a table that includes it once the reachable nodes have it.
 async fn change_access(service: &NodeService, command: AccessCommand) -> Result<AccessTable> {

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::codegen::http;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Server, ServerTlsConfig};
-use tonic::{Code, Request, Status};
+use tonic::{Code, Request, Response, Status};
 use tower::layer::layer_fn;
 use tower::util::MapResponseLayer;
 
@@ -37,6 +37,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client cancels all its calls to a node at once when that node stops leading.
 const MAX_PENDING_RESET_STREAMS: usize = 16_384;
+
+/// The result of a gRPC method.
+pub(super) type Reply<T> = Result<Response<T>, Status>;
 
 /// Implements the services on the current boot.
 pub(super) struct Gateway {

@@ -12,14 +12,12 @@ use tiermem_proto::{DIRECT_METADATA_KEY, Error, ErrorKind, Result};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::access::{Metering, Principal};
-use super::grpc::{Effect, Gateway, convert_receive_error, run_until_stopped};
+use super::grpc::{Effect, Gateway, Reply, convert_receive_error, run_until_stopped};
 use super::monitoring::{Measured, Operation};
 use crate::{CommitUpload, NodeService};
 
 /// A move takes as long as its group is large, so the deadline of the caller is the real limit.
 const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
-
-type Reply<T> = Result<Response<T>, Status>;
 
 fn allows_forwarding<T>(request: &Request<T>) -> bool {
     !request.metadata().contains_key(DIRECT_METADATA_KEY)
@@ -29,12 +27,13 @@ fn is_not_leader<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotLeader)
 }
 
-/// Adds the ID with which an interrupted write can be retried.
-fn attach_request_id(error: Error, request_id: Option<api::RequestId>) -> Error {
-    match request_id {
+/// Converts the result of a write. An unknown outcome gets the ID with which it can be retried.
+fn create_write_reply<T>(result: Result<T>, request_id: Option<api::RequestId>) -> Reply<T> {
+    let attach_request_id = |error: Error| match request_id {
         Some(id) if error.kind() == ErrorKind::OutcomeUnknown => error.with_request_id(id),
         _ => error,
-    }
+    };
+    Ok(Response::new(result.map_err(attach_request_id)?))
 }
 
 impl Gateway {
@@ -63,6 +62,17 @@ impl Gateway {
         result
     }
 
+    /// [`Self::dispatch`] for a counted request that is safe to repeat after any error.
+    async fn dispatch_query<Message, T: Measured, Forwarded: Future<Output = Result<T>>>(
+        &self,
+        request: Request<Message>,
+        run_locally: impl AsyncFnOnce(&NodeService, &str, &Message) -> Result<T>,
+        forward: impl FnOnce(Client, Message) -> Forwarded,
+    ) -> Reply<T> {
+        let call = self.dispatch(request, Effect::None, Metering::Counted, run_locally, forward);
+        Ok(Response::new(call.await?))
+    }
+
     /// Fails the parts of a stream from the moment that the token of `principal` is revoked.
     fn check_each_part<T, Parts: Stream<Item = Result<T>>>(
         &self,
@@ -83,7 +93,7 @@ impl Memory for Gateway {
         let forward = async |client: Client, message| client.commit(message).await;
         let result =
             self.dispatch(request, Effect::Possible, metering, NodeService::commit, forward).await;
-        Ok(Response::new(result.map_err(|error| attach_request_id(error, request_id))?))
+        create_write_reply(result, request_id)
     }
 
     async fn commit_stream(
@@ -117,15 +127,12 @@ impl Memory for Gateway {
             result
         };
         let result = run_until_stopped(&service, Effect::Possible, commit).await;
-        Ok(Response::new(result.map_err(|error| attach_request_id(error, request_id))?))
+        create_write_reply(result, request_id)
     }
 
     async fn read(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadResponse> {
         let forward = async |client: Client, message| client.read(message).await;
-        Ok(Response::new(
-            self.dispatch(request, Effect::None, Metering::Counted, NodeService::read, forward)
-                .await?,
-        ))
+        self.dispatch_query(request, NodeService::read, forward).await
     }
 
     type ReadStreamStream = BoxStream<'static, Result<api::ReadPart, Status>>;
@@ -170,10 +177,7 @@ impl Memory for Gateway {
 
     async fn stat(&self, request: Request<api::StatRequest>) -> Reply<api::StatResponse> {
         let forward = async |client: Client, message| client.stat(message).await;
-        Ok(Response::new(
-            self.dispatch(request, Effect::None, Metering::Counted, NodeService::stat, forward)
-                .await?,
-        ))
+        self.dispatch_query(request, NodeService::stat, forward).await
     }
 
     async fn r#move(&self, request: Request<api::MoveRequest>) -> Reply<api::MoveResponse> {
@@ -192,9 +196,7 @@ impl Memory for Gateway {
 
     async fn explain(&self, request: Request<api::ExplainRequest>) -> Reply<api::ExplainResponse> {
         let forward = async |client: Client, message| client.explain(message).await;
-        let call =
-            self.dispatch(request, Effect::None, Metering::Counted, NodeService::explain, forward);
-        Ok(Response::new(call.await?))
+        self.dispatch_query(request, NodeService::explain, forward).await
     }
 
     async fn prefetch(
@@ -202,9 +204,7 @@ impl Memory for Gateway {
         request: Request<api::PrefetchRequest>,
     ) -> Reply<api::PrefetchResponse> {
         let forward = async |client: Client, message| client.prefetch(message).await;
-        let call =
-            self.dispatch(request, Effect::None, Metering::Counted, NodeService::prefetch, forward);
-        Ok(Response::new(call.await?))
+        self.dispatch_query(request, NodeService::prefetch, forward).await
     }
 
     async fn set_overrides(
@@ -220,7 +220,7 @@ impl Memory for Gateway {
             NodeService::set_overrides,
             forward,
         );
-        Ok(Response::new(call.await.map_err(|error| attach_request_id(error, request_id))?))
+        create_write_reply(call.await, request_id)
     }
 
     async fn get_overrides(
@@ -228,26 +228,12 @@ impl Memory for Gateway {
         request: Request<api::GetOverridesRequest>,
     ) -> Reply<api::Overrides> {
         let forward = async |client: Client, message| client.get_overrides(message).await;
-        let call = self.dispatch(
-            request,
-            Effect::None,
-            Metering::Counted,
-            NodeService::get_overrides,
-            forward,
-        );
-        Ok(Response::new(call.await?))
+        self.dispatch_query(request, NodeService::get_overrides, forward).await
     }
 
     async fn list_groups(&self, request: Request<api::ListGroupsRequest>) -> Reply<api::NamePage> {
         let forward = async |client: Client, message| client.list_groups_page(message).await;
-        let call = self.dispatch(
-            request,
-            Effect::None,
-            Metering::Counted,
-            NodeService::list_groups,
-            forward,
-        );
-        Ok(Response::new(call.await?))
+        self.dispatch_query(request, NodeService::list_groups, forward).await
     }
 
     async fn list_namespaces(
@@ -266,9 +252,7 @@ impl Memory for Gateway {
             async |service: &NodeService, tenant: &str, message: &api::ListNamespacesRequest| {
                 service.list_namespaces(tenant, shard_id, message).await
             };
-        Ok(Response::new(
-            self.dispatch(request, Effect::None, Metering::Counted, list, forward).await?,
-        ))
+        self.dispatch_query(request, list, forward).await
     }
 
     async fn delete_namespace(
@@ -286,7 +270,7 @@ impl Memory for Gateway {
             NodeService::delete_namespace,
             forward,
         );
-        Ok(Response::new(call.await.map_err(|error| attach_request_id(error, request_id))?))
+        create_write_reply(call.await, request_id)
     }
 
     async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
