@@ -11,11 +11,10 @@ use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Command, Touch, query};
 
 use super::engine::{Engine, PAGE_LENGTH, STEP_GROUP_COUNT};
+use super::job_limits::{JobLimits, sum_estimated_bytes};
 
 const UPLOAD_CONCURRENCY: usize = 3;
-/// A pass runs the jobs that it has collected when they reach one of these limits.
-const COLLECTED_BYTES: u64 = 12 * PACK_BYTES;
-const COLLECTED_JOB_COUNT: usize = 4096;
+const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
 /// The status counts at most this many due groups of a shard.
 const MAX_COUNTED_GROUPS: usize = 1 << 16;
 
@@ -50,13 +49,10 @@ impl Engine {
             if !groups.is_empty() {
                 is_complete &= self.evaluate_groups(groups, &mut jobs).await?;
             }
-            let collected_bytes: u64 = jobs.iter().map(|job| job.estimated_bytes).sum();
-            if cursor.is_none()
-                || collected_bytes >= COLLECTED_BYTES
-                || jobs.len() >= COLLECTED_JOB_COUNT
-            {
+            if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
                 collected_groups.clear();
-                let has_backlog = collected_bytes > PACK_BYTES && !self.upload_backoff.is_active();
+                let has_backlog =
+                    sum_estimated_bytes(&jobs) > PACK_BYTES && !self.upload_backoff.is_active();
                 self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
                 let remainder = self.run_jobs(std::mem::take(&mut jobs), UPLOAD_CONCURRENCY).await;
                 is_complete &= remainder.is_empty();

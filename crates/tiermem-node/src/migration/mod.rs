@@ -35,6 +35,7 @@ mod engine;
 mod expiry;
 mod explain;
 mod housekeeping;
+mod job_limits;
 mod moves;
 mod pack_erasure;
 mod pack_scrub;

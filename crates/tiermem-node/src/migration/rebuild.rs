@@ -9,20 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tiermem_placement::Job;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::space::Pressure;
-use tiermem_placement::{Job, PACK_BYTES};
 use tiermem_proto::{NodeId, Result};
 use tokio::time::Instant;
 
 use super::engine::{Engine, RETRY_DELAY};
+use super::job_limits::JobLimits;
 
 /// `cluster.failure_timeout` over the silence after which the rebuild starts.
 const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
 const CONCURRENCY: usize = 3;
-/// A pass runs the jobs that it has collected when they reach one of these limits.
-const COLLECTED_BYTES: u64 = 6 * PACK_BYTES;
-const COLLECTED_JOB_COUNT: usize = 2048;
 
 /// The time at which each unresponsive holder was first found so.
 #[derive(Default)]
@@ -74,11 +72,7 @@ impl Engine {
                 jobs.extend(self.node.check_index(job)?);
             }
             drop(view);
-            let collected_bytes: u64 = jobs.iter().map(|job| job.estimated_bytes).sum();
-            if cursor.is_none()
-                || collected_bytes >= COLLECTED_BYTES
-                || jobs.len() >= COLLECTED_JOB_COUNT
-            {
+            if cursor.is_none() || JobLimits::REPAIR.are_reached(&jobs) {
                 is_complete &=
                     self.run_jobs(std::mem::take(&mut jobs), CONCURRENCY).await.is_empty();
             }

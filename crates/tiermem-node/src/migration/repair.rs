@@ -8,20 +8,18 @@ use std::time::Duration;
 use tiermem_control::{ClusterMap, NodeState, ReplicaMove};
 use tiermem_placement::planner::Topology;
 use tiermem_placement::space::{Pressure, count_local_bytes, plan_relief};
-use tiermem_placement::{Job, PACK_BYTES, Purpose, Scope};
+use tiermem_placement::{Job, Purpose, Scope};
 use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, query};
 use tokio::time::Instant;
 
 use super::attempt::Remainder;
 use super::engine::{Engine, STEP_GROUP_COUNT, TICK, View};
+use super::job_limits::JobLimits;
 use crate::holder::list_data_shards;
 use crate::raft_host::ShardSnapshot;
 
 const CONCURRENCY: usize = 3;
-/// A repair pass runs the jobs that it has collected when they reach one of these limits.
-const COLLECTED_BYTES: u64 = 6 * PACK_BYTES;
-const COLLECTED_JOB_COUNT: usize = 2048;
 /// Space relief takes the coldest groups of each sample of this size.
 const RELIEF_SAMPLE_COUNT: usize = 4096;
 /// Dropped copies free their space only after the holders have compacted their segments.
@@ -143,11 +141,7 @@ impl Engine {
                 jobs.push(job);
             }
             drop(view);
-            let collected_bytes: u64 = jobs.iter().map(|job| job.estimated_bytes).sum();
-            if cursor.is_none()
-                || collected_bytes >= COLLECTED_BYTES
-                || jobs.len() >= COLLECTED_JOB_COUNT
-            {
+            if cursor.is_none() || JobLimits::REPAIR.are_reached(&jobs) {
                 self.repaired_groups.lock().extend(warm_groups.iter().cloned());
                 self.run_jobs(std::mem::take(&mut jobs), CONCURRENCY).await;
                 warm_groups.drain(..).for_each(|group| self.restorations.push(group));
