@@ -113,9 +113,9 @@ impl Storage for MemoryLog {
             self.entries.range((low - first_index) as usize..(high - first_index) as usize);
         // raft-rs applies the exact limit. It takes a shorter result for the end of the range.
         let entries = entries.take_while(|entry| {
-            let has_room = size <= max_size;
+            let is_within_limit = size <= max_size;
             size += entry.data.len() as u64;
-            has_room
+            is_within_limit
         });
         Ok(entries.cloned().collect())
     }

@@ -13,6 +13,10 @@
 //! | `migration` | The placement loop and migration engine of each shard leader |
 //! | `erasure` | Removes deleted data from the files of this node |
 //! | `holder` | Checks, scrubs, compacts and deletes the segments of this node |
+//! | `split` | Decides when and where shards split, and calls the owner of a key |
+//! | `quota` | Counts the stored bytes of tenants |
+//! | `status` | Describes the node and its routing table |
+//! | `node`, `peer` | The state that all of these share; the messages between nodes |
 
 mod cluster;
 mod data;

@@ -131,7 +131,19 @@ fn planner_reaches_expected_copies() {
     for (case_name, holders, goal, topology, expected) in cases {
         assert_eq!(apply_plan("group", holders, &goal, topology), expected, "case: {case_name}");
     }
+}
 
+#[test]
+fn warm_copies_spread_evenly_over_the_nodes() {
+    let no_files = BTreeSet::new();
+    let upload = Goal {
+        tier: DurableTier::Nvme,
+        upload_until: Some(AgingTime(100)),
+        repack: false,
+        restore: false,
+        evacuated: &no_files,
+    };
+    let all = build_topology(&[1, 2, 3, 4, 5]);
     let mut copy_counts = [0; 5];
     for index in 0..5000 {
         let holders = [0, 1, 2].map(|offset| (index + offset) % 5 + 1);

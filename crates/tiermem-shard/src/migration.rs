@@ -171,26 +171,26 @@ impl Writer<'_> {
                 return Ok(Err(RelocateError::StaleLocation));
             }
         }
-        let (old_sound, old_confirmed) = self.measure_sound_copies(&payload.locations)?;
-        let (new_sound, new_confirmed) = self.measure_sound_copies(locations)?;
+        let (old_intact, old_confirmed) = self.measure_intact_copies(&payload.locations)?;
+        let (new_intact, new_confirmed) = self.measure_intact_copies(locations)?;
         let is_sufficient = measure_redundancy(locations) == LOCAL_COPY_COUNT
-            && new_sound >= old_sound
+            && new_intact >= old_intact
             && new_confirmed >= old_confirmed;
         Ok(if is_sufficient { Ok(()) } else { Err(RelocateError::InsufficientCopies) })
     }
 
     /// Measures the redundancy of the undamaged, reachable copies, and of the confirmed ones among
     /// them. An unconfirmed copy may be the only one left, or may not exist, so both matter.
-    fn measure_sound_copies(&mut self, locations: &[Location]) -> Result<(usize, usize)> {
-        let mut sound = Vec::with_capacity(locations.len());
+    fn measure_intact_copies(&mut self, locations: &[Location]) -> Result<(usize, usize)> {
+        let mut intact = Vec::with_capacity(locations.len());
         for location in locations {
             if is_reachable(location, self.membership) && !self.is_damaged(location.file)? {
-                sound.push(*location);
+                intact.push(*location);
             }
         }
         let confirmed =
-            sound.iter().filter(|copy| is_confirmed(copy, self.membership, &self.shard));
-        Ok((measure_redundancy(&sound), measure_redundancy(confirmed)))
+            intact.iter().filter(|copy| is_confirmed(copy, self.membership, &self.shard));
+        Ok((measure_redundancy(&intact), measure_redundancy(confirmed)))
     }
 }
 

@@ -60,11 +60,12 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
         object_count += contents.object_count;
         chunk_count += contents.chunk_count;
         for payload in contents.payloads.values() {
-            let sound = payload.locations.iter().filter(|location| {
+            let intact = payload.locations.iter().filter(|location| {
                 is_reachable(location, membership) && !files[&location.file].is_damaged
             });
             audit.live_payload_count += 1;
-            audit.degraded_payload_count += u64::from(measure_redundancy(sound) < LOCAL_COPY_COUNT);
+            audit.degraded_payload_count +=
+                u64::from(measure_redundancy(intact) < LOCAL_COPY_COUNT);
         }
     }
     audit.garbage_payload_count = payload_count - audit.live_payload_count;

@@ -36,7 +36,7 @@ impl FailureDetector {
 }
 
 /// It counts the rounds in which this node leads instead of reading a clock, so a leader that was
-/// paused does not blame the other nodes. Silence adds up over its terms, or frequent elections in
+/// paused does not mark other nodes as down. Silence adds up over its terms, or frequent elections in
 /// an overloaded cluster would keep a dead node from ever being replaced.
 struct ControlLeader {
     node: Arc<Node>,

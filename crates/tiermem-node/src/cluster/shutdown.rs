@@ -14,7 +14,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_millis(1200);
 const REDIRECT_PERIOD: Duration = Duration::from_millis(100);
 
 impl NodeService {
-    /// Passes each led shard to another voter. It gives up on a shard that has no ready voter.
+    /// Passes each led shard to another voter. It returns after `TRANSFER_TIMEOUT` at the latest.
     pub async fn transfer_leaderships(&self) {
         let Some(node) = self.node.get() else { return };
         node.is_stopping.store(true, Ordering::Relaxed);

@@ -247,16 +247,16 @@ impl CommitUpload {
     /// Takes the oldest received bytes that belong to one value and fit into one payload.
     fn take_payload_bytes(&mut self) -> (usize, Bytes) {
         let owner = self.received[0].0;
-        let mut room = match self.values[owner].kind {
+        let mut free_bytes = match self.values[owner].kind {
             ObjectKind::Trace => TRACE_PAYLOAD_BYTES,
             _ => MAX_PAYLOAD_BYTES,
         };
         let mut parts = Vec::new();
-        while room > 0
+        while free_bytes > 0
             && let Some((_, data)) = self.received.front_mut().filter(|(index, _)| *index == owner)
         {
-            let part = data.split_to(room.min(data.len()));
-            room -= part.len();
+            let part = data.split_to(free_bytes.min(data.len()));
+            free_bytes -= part.len();
             parts.push(part);
             self.received.pop_front_if(|(_, data)| data.is_empty());
         }

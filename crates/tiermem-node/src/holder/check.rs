@@ -15,7 +15,10 @@ use crate::node::Node;
 use crate::raft_host::Shard;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
+/// The longest pause of the scrub while there is no closed segment.
+const MAX_IDLE_PAUSE: Duration = Duration::from_secs(60);
+/// The longest pause of the scrub before each segment.
+const MAX_SEGMENT_PAUSE: Duration = Duration::from_secs(3600);
 
 /// Compares the references of each shard with the disk, once this boot has rejoined it. From then
 /// on the shard accepts no new reference to a segment of an earlier boot.
@@ -98,10 +101,10 @@ pub(super) async fn run_scrub(node: Arc<Node>) {
         segments.rotate_left(start);
         let pause = interval / segments.len().max(1) as u32;
         if segments.is_empty() {
-            tokio::time::sleep(pause.min(MAX_SCRUB_PAUSE)).await;
+            tokio::time::sleep(pause.min(MAX_IDLE_PAUSE)).await;
         }
         for segment in segments {
-            tokio::time::sleep(pause.min(MAX_SCRUB_PAUSE * 60)).await;
+            tokio::time::sleep(pause.min(MAX_SEGMENT_PAUSE)).await;
             let valid_length = match node.segments.verify(segment.id, Priority::Scrub).await {
                 Ok(entries) => {
                     update_counters(&node, |c| c.verified_bytes += segment.physical_bytes);

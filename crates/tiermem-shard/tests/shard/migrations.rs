@@ -59,7 +59,7 @@ fn relocation_enforces_the_copy_rule() {
             refused,
         ),
         ("partial repair", false, vec![Damage(1), Removal(2)], vec![4], vec![1], Ok(())),
-        ("sound copy swapped", false, vec![Damage(1)], vec![4], vec![3], Ok(())),
+        ("intact copy swapped", false, vec![Damage(1)], vec![4], vec![3], Ok(())),
         ("damaged copy dropped", false, vec![Damage(1)], vec![], vec![1], refused),
         ("restarted target", false, vec![Restart(4)], vec![4], vec![], Err(StaleLocation)),
     ];

@@ -10,7 +10,8 @@ use lsm_tree::{AbstractTree, SeqNo, Tree};
 use crate::Result;
 use crate::scrub::run_blocking;
 
-const TABLE_BYTES: u64 = 64 << 20;
+/// The size of the rewritten tables, which are all in the last level.
+const REWRITTEN_TABLE_BYTES: u64 = 64 << 20;
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Merges all tables into the last level, which drops tombstones and what they hide. Returns the
@@ -19,7 +20,7 @@ pub(super) fn rewrite_tables(tree: &Tree) -> lsm_tree::Result<BTreeSet<PathBuf>>
     let files = std::fs::read_dir(tree.tree_config().path.join(TABLES_FOLDER))?;
     let paths = files.map(|file| Ok(file?.path())).collect::<std::io::Result<_>>()?;
     if tree.table_count() > 0 {
-        tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
+        tree.major_compact(REWRITTEN_TABLE_BYTES, SeqNo::MAX)?;
     }
     Ok(paths)
 }

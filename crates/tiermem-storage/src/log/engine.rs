@@ -149,19 +149,19 @@ impl EngineLog {
     }
 
     fn access<T>(&self, operation: impl FnOnce(&Running) -> Result<T>) -> Result<T> {
-        self.running.read().as_ref().map_or_else(|| Err(self.make_closed_error()), operation)
+        self.running.read().as_ref().map_or_else(|| Err(self.create_closed_error()), operation)
     }
 
     async fn call_writer(&self, operation: Operation) -> Result<()> {
         let (reply, result) = oneshot::channel();
         self.access(|running| {
             let request = Request { operation, reply };
-            running.requests.send(request).map_err(|_| self.make_closed_error())
+            running.requests.send(request).map_err(|_| self.create_closed_error())
         })?;
-        result.await.unwrap_or_else(|_| Err(self.make_closed_error()))
+        result.await.unwrap_or_else(|_| Err(self.create_closed_error()))
     }
 
-    fn make_closed_error(&self) -> StorageError {
+    fn create_closed_error(&self) -> StorageError {
         StorageError::Fatal(format!("Raft log {} is closed", self.health.directory))
     }
 }
