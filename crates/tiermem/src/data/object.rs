@@ -1,7 +1,8 @@
 //! `put` and `get`. Both stream in bounded memory.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{Seek, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,12 +11,13 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::TryStreamExt;
 use tiermem_client::api::ObjectRead;
 use tiermem_client::{
-    CommitBuilder, CommitResult, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, limits,
+    CommitBuilder, CommitResult, Download, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, limits,
 };
 
 use crate::address::Address;
 use crate::connection::Connection;
 use crate::output::{print_diagnostic, print_line, write_stdout};
+use crate::signal::listen_for_signals;
 
 const MAX_UPLOAD_ATTEMPTS: usize = 5;
 
@@ -174,11 +176,33 @@ impl GetArguments {
             }
             return Ok(());
         };
-        let mut file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
-        let describe_failure = || format!("the file {path:?} is incomplete");
-        while let Some(chunk) = download.try_next().await.with_context(describe_failure)? {
-            file.write_all(&chunk).with_context(describe_failure)?;
-        }
-        Ok(())
+        save_download(download, path).await.with_context(|| format!("cannot write {path:?}"))
     }
+}
+
+async fn write_download(mut download: Download, mut file: &File) -> Result<()> {
+    while let Some(chunk) = download.try_next().await? {
+        file.write_all(&chunk)?;
+    }
+    Ok(())
+}
+
+/// A regular file appears or changes only when the download is complete.
+async fn save_download(download: Download, path: &Path) -> Result<()> {
+    let existing = path.metadata().ok();
+    // A device, a pipe or the target of a link such as /dev/stdout must not be replaced.
+    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return write_download(download, &File::create(path)?).await;
+    }
+    let interrupted = listen_for_signals()?;
+    let path = std::path::absolute(path)?;
+    let temporary = tempfile::Builder::new()
+        .prefix(".tiermem-")
+        .permissions(existing.map_or(Permissions::from_mode(0o666), |old| old.permissions()))
+        .tempfile_in(path.parent().unwrap_or(&path))?;
+    tokio::select! {
+        result = write_download(download, temporary.as_file()) => result?,
+        signal = interrupted => return Err(signal.into()),
+    }
+    Ok(temporary.persist(path).map(drop).map_err(|failure| failure.error)?)
 }

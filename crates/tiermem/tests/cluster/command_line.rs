@@ -50,6 +50,23 @@ async fn objects_round_trip() {
 }
 
 #[tokio::test]
+async fn failed_get_keeps_the_previous_output_file() {
+    let (cluster, cli) = start_cluster().await;
+    expect_success(cli.run(&["put", "n/g/o"], &generate_data(1, 5_000_000)).await);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("output");
+    std::fs::write(&path, "previous").unwrap();
+    // The limit of the file size makes a write fail in the middle of the download.
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", "trap '' XFSZ; ulimit -f 100; exec \"$@\"", "sh"]);
+    command.args([env!("CARGO_BIN_EXE_tiermem"), "get", "n/g/o", "--endpoints"]);
+    command.arg(cluster.endpoints().join(",")).arg("--output").arg(&path);
+    expect_failure(command.output().await.unwrap(), &["cannot write", "too large"]);
+    assert_eq!(std::fs::read(&path).unwrap(), b"previous");
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 1);
+}
+
+#[tokio::test]
 async fn put_of_large_file_survives_crash_beyond_replay_limit() {
     let (mut cluster, cli) = start_cluster().await;
     let (data, path) = (generate_data(1, 160 << 20), cluster.data_directory().join("video"));
