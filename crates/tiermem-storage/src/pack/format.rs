@@ -56,8 +56,7 @@ impl PackBuilder {
         let actual = compute_checksum(&data);
         if actual != checksum {
             return Err(StorageError::Corrupt(format!(
-                "cannot pack payload {id:?} of group {group:?}: its checksum is {actual:#010x}, \
-                 expected {checksum:#010x}"
+                "cannot pack payload {id:?}: its checksum is {actual:#010x}, expected {checksum:#010x}"
             )));
         }
         let size = data.len().try_into().expect("a payload has at most MAX_PAYLOAD_BYTES bytes");
