@@ -98,6 +98,13 @@ pub struct ArchiveConfig {
     pub emulator: EmulatorConfig,
 }
 
+impl ArchiveConfig {
+    /// `url` without a trailing slash, or the empty string.
+    pub fn get_normalized_url(&self) -> &str {
+        self.url.as_deref().unwrap_or_default().trim_end_matches('/')
+    }
+}
+
 /// `[archive.emulator]`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

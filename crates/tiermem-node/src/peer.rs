@@ -120,6 +120,8 @@ pub(crate) struct Description {
     pub map: Option<ClusterMap>,
     /// Known to the boots that founded the cluster.
     pub genesis: Option<Genesis>,
+    /// All members must have the same.
+    pub archive_url: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -88,8 +89,10 @@ impl Layout {
         if self.staging_directory.exists() {
             fs::remove_dir_all(&self.staging_directory)?;
         }
-        fs::create_dir(&self.staging_directory)?;
-        fs::create_dir_all(self.buckets_directory.join(DEFAULT_BUCKET))?;
+        // The objects are not encrypted, and the operator may have created the parent with any mode.
+        for path in [&self.staging_directory, &self.buckets_directory.join(DEFAULT_BUCKET)] {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        }
         sync_directory(directory)?;
         sync_directory(&self.buckets_directory)?;
 

@@ -90,7 +90,21 @@ impl NodeService {
             identity: Founder { info: self.options.info.clone(), boot: self.options.boot },
             map: self.get_map().ok(),
             genesis: self.genesis.get().cloned(),
+            archive_url: self.config().archive.get_normalized_url().to_owned(),
         }
+    }
+
+    /// A node with another archive would upload packs that no other leader finds.
+    fn check_archive_url(&self, other: &Description) -> Result<()> {
+        let url = self.config().archive.get_normalized_url();
+        if other.archive_url == url {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "archive.url is {url:?} on node {:?}, but {:?} on node {:?}; all nodes must share one \
+             archive",
+            self.options.info.name, other.archive_url, other.identity.info.name
+        )))
     }
 
     /// Returns the sender of the latest heartbeat, if its map lists this node at this address.
@@ -104,7 +118,11 @@ impl NodeService {
     }
 
     async fn join_through(&self, seed: &str) -> Result<()> {
-        let Description { map, genesis, .. } = *self.fetch_description(seed).await?;
+        let description = self.fetch_description(seed).await?;
+        if description.map.is_some() {
+            self.check_archive_url(&description)?;
+        }
+        let Description { map, genesis, .. } = *description;
         if let Some(genesis) = genesis.filter(|genesis| genesis.boots.contains(&self.options.boot))
         {
             return self.bootstrap(genesis).await;
@@ -151,6 +169,7 @@ impl NodeService {
             if let Some(map) = &description.map {
                 return Err(create_membership_error(&description.identity.info.name, map));
             }
+            self.check_archive_url(&description)?;
             founders.push(description.identity);
         }
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();

@@ -4,6 +4,7 @@
 //! lock         locked while a process uses the directory
 //! identity     the format version and the node name
 //! peers        the last known peer addresses, which are additional seeds
+//! archive-url  the `archive.url` with which the node became a member
 //! segments/    the NVMe tier
 //! index/ log/  the metadata, which peers can restore
 //! quarantine/  the latest corrupt index and log, for diagnosis; the next erasure pass deletes it
@@ -11,8 +12,9 @@
 //!
 //! Invariant: the index and the log are discarded together, even across a crash.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use super::ServerError;
@@ -21,6 +23,7 @@ const FORMAT_VERSION: &str = "2";
 const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
+const ARCHIVE_URL_FILE: &str = "archive-url";
 const SEGMENTS: &str = "segments";
 const INDEX: &str = "index";
 const LOG: &str = "log";
@@ -86,11 +89,28 @@ impl DataDirectory {
         self.replace_file(PEERS_FILE, &addresses.join("\n"))
     }
 
+    /// Stores `url`, unless the node has been a member with another one. With the wrong bucket, it
+    /// would take every pack for lost, and upload packs that no other node finds.
+    pub fn check_archive_url(&self, url: &str) -> Result<(), ServerError> {
+        let map_error = |cause| ServerError::DirectoryIo { directory: self.path.clone(), cause };
+        match fs::read_to_string(self.path.join(ARCHIVE_URL_FILE)) {
+            Ok(stored) if stored == url => Ok(()),
+            Ok(stored) if !self.read_peer_addresses().is_empty() => {
+                let problem = format!(
+                    "was used with archive.url {stored:?}, but archive.url is {url:?}; restore the \
+                     setting, or delete the file `{ARCHIVE_URL_FILE}` if all packs are at the new URL"
+                );
+                Err(ServerError::DirectoryMismatch { directory: self.path.clone(), problem })
+            }
+            _ => self.replace_file(ARCHIVE_URL_FILE, url).map_err(map_error),
+        }
+    }
+
     /// Replaces the index and the log, which must be closed, with empty directories. Returns the
     /// directory that now holds them in place of those of any earlier call.
     pub fn quarantine_metadata(&self) -> Result<PathBuf, ServerError> {
         let quarantine = || {
-            fs::create_dir_all(self.path.join(NEW_QUARANTINE))?;
+            self.create_subdirectory(NEW_QUARANTINE)?;
             sync_directory(&self.path)?;
             self.prepare_subdirectories()
         };
@@ -158,9 +178,14 @@ impl DataDirectory {
             sync_directory(&self.path)?;
         }
         for name in [SEGMENTS, INDEX, LOG] {
-            fs::create_dir_all(self.path.join(name))?;
+            self.create_subdirectory(name)?;
         }
         sync_directory(&self.path)
+    }
+
+    /// The data is not encrypted, and the operator may have created the parent with any mode.
+    fn create_subdirectory(&self, name: &str) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(name))
     }
 
     /// Whether exactly one of the index and the log is empty, so that they do not belong together.
@@ -208,6 +233,21 @@ mod tests {
             assert!(error.contains(expected), "{error}");
             assert_eq!(fs::read_to_string(root.path().join(file_name)).unwrap(), content);
         }
+    }
+
+    #[test]
+    fn member_keeps_its_archive_url() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), "a").unwrap();
+        for url in ["s3://mistyped", "s3://first"] {
+            directory.check_archive_url(url).unwrap();
+        }
+        directory.write_peer_addresses(&["127.0.0.1:1".into()]).unwrap();
+        let error = directory.check_archive_url("s3://second").unwrap_err().to_string();
+        assert!(error.contains("s3://first") && error.contains("s3://second"), "{error}");
+        directory.check_archive_url("s3://first").unwrap();
+        fs::remove_file(root.path().join(ARCHIVE_URL_FILE)).unwrap();
+        directory.check_archive_url("s3://second").unwrap();
     }
 
     #[test]

@@ -66,6 +66,7 @@ impl NodeServer {
         let security = Security::new(&options)?;
         let archive = options.connect_archive()?;
         let directory = Arc::new(DataDirectory::open(&options.data_directory, &options.name)?);
+        directory.check_archive_url(options.config.archive.get_normalized_url())?;
         let client_listener = bind_listener(options.listen_address, "client").await?;
         let peer_listener =
             Arc::new(bind_listener(options.get_peer_listen_address(), "peer").await?);

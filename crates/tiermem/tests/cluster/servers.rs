@@ -1,11 +1,13 @@
 //! A cluster that is assembled from `archive run`, `node run` and `init`.
 
+use std::os::unix::fs::PermissionsExt;
+
 use rustix::process::Signal;
 
 use crate::support::command::{
     CommandLine, create_command, expect_failure, run_command, start_server, stop_child,
 };
-use crate::support::{PortRange, TestCluster, acquire_cluster_permit};
+use crate::support::{PortRange, TestCluster, acquire_cluster_permit, assert_contains, wait_until};
 
 #[tokio::test]
 async fn default_log_has_no_messages_of_the_storage_engines() {
@@ -56,7 +58,28 @@ async fn init_creates_cluster_from_separate_servers() {
     expect_failure(cli.run(&["init"], b"").await, &["already"]);
     assert_eq!(cli.get_json(&["status"]).await["cluster_id"], cluster_id.trim());
     assert_eq!(cli.get_text(&["get", "bela/trip/state"]).await, "Lisbon");
+    for name in ["a/segments", "a/index", "a/log", "archive/buckets", "archive/staging"] {
+        let mode = directory.path().join(name).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o700, "{name}");
+    }
+
+    let config =
+        format!("[archive]\nurl = 's3://tiermem/other'\nendpoint = 'http://{archive_address}'");
+    std::fs::write(directory.path().join("other.toml"), config).unwrap();
+    let expect_other_archive_error = async |name| {
+        let arguments =
+            ["node", "run", "--name", name, "--config=other.toml", "--join", &endpoints[1]];
+        let command = create_server(&arguments, name, &ports.format_address(20));
+        let expected = ["archive.url", "\"s3://tiermem/other\"", "\"s3://tiermem\""];
+        let output = run_command(command, b"").await;
+        assert_eq!(output.status.code(), Some(1));
+        assert_contains(&String::from_utf8_lossy(&output.stderr), &expected);
+    };
+    expect_other_archive_error("f").await;
+    let has_peers = async || directory.path().join("a/peers").exists();
+    wait_until("node a has stored its peers", has_peers, |exists| *exists).await;
     for server in servers.iter_mut().rev() {
         assert!(stop_child(server, Signal::TERM).await.success());
     }
+    expect_other_archive_error("a").await;
 }
