@@ -33,20 +33,26 @@ impl PackPins {
     }
 }
 
-/// Holds files until it is dropped.
+/// Holds files until it is dropped or expires.
 pub(crate) struct Pin {
-    files: Arc<Mutex<BTreeSet<FileId>>>,
+    state: Arc<Mutex<PinState>>,
     tasks: Tasks,
+}
+
+#[derive(Default)]
+struct PinState {
+    files: BTreeSet<FileId>,
+    expiry_time: Option<Instant>,
 }
 
 impl Pin {
     pub fn new<'a>(node: &Arc<Node>, locations: impl IntoIterator<Item = &'a Location>) -> Self {
-        let pin = Self { files: Arc::default(), tasks: node.tasks.create_child() };
+        let pin = Self { state: Arc::default(), tasks: node.tasks.create_child() };
         pin.add(locations);
-        let (node, files) = (node.clone(), pin.files.clone());
+        let (node, state) = (node.clone(), pin.state.clone());
         pin.tasks.spawn(async move {
             loop {
-                hold_files(&node, &files.lock());
+                hold_files(&node, &state.lock());
                 tokio::time::sleep(REFRESH_INTERVAL).await;
             }
         });
@@ -54,7 +60,12 @@ impl Pin {
     }
 
     pub fn add<'a>(&self, locations: impl IntoIterator<Item = &'a Location>) {
-        self.files.lock().extend(locations.into_iter().map(|location| location.file));
+        self.state.lock().files.extend(locations.into_iter().map(|location| location.file));
+    }
+
+    /// Holds the files for `duration` from now, in place of any earlier limit.
+    pub fn expire_after(&self, duration: Duration) {
+        self.state.lock().expiry_time = Some(Instant::now() + duration);
     }
 }
 
@@ -64,7 +75,10 @@ impl Drop for Pin {
     }
 }
 
-fn hold_files(node: &Arc<Node>, files: &BTreeSet<FileId>) {
+fn hold_files(node: &Arc<Node>, PinState { files, expiry_time }: &PinState) {
+    if expiry_time.is_some_and(|time| time <= Instant::now()) {
+        return;
+    }
     let mut segments: BTreeMap<NodeId, Vec<SegmentId>> = BTreeMap::new();
     let mut packs = Vec::new();
     for file in files {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_proto::fault::reach_failpoint;
@@ -28,6 +29,9 @@ const MAX_BATCHES_IN_FLIGHT: usize = 4;
 const MAX_PAYLOAD_COUNT: u64 = 65_536;
 /// Bounds what one commit writes through to DRAM.
 const MAX_CACHED_BYTES: usize = 8 << 20;
+/// An upload that receives nothing for this long stops holding its segments, because compaction and
+/// erasure wait for them. Its commit then fails without effect.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A put or an append.
 pub(super) struct Value {
@@ -116,6 +120,9 @@ impl CommitUpload {
     fn receive(&mut self, value_index: usize, data: Bytes) {
         self.values[value_index].size += data.len() as u64;
         self.received_bytes += data.len();
+        if let Some(pin) = &self.pin {
+            pin.expire_after(IDLE_TIMEOUT);
+        }
         let buffered_bytes = self.received_bytes + self.in_flight.len() * BATCH_BYTES;
         self.permit.charge_bytes((buffered_bytes + self.batch.size) as u64);
         if !data.is_empty() {
@@ -270,6 +277,7 @@ impl CommitUpload {
             self.complete_oldest_batch().await?;
         }
         let pin = self.pin.get_or_insert_with(|| Arc::new(Pin::new(&self.node, []))).clone();
+        pin.expire_after(IDLE_TIMEOUT);
         let (node, shard) = (self.node.clone(), self.shard.clone());
         let batch = std::mem::take(&mut self.batch);
         let (sender, receiver) = oneshot::channel();

@@ -23,4 +23,5 @@ mod planted_bugs;
 mod promotions;
 mod scrubs;
 mod splits;
+mod stalled_streams;
 mod warm_copies;

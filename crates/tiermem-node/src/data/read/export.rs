@@ -7,16 +7,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_proto::api::{export_part::Part, trace_read::Start};
 use tiermem_proto::{Error, GroupKey, Kind, Result, api, limits};
 use tiermem_shard::query::{self, ReadPlan, Slice};
 use tiermem_shard::{GroupRecord, OverrideAddress, Slot};
-use tokio::sync::mpsc;
 
 use super::{Reader, create_overwritten_error, merge_small_parts, split_windows};
+use crate::data::relay::spawn_relay;
 use crate::data::{Pin, create_absent_group_error, describe_group};
 use crate::node::Node;
 use crate::raft_host::ShardSnapshot;
@@ -26,8 +25,6 @@ const PAGE_ENTRY_COUNT: usize = 1000;
 const PAGE_RECORD_COUNT: u64 = 8000;
 const WINDOW_BYTES: u64 = 4 << 20;
 const STEPS_IN_FLIGHT: usize = 4;
-/// A stream holds a snapshot and files, for which compaction and erasure wait.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The payload rows that are read without yielding to other tasks.
 const PIN_BATCH_LENGTH: usize = 1000;
 
@@ -106,31 +103,7 @@ pub(crate) async fn export_group(
         Result::<_>::Ok(steps.map(|steps| (stream::iter(steps).map(Ok), pager)))
     });
     let parts = steps.try_flatten().map_ok(run_step).try_buffered(STEPS_IN_FLIGHT).try_flatten();
-    let (relay, parts) = relay_parts(stream::iter([Ok(Part::Header(header))]).chain(parts).boxed());
-    node.tasks.spawn(relay);
-    Ok(parts)
-}
-
-/// Returns a task that feeds the returned stream. It drops `parts` if the receiver stalls, which a
-/// stream that nobody polls could not do.
-fn relay_parts(mut parts: ExportStream) -> (impl Future<Output = ()> + Send, ExportStream) {
-    let (sender, receiver) = mpsc::channel(1);
-    let relay = async move {
-        loop {
-            let item = parts.try_next().await;
-            let is_last = !matches!(item, Ok(Some(_)));
-            if sender.send_timeout(item, STALL_TIMEOUT).await.is_err() || is_last {
-                return;
-            }
-        }
-    };
-    let parts = stream::try_unfold(receiver, |mut receiver| async {
-        let item = receiver.recv().await.ok_or_else(|| {
-            Error::unavailable(format!("the export stream was not read for {STALL_TIMEOUT:?}"))
-        })?;
-        Ok(item?.map(|part| (part, receiver)))
-    });
-    (relay, parts.boxed())
+    Ok(spawn_relay(&node.tasks, stream::iter([Ok(Part::Header(header))]).chain(parts).boxed()))
 }
 
 impl Pager {
@@ -252,24 +225,5 @@ impl Pager {
         let overrides = query::get_overrides(&self.snapshot.rows, &address);
         let overrides = self.reader.node.check_index(overrides)?;
         Ok(overrides.and_then(|overrides| overrides.target).map(Into::into))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn stalled_receiver_loses_the_stream() {
-        for (delay, expected_count) in [(STALL_TIMEOUT / 2, Some(5)), (STALL_TIMEOUT * 2, None)] {
-            let source = stream::repeat(Ok(Part::Data("data".into()))).take(5);
-            let (relay, parts) = relay_parts(source.boxed());
-            let receive = async {
-                tokio::time::sleep(delay).await;
-                parts.try_collect::<Vec<_>>().await
-            };
-            let ((), result) = tokio::join!(relay, receive);
-            assert_eq!(result.ok().map(|parts| parts.len()), expected_count, "delay: {delay:?}");
-        }
     }
 }

@@ -1,0 +1,81 @@
+//! A client that keeps a stream open without using it must not hold segments for ever.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tiermem_proto::{DEFAULT_TENANT, ErrorKind, api};
+
+use crate::fixture::{Scenario, run_script, sleep_seconds, wait_until};
+
+/// Above the sizes from which a read is streamed and an upload is written in batches.
+const VALUE_BYTES: usize = 6 << 20;
+
+fn build_commit(group: &str, data: Bytes) -> api::CommitRequest {
+    let puts = vec![api::Put { name: "value".into(), data, ..Default::default() }];
+    api::CommitRequest {
+        namespace: "streams".into(),
+        group: group.into(),
+        puts,
+        ..Default::default()
+    }
+}
+
+fn create_value() -> Bytes {
+    vec![7; VALUE_BYTES].into()
+}
+
+async fn wait_for_reclamation(scenario: &Scenario, timeout_seconds: u64) -> Result<()> {
+    let is_reclaimed = async || {
+        let statuses = scenario.cluster.collect_statuses();
+        statuses.iter().all(|status| status.nvme_bytes < VALUE_BYTES as u64 / 6)
+    };
+    wait_until("the segments are deleted", timeout_seconds, is_reclaimed).await
+}
+
+#[test]
+fn stalled_read_releases_the_segments_of_a_deleted_group() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let commit = build_commit("read", create_value());
+        service.commit(DEFAULT_TENANT, &commit).await?;
+        let read = api::ReadRequest {
+            namespace: commit.namespace.clone(),
+            group: commit.group.clone(),
+            objects: vec![api::ObjectRead { name: "value".into(), ..Default::default() }],
+            ..Default::default()
+        };
+        let (_, data) = service.read_stream(DEFAULT_TENANT, &read).await?;
+        let data = data.context("the read is not streamed")?;
+        let deletion = api::CommitRequest { puts: Vec::new(), delete_group: true, ..commit };
+        service.commit(DEFAULT_TENANT, &deletion).await?;
+
+        wait_for_reclamation(scenario, 90).await?;
+        let error = data.try_collect::<Vec<_>>().await.err().context("the stream has no error")?;
+        ensure!(error.kind() == ErrorKind::Unavailable, "error: {error}");
+        Ok(())
+    })
+}
+
+#[test]
+fn upload_holds_its_segments_only_while_it_receives_data() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let mut upload =
+            service.begin_commit(DEFAULT_TENANT, &build_commit("stalled", Bytes::new()))?;
+        upload.add_put_data(0, create_value()).await?;
+        sleep_seconds(400).await;
+        upload.add_put_data(0, Bytes::from("more")).await?;
+        sleep_seconds(400).await;
+        ensure!(
+            wait_for_reclamation(scenario, 1).await.is_err(),
+            "a slow upload lost its segments"
+        );
+
+        wait_for_reclamation(scenario, 240).await?;
+        let error = upload.finish().await.err().context("the commit has no error")?;
+        ensure!(error.kind() == ErrorKind::Unavailable, "error: {error}");
+        let stat = api::StatRequest { namespace: "streams".into(), group: "stalled".into() };
+        ensure!(service.stat(DEFAULT_TENANT, &stat).await?.version == 0, "the group exists");
+        Ok(())
+    })
+}
