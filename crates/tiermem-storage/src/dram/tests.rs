@@ -53,6 +53,24 @@ fn large_group_loses_only_its_own_oldest_copies() {
 }
 
 #[test]
+fn old_records_of_a_growing_group_do_not_evict_groups_in_use() {
+    let tier = DramTier::new(CAPACITY_BYTES);
+    let (mut missed_count, group_count) = (0, 20);
+    (0..group_count).for_each(|number| insert_copy(&tier, number, 0, 16 << 10, 0));
+    for turn in 1..4000_u64 {
+        // Four busy groups append and read their newest record. The others are read rarely.
+        let (busy, time) = (turn % 4, turn * 1_000_000);
+        assert!(has_copy(&tier, busy, 0, Some(time)), "turn={turn}");
+        assert!(turn <= 4 || has_copy(&tier, busy, turn - 4, Some(time)), "turn={turn}");
+        insert_copy(&tier, busy, turn, 2 << 10, time);
+        if turn % 10 == 0 {
+            missed_count += u64::from(!has_copy(&tier, 4 + turn / 10 % 16, 0, Some(time)));
+        }
+    }
+    assert_eq!((missed_count, tier.evicted_bytes()), (0, 0));
+}
+
+#[test]
 fn caller_buffer_is_not_retained() {
     let tier = DramTier::new(CAPACITY_BYTES);
     let buffer = Bytes::from([create_key(0).as_bytes(), &[7; 1000]].concat());
