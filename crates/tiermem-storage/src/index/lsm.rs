@@ -33,10 +33,12 @@ use crate::{Result, StorageError, Tasks};
 
 /// The size of the changed rows that starts a flush. A row that changes again counts once.
 const FLUSH_THRESHOLD_BYTES: usize = 64 << 20;
-/// The size of the tables that a compaction writes. The first level holds four.
-const TABLE_BYTES: u64 = 32 << 20;
+/// The size of the tables that a compaction writes.
+const TABLE_BYTES: u64 = 16 << 20;
+/// The flushed tables that start a compaction. The first level holds as many.
+const FLUSHED_TABLE_COUNT: u8 = 8;
 /// Above this number of runs, compaction is not paced.
-const MAX_PACED_RUN_COUNT: usize = 12;
+const MAX_PACED_RUN_COUNT: usize = 16;
 /// The period at which retired views are freed and a flush that found no space is retried.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -330,10 +332,10 @@ impl Shared {
     /// Runs at most one compaction, and returns whether the version has changed.
     fn compact_once(&self) -> lsm_tree::Result<bool> {
         let previous_version = self.tree.current_version().id();
-        self.tree.compact(
-            Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES)),
-            SeqNo::MAX,
-        )?;
+        let strategy = Leveled::default()
+            .with_table_target_size(TABLE_BYTES)
+            .with_l0_threshold(FLUSHED_TABLE_COUNT);
+        self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;
         let _publication = self.publication.lock();
         if self.tree.current_version().id() == previous_version {
             return Ok(false);
