@@ -377,8 +377,10 @@ fn apply_commands(
         Ok(decoded) => Some(Ok((&*command.membership, decoded))),
         Err(error) => Some(Err(error.into())),
     });
-    let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?.into_iter();
-    Ok((outcomes.chain(split.as_ref().map(|_| Outcome::Done)).map(Ok).collect(), split))
+    let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?;
+    node.holder.dropped_payloads.record_outcomes(&outcomes);
+    let outcomes = outcomes.into_iter().chain(split.as_ref().map(|_| Outcome::Done));
+    Ok((outcomes.map(Ok).collect(), split))
 }
 
 fn apply_control(
