@@ -1,6 +1,9 @@
-//! Bounds the jobs that a scan of many groups collects before it runs them.
+//! Bounds the jobs that a scan of many groups collects, and the attempts in which it runs them.
 
 use tiermem_placement::{Job, PACK_BYTES};
+
+/// The concurrent attempts of each loop that repairs, compacts or frees space.
+pub(super) const MAINTENANCE_CONCURRENCY: usize = 3;
 
 /// A scan runs the jobs that it has collected when they reach one of these limits.
 pub(super) struct JobLimits {

@@ -16,7 +16,9 @@
 //! | `pins` | Clients | Refuses a pin to a full tier |
 //! | `dram_targets` | The index of DRAM targets | Keeps those groups in DRAM |
 //! | `expiry` | The expiry index | Deletes groups whose TTL has ended |
-//! | `repair` | The file table, holders | Repair, drain, segment compaction and space relief |
+//! | `evacuation` | Holders | Empties sparse files, and those with erased groups |
+//! | `relief` | Nearly full holders | Uploads and demotes early |
+//! | `repair` | The file table | Repair and drain |
 //! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `pack_scrub` | A timer | Finds missing and corrupt packs |
@@ -32,6 +34,7 @@ mod dram_promotion;
 mod dram_targets;
 mod due;
 mod engine;
+mod evacuation;
 mod expiry;
 mod explain;
 mod housekeeping;
@@ -45,6 +48,7 @@ mod prefetch;
 mod promotion;
 mod queue;
 mod rebuild;
+mod relief;
 mod repair;
 mod resources;
 mod salvage;

@@ -16,11 +16,10 @@ use tiermem_proto::{NodeId, Result};
 use tokio::time::Instant;
 
 use super::engine::{Engine, RETRY_DELAY};
-use super::job_limits::JobLimits;
+use super::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 
 /// `cluster.failure_timeout` over the silence after which the rebuild starts.
 const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
-const CONCURRENCY: usize = 3;
 
 /// The time at which each unresponsive holder was first found so.
 #[derive(Default)]
@@ -73,8 +72,10 @@ impl Engine {
             }
             drop(view);
             if cursor.is_none() || JobLimits::REPAIR.are_reached(&jobs) {
-                is_complete &=
-                    self.run_jobs(std::mem::take(&mut jobs), CONCURRENCY).await.is_empty();
+                is_complete &= self
+                    .run_jobs(std::mem::take(&mut jobs), MAINTENANCE_CONCURRENCY)
+                    .await
+                    .is_empty();
             }
             if cursor.is_none() {
                 return Ok(is_complete);
