@@ -25,6 +25,7 @@ mod erasure;
 mod holder;
 mod migration;
 mod node;
+mod node_rows;
 pub mod peer;
 mod planted;
 mod quota;

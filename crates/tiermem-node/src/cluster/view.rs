@@ -7,11 +7,11 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, NodeState};
-use tiermem_proto::{BootId, NodeId, codec};
+use tiermem_proto::{BootId, NodeId};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
 
-use crate::raft_host::CLUSTER_KEY;
+use crate::node_rows::{CLUSTER_KEY, encode_row, load_row};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
@@ -29,11 +29,11 @@ impl ClusterRecord {
     }
 
     pub fn load(index: &dyn IndexRead) -> Result<Option<Self>> {
-        Ok(index.get(CLUSTER_KEY)?.map(|value| codec::decode(&value)).transpose()?)
+        load_row(index, CLUSTER_KEY)
     }
 
     pub fn to_row(&self) -> (Bytes, Option<Bytes>) {
-        (Bytes::from_static(CLUSTER_KEY), Some(codec::encode(self).into()))
+        encode_row(CLUSTER_KEY, self)
     }
 
     /// Adds `declared` and the lost nodes of the map.

@@ -18,24 +18,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 pub(crate) use live_bytes::LiveBytes;
 use parking_lot::Mutex;
 pub(crate) use replicas::load_hashes;
 pub(crate) use segments::request_evacuation;
 use tiermem_control::NodeState;
-use tiermem_proto::{Error, Result, ShardId, api, codec};
+use tiermem_proto::{Error, Result, ShardId, api};
 use tiermem_shard::erasure::get_erasure;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::holder::list_data_shards;
 use crate::node::{CALL_TIMEOUT, Node};
+use crate::node_rows::{ERASURE_TIME_KEY, encode_row, load_row};
 use crate::peer::MemberRequest;
 
-/// The key, in the index of the node, of the start time of the last complete pass.
-const PASS_TIME_KEY: &[u8] = b"\0e";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The wall clock may jump, so a sleep until the next pass is cut into pieces.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
@@ -148,13 +146,11 @@ async fn wait_until_done(
 }
 
 fn load_pass_time(node: &Node) -> Result<Option<u64>> {
-    let row = node.check_index(node.environment.index.snapshot().get(PASS_TIME_KEY))?;
-    node.check_index(row.map(|row| Ok(codec::decode(&row)?)).transpose())
+    node.check_index(load_row(&*node.environment.index.snapshot(), ERASURE_TIME_KEY))
 }
 
 fn store_pass_time(node: &Node, time_us: u64) {
-    let row = (Bytes::from_static(PASS_TIME_KEY), Some(codec::encode(&time_us).into()));
-    node.environment.index.write(vec![row]);
+    node.environment.index.write(vec![encode_row(ERASURE_TIME_KEY, &time_us)]);
 }
 
 /// The time since the last complete pass began.

@@ -7,10 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::api::ScrubCounters;
-use tiermem_proto::{FileId, NodeId, PackId, Result, codec};
+use tiermem_proto::{FileId, NodeId, PackId, Result};
 use tiermem_shard::{Command, FileRecord, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::format_pack_path;
@@ -21,10 +20,10 @@ use super::Leadership;
 use super::copy::split_by_size;
 use super::engine::{Engine, PAGE_LENGTH};
 use super::repair::get_last_segment;
+use crate::erasure::measure_age;
 use crate::holder::MAX_START_DELAY;
+use crate::node_rows::{PACK_SCRUB_PREFIX, encode_row, encode_shard_key, load_row};
 
-/// Starts the key of a [`Progress`] in the index of the node, which ends with the shard ID.
-const PROGRESS_PREFIX: &[u8] = b"\0s";
 /// The payload bytes of one GET. Each is admitted by the scheduler and the budget.
 const READ_BYTES: u64 = 4 << 20;
 /// The most that the first GET of a directory downloads.
@@ -144,16 +143,12 @@ impl Engine {
     /// Completes the stored pass, or a new one that is due. Returns the time until the next.
     async fn continue_pass(&self) -> Result<Duration> {
         let (node, index) = (&self.node, &self.node.environment.index);
-        let key = Bytes::from([PROGRESS_PREFIX, &self.shard.id.0.to_be_bytes()].concat());
-        let stored = index.snapshot().get(&key);
-        let stored = stored.and_then(|row| Ok(row.map(|row| codec::decode(&row)).transpose()?));
+        let key = encode_shard_key(PACK_SCRUB_PREFIX, self.shard.id);
+        let stored = load_row(&*index.snapshot(), &key);
         let mut progress: Progress = node.check_index(stored)?.unwrap_or_default();
-        let store = |progress: Progress| {
-            index.write(vec![(key.clone(), Some(codec::encode(&progress).into()))]);
-        };
+        let store = |progress: Progress| index.write(vec![encode_row(&key, &progress)]);
         let compute_delay = |progress: Progress| {
-            let age =
-                Duration::from_micros(node.get_unix_time_us().abs_diff(progress.start_time_us));
+            let age = measure_age(node, progress.start_time_us);
             node.config.scrub.pack_interval.saturating_sub(age)
         };
         if progress.cursor.is_none() {

@@ -1,13 +1,7 @@
-//! The layout of the index.
+//! The layout of the replicas in the index.
 //!
-//! | Key | Value |
-//! |---|---|
-//! | `00 'c'` | The identity of the node and the cluster map |
-//! | `00 'e'` | When the last complete erasure pass began |
-//! | `00 'r' shard` | A [`ReplicaRow`] |
-//! | `00 's' shard` | The progress of the pack scrub |
-//! | `00 'y'` | The lowest ID of the shards that are younger than this index |
-//! | `01 keyspace key` | A row of the state machine that uses `keyspace` |
+//! Each has a [`ReplicaRow`] among the [`crate::node_rows`]. A row of the state machine that uses
+//! `keyspace` has the key `01 keyspace key`.
 //!
 //! A snapshot is downloaded into a new keyspace, so one write of the replica row installs it. After
 //! a split, a replica has several keyspaces for a while; see [`Layers`].
@@ -26,11 +20,9 @@ use tiermem_storage::{Result, StorageError};
 
 use super::ShardSnapshot;
 use super::layers::Layers;
+use crate::node_rows::{REPLICA_PREFIX, YOUNGER_SHARD_KEY, encode_row, encode_shard_key, load_row};
 use crate::peer::Genesis;
 
-pub(crate) const CLUSTER_KEY: &[u8] = b"\0c";
-const REPLICA_PREFIX: &[u8] = b"\0r";
-const YOUNGER_SHARD_KEY: &[u8] = b"\0y";
 /// Above every key within a keyspace.
 pub(super) const KEYSPACE_END: &[u8] = &[0xFF];
 const KEYSPACE_TAG: u8 = 1;
@@ -72,12 +64,8 @@ pub(super) struct ReplicaRow {
 }
 
 impl ReplicaRow {
-    fn encode_key(shard: ShardId) -> Bytes {
-        [REPLICA_PREFIX, &shard.0.to_be_bytes()].concat().into()
-    }
-
     pub fn to_row(&self, shard: ShardId) -> (Bytes, Option<Bytes>) {
-        (Self::encode_key(shard), Some(codec::encode(self).into()))
+        encode_row(&encode_shard_key(REPLICA_PREFIX, shard), self)
     }
 
     pub fn load_all(index: &dyn IndexRead) -> Result<BTreeMap<ShardId, Self>> {
@@ -111,10 +99,10 @@ pub fn load_replica_snapshots(
 
 /// Returns `next_shard` as it was in the first call on this index.
 pub(super) fn load_first_younger_shard(index: &dyn Index, next_shard: ShardId) -> Result<ShardId> {
-    if let Some(value) = index.snapshot().get(YOUNGER_SHARD_KEY)? {
-        return Ok(codec::decode(&value)?);
+    if let Some(shard) = load_row(&*index.snapshot(), YOUNGER_SHARD_KEY)? {
+        return Ok(shard);
     }
-    index.write(vec![(YOUNGER_SHARD_KEY.into(), Some(codec::encode(&next_shard).into()))]);
+    index.write(vec![encode_row(YOUNGER_SHARD_KEY, &next_shard)]);
     Ok(next_shard)
 }
 

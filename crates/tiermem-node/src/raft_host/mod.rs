@@ -14,7 +14,7 @@ mod split;
 
 pub(crate) use event_loop::{Inbox, Input, start};
 pub use layout::load_replica_snapshots;
-pub(crate) use layout::{CLUSTER_KEY, create_initial_rows, has_surplus_keyspaces};
+pub(crate) use layout::{create_initial_rows, has_surplus_keyspaces};
 pub(crate) use shard::Shard;
 pub use shard::ShardSnapshot;
 pub(crate) use snapshot::SnapshotSessions;
