@@ -121,6 +121,8 @@ pub enum Command {
         /// The time of the observation.
         time: AgingTime,
     },
+    /// Records which packs may still appear in the archive.
+    Upload(crate::uploads::UploadStep),
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

@@ -18,6 +18,8 @@
 //! | `DramGroups` | group that needs DRAM at every idle time | `created_version` |
 //! | `Erasure` | | `ErasureRecord` |
 //! | `Deletions` | sequence number | hash of a deleted group or namespace |
+//! | `Uploads` | | the packs of the open uploads |
+//! | `Uploads` | key in `Files` | nothing; the upload is fenced |
 //!
 //! The rows of a group carry its full key, so a key range of groups is one row range in each
 //! table. They also carry a version, so the rows of a deleted group never mix with those of its
@@ -59,6 +61,7 @@ pub(crate) enum Table {
     DramGroups = 13,
     Erasure = 20,
     Deletions = 21,
+    Uploads = 22,
 }
 
 /// A row key or a prefix of one.

@@ -37,6 +37,7 @@ mod request_results;
 mod requirement;
 mod rows;
 mod split;
+pub mod uploads;
 mod verify;
 mod writer;
 
@@ -156,6 +157,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::SetExcludedHolders(nodes) => writer.shard.excluded_holders = nodes,
         Command::SetPolicyFingerprint(fingerprint) => writer.shard.policy_fingerprint = fingerprint,
         Command::Erasure(step) => writer.apply_erasure_step(step)?,
+        Command::Upload(step) => return writer.apply_upload_step(step),
         Command::Split { .. } => {}
         Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,

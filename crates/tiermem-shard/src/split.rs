@@ -106,6 +106,7 @@ impl Writer<'_> {
         let (kept, lost) = if half == Half::Lower { (lower, upper) } else { (upper, lower) };
         if half == Half::Upper {
             self.shard.open_attempts.clear();
+            self.leave_uploads_to_parent()?;
         }
         self.shard.range = kept.clone();
         self.collector.trimmed_range = Some(kept);

@@ -274,9 +274,9 @@ impl<'a> Copier<'a> {
         }
         let ordinal = self.pack_count.fetch_add(1, Ordering::Relaxed);
         let pack = PackId { shard: shard.id, epoch: self.epoch, boot: node.boot, ordinal };
-        let result = node.packs.upload(pack, builder).await;
+        let result = self.engine.upload_pack(pack, builder).await;
         upload_backoff.record_upload(result.is_ok());
-        let size = result.map_err(|error| self.record_error(error.into())).ok()?;
+        let size = result.map_err(|error| self.record_error(error)).ok()?;
         for (index, offset) in offsets {
             items[index].added.push(Location { file: FileId::Pack(pack), offset });
         }

@@ -20,6 +20,7 @@
 //! | `relief` | Nearly full holders | Uploads and demotes early |
 //! | `repair` | The file table | Repair and drain |
 //! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
+//! | `upload` | An abandoned upload | Fences its PUT with a tombstone |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `pack_scrub` | A timer | Finds missing and corrupt packs |
 //! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
@@ -53,6 +54,7 @@ mod repair;
 mod resources;
 mod salvage;
 mod touches;
+mod upload;
 
 use std::sync::Arc;
 

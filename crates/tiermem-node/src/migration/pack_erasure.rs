@@ -11,14 +11,15 @@ use std::time::Duration;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
+use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::{Command, ShardRecord, query};
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::{Instant, sleep};
 
 use super::engine::{Engine, RETRY_DELAY};
+use super::packs::REQUEST_CONCURRENCY;
 use crate::erasure::{LiveBytes, load_hashes, measure_age, request_evacuation};
 
-const REQUEST_CONCURRENCY: usize = 8;
 const MAX_RUNNING_COUNT: usize = 128;
 /// The bounds of the time between two requests to empty one pack, each of which costs a GET.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
@@ -83,11 +84,15 @@ impl Engine {
 
         // An attempt that begins after a deletion does not see its group.
         let last_epoch = self.get_shard_record()?.counter;
-        while self.get_shard_record()?.open_attempts.first().is_some_and(|e| e.0 <= last_epoch)
+        let find_oldest_epoch =
+            || node.check_index(find_oldest_uploading_epoch(&self.shard.take_snapshot().rows));
+        while find_oldest_epoch()?.is_some_and(|epoch| epoch.0 <= last_epoch)
             || node.has_ancestor_attempt(&self.get_shard_record()?).await?
         {
             self.report_activity("waits for running migrations".to_owned());
             sleep(RETRY_DELAY).await;
+            // The pack loop does this too, but does not report its errors.
+            self.fence_abandoned_uploads().await?;
         }
         self.report_activity("reads their directories".to_owned());
         self.read_contents(contents, last_epoch).await?;

@@ -13,6 +13,7 @@ use tiermem_placement::packs::{count_excess_bytes, count_garbage_bytes, does_com
 use tiermem_placement::{PACK_BYTES, Purpose};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{FileId, GroupKey, NodeId, PackId, Result};
+use tiermem_shard::uploads::needs_tombstone;
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PROBE_INTERVAL;
@@ -24,7 +25,7 @@ use super::repair::get_last_segment;
 /// The time from a failed upload or a change of leader to the next sweep.
 pub(super) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
 const ORPHAN_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
-const REQUEST_CONCURRENCY: usize = 8;
+pub(super) const REQUEST_CONCURRENCY: usize = 8;
 /// The limits of one round of compaction.
 const COMPACTED_BYTES: u64 = 6 * PACK_BYTES;
 const COMPACTED_PACK_COUNT: usize = 64;
@@ -53,6 +54,7 @@ impl Engine {
         let mut state = PackState::default();
         loop {
             let mut result = self.process_packs(&mut state).await;
+            result = self.fence_abandoned_uploads().await.and(result);
             if *self.sweep_time.lock() <= Instant::now() {
                 *self.sweep_time.lock() = Instant::now() + ORPHAN_SWEEP_INTERVAL;
                 if let Err(error) = self.sweep_orphans().await {
@@ -142,9 +144,17 @@ impl Engine {
     /// `packs` must be released. Those that another shard still needs are left to that shard.
     async fn delete_packs(&self, packs: Vec<PackId>) -> Result<()> {
         let packs = self.node.select_deletable_packs(&self.shard, packs).await?;
-        let deletions = stream::iter(packs).map(|pack| self.node.packs.delete(pack));
+        let deletions = stream::iter(packs).map(|pack| self.delete_pack(pack));
         let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
-        Ok(results.into_iter().collect::<Result<(), StorageError>>()?)
+        results.into_iter().collect()
+    }
+
+    async fn delete_pack(&self, pack: PackId) -> Result<()> {
+        let keeps_name = needs_tombstone(&self.shard.take_snapshot().rows, pack);
+        match self.node.check_index(keeps_name)? {
+            true => Ok(self.node.packs.replace_with_tombstone(pack).await?),
+            false => Ok(self.node.packs.delete(pack).await?),
+        }
     }
 
     /// Rewrites the sparsest packs until they account for `excess_bytes`. Returns whether it could.

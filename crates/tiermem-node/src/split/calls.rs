@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{Epoch, Error, ErrorKind, FileId, KeyRange, PackId, Result, api};
+use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::{
     Command, Outcome, OverrideAddress, ShardRecord, WriteOutcome, is_pack_released, query,
 };
@@ -95,8 +96,7 @@ impl Node {
             }
             SplitCall::GetOldestAttempt => {
                 let rows = shard.take_linearizable_snapshot().await?.rows;
-                let record = self.check_index(query::get_shard(&rows))?;
-                SplitResult::OldestAttempt(record.open_attempts.first().copied())
+                SplitResult::OldestAttempt(self.check_index(find_oldest_uploading_epoch(&rows))?)
             }
         };
         // The range is read last. If it has shrunk since the call, the caller also calls the child.
@@ -254,8 +254,8 @@ impl Node {
         Ok(())
     }
 
-    /// Whether an ancestor of the shard with `record` may still run a migration from before the
-    /// split, whose packs have groups of both halves. Ancestors keep the lower keys.
+    /// Whether an ancestor of the shard with `record` may still add a pack of a migration from
+    /// before the split, which has groups of both halves. Ancestors keep the lower keys.
     pub(crate) async fn has_ancestor_attempt(
         self: &Arc<Self>,
         record: &ShardRecord,

@@ -75,6 +75,7 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
         Command::BeginMigration(vec![group.clone()]),
         Command::Relocate(relocate),
         Command::CloseAttempts(vec![epoch]),
+        Command::Upload(tiermem_shard::uploads::UploadStep::Fence(Vec::from_iter(pack.pack()))),
         Command::ForgetPacks(pack.pack().into_iter().collect()),
         Command::MarkDamaged(vec![pack.file]),
         Command::FinishSegmentCheck { node, boot, damaged: Vec::new() },

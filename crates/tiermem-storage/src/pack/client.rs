@@ -36,7 +36,7 @@ pub(super) struct FetchedRange {
 }
 
 pub(super) struct ArchiveClient {
-    store: Arc<dyn ObjectStore>,
+    pub store: Arc<dyn ObjectStore>,
     pub latency: Mutex<LatencyTracker>,
     pub traffic: Mutex<ArchiveTraffic>,
 }
@@ -46,7 +46,7 @@ impl ArchiveClient {
         Self { store, latency: Mutex::default(), traffic: Mutex::default() }
     }
 
-    fn overlap_on_stall(&self) -> Overlap<'static> {
+    pub fn overlap_on_stall(&self) -> Overlap<'static> {
         let stall_delay = MIN_STALL_DELAY.max(2 * self.latency.lock().get_hedge_delay());
         Overlap { stall_delay: Some(stall_delay), hedge: None }
     }
@@ -163,25 +163,19 @@ impl ArchiveClient {
         progress: &Progress,
     ) -> Result<(), AttemptError> {
         let size = body.content_length() as u64;
-        self.traffic.lock().put_requests += 1;
-        match self.store.put_opts(path, body, options.clone()).await {
-            Ok(_) => {}
-            Err(object_store::Error::AlreadyExists { .. }) => {
-                match self.attempt_get(path, GetRange::Suffix(footer.len() as u64), progress).await
-                {
-                    Ok(existing) if existing.data == footer => {}
-                    Ok(_) => {
-                        let message = format!("pack {path} already exists with other contents");
-                        return Err(StorageError::Corrupt(message).into());
-                    }
-                    // S3 also reports a conflict while an earlier attempt is still running.
-                    Err(AttemptError::Final(StorageError::NotFound(reason))) => {
-                        return Err(AttemptError::Transient(reason));
-                    }
-                    Err(error) => return Err(error),
+        if !self.send_put(path, body, options).await? {
+            match self.attempt_get(path, GetRange::Suffix(footer.len() as u64), progress).await {
+                Ok(existing) if existing.data == footer => {}
+                Ok(_) => {
+                    let message = format!("pack {path} already exists with other contents");
+                    return Err(StorageError::Corrupt(message).into());
                 }
+                // S3 also reports a conflict while an earlier attempt is still running.
+                Err(AttemptError::Final(StorageError::NotFound(reason))) => {
+                    return Err(AttemptError::Transient(reason));
+                }
+                Err(error) => return Err(error),
             }
-            Err(error) => return Err(error.into()),
         }
         self.traffic.lock().uploaded_bytes += size;
         Ok(())

@@ -16,6 +16,7 @@ mod single_flight;
 mod striped;
 #[cfg(test)]
 mod tests;
+mod tombstone;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
 pub use self::latency::PROBE_INTERVAL;
 use self::pacing::UploadPacing;
 use self::single_flight::SingleFlight;
+pub use self::tombstone::OpenRequests;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
 use crate::scheduler::{Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Result, StorageError};
@@ -98,10 +100,22 @@ impl PackStore {
 
     /// Uploads a pack and returns its size. After an error the pack may exist, now or later.
     pub async fn upload(&self, pack: PackId, builder: PackBuilder) -> Result<u64> {
+        self.upload_counted(pack, builder, &OpenRequests::default()).await
+    }
+
+    /// As [`Self::upload`]. `open_requests` then tells whether a PUT may still take effect.
+    pub async fn upload_counted(
+        &self,
+        pack: PackId,
+        builder: PackBuilder,
+        open_requests: &OpenRequests,
+    ) -> Result<u64> {
+        let mut options = self.put_options.clone();
+        options.extensions.insert(open_requests.clone());
         let (body, footer) = builder.finish(pack);
         let size = body.content_length() as u64;
         let path = format_pack_path(self.cluster_id, pack);
-        self.client.create(&path, body, &self.put_options, &footer.encode()).await?;
+        self.client.create(&path, body, &options, &footer.encode()).await?;
         Ok(size)
     }
 
@@ -222,12 +236,13 @@ impl PackStore {
         footer.decode_directory(&path, pack, suffix.data.get(start..end).unwrap_or_default())
     }
 
-    /// Lists the packs that `shard` wrote, with their sizes, in the order of their IDs. Objects
-    /// with other names are ignored.
+    /// Lists the packs that `shard` wrote, with their sizes, in the order of their IDs. Tombstones
+    /// and objects with other names are ignored.
     pub async fn list_packs(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
         let objects = self.client.list(&format_shard_prefix(self.cluster_id, shard)).await?;
         let mut packs: Vec<_> = objects
             .iter()
+            .filter(|object| object.size > 0)
             .filter_map(|object| {
                 Some((parse_pack_path(self.cluster_id, shard, &object.location)?, object.size))
             })

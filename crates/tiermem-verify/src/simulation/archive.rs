@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::FutureExt;
+use futures::future::{FutureExt, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -69,9 +69,10 @@ impl SimulatedArchive {
         &self.0.objects
     }
 
-    /// Lists the stored objects.
+    /// Lists the stored objects, except the empty tombstones of fenced uploads.
     pub fn list_objects(&self) -> Vec<ObjectMeta> {
-        let listing = self.0.objects.list(None).try_collect().now_or_never();
+        let objects = self.0.objects.list(None).try_filter(|object| ready(object.size > 0));
+        let listing = objects.try_collect().now_or_never();
         listing.and_then(Result::ok).expect("listing memory neither waits nor fails")
     }
 

@@ -9,6 +9,7 @@ use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier, api};
 use tiermem_storage::disk::Disk;
 use tiermem_storage::index::Direction;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
+use tokio::time::Instant;
 
 use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
 
@@ -129,25 +130,73 @@ fn erasure_survives_a_crash_at_any_time_under_load() -> Result<()> {
     Ok(())
 }
 
+async fn split_after_first_group(scenario: &Scenario) -> Result<()> {
+    let (namespace, group) = scenario.workload.name_group(0);
+    let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+    scenario.get_service(scenario.find_leader()?)?.split_shard(&request).await?;
+    Ok(())
+}
+
+/// Deletes and erases group 1 after `interrupt`, which runs while a PUT of groups 0 and 1 takes
+/// `latency_ms`. The group must be absent when the erasure ends, and when the PUT has ended.
+async fn erase_during_upload(
+    scenario: &Scenario,
+    latency_ms: u64,
+    interrupt: impl AsyncFnOnce(usize) -> Result<()>,
+) -> Result<()> {
+    let breakpoint = scenario.breakpoints.set("Upload.before_put");
+    tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(1))?;
+    let hit = breakpoint.wait_for_hit().await?;
+    let uploader = hit.machine;
+    scenario.cluster.archive.set_latency(latency_ms..latency_ms + 1);
+    drop(hit);
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let end_time = Instant::now() + Duration::from_millis(latency_ms);
+    scenario.cluster.archive.set_latency(10..20);
+    interrupt(uploader).await?;
+    scenario.delete_group(1).await?;
+    erase_group(scenario, 1).await?;
+    tokio::time::sleep_until(end_time).await;
+    erase_group(scenario, 1).await.context("after the PUT")
+}
+
+#[test]
+fn upload_of_a_former_leader_does_not_restore_an_erased_group() -> Result<()> {
+    for latency_ms in [200, 4900, 100_000] {
+        run_script_with_options(create_options(), async |scenario| {
+            erase_during_upload(scenario, latency_ms, async |uploader| {
+                scenario.cluster.power_off(uploader);
+                scenario.cluster.power_on(uploader);
+                scenario.wait_until_healthy().await
+            })
+            .await
+        })
+        .with_context(|| format!("latency_ms={latency_ms}"))?;
+    }
+    Ok(())
+}
+
+/// The retry succeeds, so the pack is used and released before its first PUT ends.
+#[test]
+fn retried_upload_does_not_restore_an_erased_group() -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
+        erase_during_upload(scenario, 100_000, async |_| {
+            let is_referenced = async || !scenario.list_referenced_packs().is_empty();
+            wait_until("the retry has succeeded", 30, is_referenced).await
+        })
+        .await
+    })
+}
+
 /// The pack has groups of both halves. With the long latency, it reaches the archive after the
 /// deletion in the child. With the short one, the cursor of the due-time index rests on the group.
 #[test]
 fn group_is_erased_from_an_upload_that_began_before_its_split() -> Result<()> {
-    for latency_ms in [200, 4900] {
+    for latency_ms in [200, 4900, 100_000] {
         run_script_with_options(create_options(), async |scenario| {
-            let breakpoint = scenario.breakpoints.set("Demotion.after_begin");
-            tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(1))?;
-            let hit = breakpoint.wait_for_hit().await?;
-            scenario.cluster.archive.set_latency(latency_ms..latency_ms + 1);
-            drop(hit);
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            scenario.cluster.archive.set_latency(10..20);
-            // Once it knows of the split, the balancer may move the leader, which abandons the PUT.
-            let breakpoint = scenario.breakpoints.set("Split.after_apply");
-            scenario.spawn_split()?;
-            let _hit = breakpoint.wait_for_hit().await?;
-            scenario.delete_group(1).await?;
-            erase_group(scenario, 1).await
+            // The balancer may move the leader after the split, which abandons the PUT.
+            let split = async |_| split_after_first_group(scenario).await;
+            erase_during_upload(scenario, latency_ms, split).await
         })
         .with_context(|| format!("latency_ms={latency_ms}"))?;
     }
@@ -165,9 +214,7 @@ fn group_is_erased_from_both_halves_of_a_split() -> Result<()> {
                 scenario.delete_group(1).await?;
                 poll_erasure(scenario).await;
             }
-            let (namespace, group) = scenario.workload.name_group(0);
-            let request = api::SplitShardRequest { namespace, group, ..Default::default() };
-            scenario.get_service(scenario.find_leader()?)?.split_shard(&request).await?;
+            split_after_first_group(scenario).await?;
             if let Some(seconds) = delay_seconds {
                 sleep_seconds(seconds).await;
                 scenario.delete_group(1).await?;

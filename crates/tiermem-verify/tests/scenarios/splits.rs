@@ -63,7 +63,7 @@ impl Scenario {
     }
 
     /// Starts the split between `LOWER_GROUP` and `UPPER_GROUP` on the leader.
-    pub fn spawn_split(&self) -> Result<()> {
+    fn spawn_split(&self) -> Result<()> {
         let (service, request) = (self.get_service(self.find_leader()?)?, self.build_split());
 
         tokio::spawn(async move { service.split_shard(&request).await });

@@ -1,0 +1,85 @@
+//! The packs whose PUT may still be in flight.
+//!
+//! A leader records an upload before it sends the first request, so its successors know the name of
+//! every pack that may appear in the archive. An upload is *open* until all its requests have been
+//! answered, or until it is *fenced*: an object occupies its name for ever.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{Epoch, FileId, PackId};
+use tiermem_storage::Result;
+use tiermem_storage::index::IndexRead;
+
+use crate::keys::{self, Key, Table};
+use crate::rows::get_row;
+use crate::writer::Writer;
+use crate::{Outcome, query};
+
+/// A change of the state of uploads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadStep {
+    /// Opens an upload and yields [`Outcome::Began`], unless its attempt is closed.
+    Begin(PackId),
+    /// Every request of the upload has been answered.
+    End(PackId),
+    /// The archive has an object under each of these names.
+    Fence(Vec<PackId>),
+}
+
+fn encode_fenced_upload(pack: PackId) -> Key {
+    Key::new(Table::Uploads).with_bytes(&keys::encode_file(FileId::Pack(pack)))
+}
+
+fn get_open_uploads(index: &dyn IndexRead) -> Result<BTreeSet<PackId>> {
+    Ok(get_row(index, &Key::new(Table::Uploads))?.unwrap_or_default())
+}
+
+/// Lists the open uploads of closed attempts.
+pub fn list_abandoned_uploads(index: &dyn IndexRead) -> Result<Vec<PackId>> {
+    let mut packs = Vec::from_iter(get_open_uploads(index)?);
+    if !packs.is_empty() {
+        let open_attempts = query::get_shard(index)?.open_attempts;
+        packs.retain(|pack| !open_attempts.contains(&pack.epoch));
+    }
+    Ok(packs)
+}
+
+/// Whether the upload of `pack` is open or fenced, so that a DELETE could be followed by its PUT.
+pub fn needs_tombstone(index: &dyn IndexRead, pack: PackId) -> Result<bool> {
+    Ok(get_open_uploads(index)?.contains(&pack)
+        || index.get(&encode_fenced_upload(pack))?.is_some())
+}
+
+/// Finds the lowest epoch that can still add a pack to the archive.
+pub fn find_oldest_uploading_epoch(index: &dyn IndexRead) -> Result<Option<Epoch>> {
+    let upload_epochs = get_open_uploads(index)?.into_iter().map(|pack| pack.epoch);
+    Ok(upload_epochs.chain(query::get_shard(index)?.open_attempts).min())
+}
+
+impl Writer<'_> {
+    pub fn apply_upload_step(&mut self, step: UploadStep) -> Result<Outcome> {
+        let (mut open_uploads, mut outcome) = (get_open_uploads(&self.rows)?, Outcome::Done);
+        match step {
+            UploadStep::Begin(pack) if self.shard.open_attempts.contains(&pack.epoch) => {
+                open_uploads.insert(pack);
+                outcome = Outcome::Began(pack.epoch);
+            }
+            UploadStep::Begin(_) => {}
+            UploadStep::End(pack) => drop(open_uploads.remove(&pack)),
+            UploadStep::Fence(packs) => {
+                for pack in packs.into_iter().filter(|pack| open_uploads.remove(pack)) {
+                    self.put(&encode_fenced_upload(pack), &());
+                }
+            }
+        }
+        self.put(&Key::new(Table::Uploads), &open_uploads);
+        Ok(outcome)
+    }
+
+    /// The parent of a split ends or fences the open uploads. The child must only never DELETE them.
+    pub fn leave_uploads_to_parent(&mut self) -> Result<()> {
+        let packs = Vec::from_iter(get_open_uploads(&self.rows)?);
+        self.apply_upload_step(UploadStep::Fence(packs)).map(drop)
+    }
+}

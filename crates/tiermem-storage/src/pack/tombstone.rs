@@ -1,0 +1,81 @@
+//! Tombstones: empty objects under the name of a pack. An upload never replaces an object, so a PUT
+//! that is still in flight cannot create a pack that has a tombstone.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use object_store::{ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path};
+use tiermem_proto::PackId;
+
+use super::client::ArchiveClient;
+use super::retry::{AttemptError, Progress, run_attempts};
+use super::{PackStore, format_pack_path};
+use crate::{Result, StorageError};
+
+/// Counts the PUT requests of one upload that may still take effect.
+#[derive(Clone, Default)]
+pub struct OpenRequests(Arc<AtomicU32>);
+
+impl OpenRequests {
+    /// Whether the archive has given a definite answer to every request.
+    pub fn is_empty(&self) -> bool {
+        self.0.load(Ordering::Relaxed) == 0
+    }
+}
+
+impl ArchiveClient {
+    /// Sends one PUT, which the [`OpenRequests`] in `options` count until its outcome is known.
+    /// Returns false if another object or upload has `path`.
+    pub async fn send_put(
+        &self,
+        path: &Path,
+        body: PutPayload,
+        options: &PutOptions,
+    ) -> Result<bool, AttemptError> {
+        let OpenRequests(count) = options.extensions.get().cloned().unwrap_or_default();
+        count.fetch_add(1, Ordering::Relaxed);
+        self.traffic.lock().put_requests += 1;
+        let result = match self.store.put_opts(path, body, options.clone()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        };
+        if !matches!(result, Err(AttemptError::Transient(_))) {
+            count.fetch_sub(1, Ordering::Relaxed);
+        }
+        result
+    }
+
+    async fn write_tombstone(&self, path: &Path, mode: PutMode) -> Result<()> {
+        let options = &PutOptions::from(mode);
+        let start_attempt = |_| async {
+            if self.send_put(path, PutPayload::new(), options).await? {
+                return Ok(());
+            }
+            // S3 also reports a conflict with an upload that is running, and that may still fail.
+            self.traffic.lock().get_requests += 1;
+            match self.store.head(path).await.map(drop).map_err(AttemptError::from) {
+                Err(AttemptError::Final(StorageError::NotFound(reason))) => {
+                    Err(AttemptError::Transient(reason))
+                }
+                result => result,
+            }
+        };
+        let (overlap, progress) = (self.overlap_on_stall(), Progress::default());
+        run_attempts(&|| format!("PUT {path}"), overlap, &progress, start_attempt).await
+    }
+}
+
+impl PackStore {
+    /// Writes a tombstone unless `pack` exists. No upload of `pack` takes effect afterwards, as long
+    /// as [`Self::replace_with_tombstone`] is used instead of [`Self::delete`].
+    pub async fn fence_upload(&self, pack: PackId) -> Result<()> {
+        self.client.write_tombstone(&format_pack_path(self.cluster_id, pack), PutMode::Create).await
+    }
+
+    /// Removes the contents of a released pack, and keeps its name occupied.
+    pub async fn replace_with_tombstone(&self, pack: PackId) -> Result<()> {
+        let path = format_pack_path(self.cluster_id, pack);
+        self.client.write_tombstone(&path, PutMode::Overwrite).await
+    }
+}
