@@ -64,3 +64,34 @@ first commits an entry without names.
   shared machine. The cost of a pass on a large index or during a benchmark has not been measured.
 - An independent reading found three places in which a deleted group stayed; see
   `independent-check.md`.
+
+## Late uploads
+
+`erase` could return before a PUT of a deposed leader had reached the archive. Three new scenarios, with
+a PUT that takes up to 100 s, all found the group in the archive after the erasure: after a restart of
+the leader, after a split, and with no fault but a retry that overtook the first request.
+
+| Option | Verdict |
+|---|---|
+| Wait for a grace period | No time bounds a request that the archive has received. |
+| Sweep more often | It shortens the leak, but the command still reports too early. |
+| Keep the attempt open until its PUT is fenced | The pass of each node waits for open attempts, so an outage of the archive would delay the erasure of disks. |
+| **Record each name first, and occupy it with an empty object** | Uploads were already conditional, so the archive itself refuses the late PUT. |
+
+The price is two log entries for each pack, and one empty object and one row for each unanswered upload.
+A leader fences before it uploads again, so an outage leaves only as many as were in flight. The three
+scenarios then passed on 17 of 17 seeds.
+
+## Boundaries
+
+A boundary was a group key, so it kept a namespace name for ever, also for a split between two namespaces.
+
+| Option | Verdict |
+|---|---|
+| Move the boundary on erasure | It hands keys from one shard to another, which needs a merge protocol for version counters, request results and releases. |
+| A 16-byte digest in front of each key, and the names behind it | 12 more bytes in every row, and a cryptographic hash for each request. |
+| **Compare keys with boundaries without their namespace name** | Keys do not change. Two namespaces with one hash are divided at the same group name, so a scan skips the part that it does not own. |
+
+An ordered listing needs a bound of group names, so some text must stay. Of the positions within 10% of the
+middle, a split takes the one with the shortest separator: `b` between `alice@example.com` and
+`bob@example.com`.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::api::{Routing, routing};
+use tiermem_proto::boundary::compare_with_key;
 use tokio::time::Instant;
 
 /// How long the report of a node about a leader counts.
@@ -137,7 +138,8 @@ impl ShardMap {
     fn find_index(&self, target: Target<'_>) -> Option<usize> {
         match target {
             Target::Key(key) => {
-                self.shards.partition_point(|s| &s.route.start_key[..] <= key).checked_sub(1)
+                let is_start_below = |start_key: &[u8]| compare_with_key(start_key, key).is_le();
+                self.shards.partition_point(|s| is_start_below(&s.route.start_key)).checked_sub(1)
             }
             Target::Shard(id) => self.shards.iter().position(|shard| shard.route.shard_id == id),
             Target::AnyNode | Target::Seed => None,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tiermem_fuzz::fuzz_bytes;
 
-use crate::{Error, GroupKey, NodeId, codec};
+use crate::{Error, GroupKey, NodeId, boundary, codec};
 
 #[test]
 fn fuzz_group_key() {
@@ -11,6 +11,8 @@ fn fuzz_group_key() {
     fuzz_bytes(&[[key.as_bytes(), b"suffix"].concat()], |input| {
         let input = Bytes::copy_from_slice(input);
         assert!(GroupKey::redact_boundary(&input, "tenant").len() <= input.len() + 1);
+        boundary::decode_group_name(&input);
+        assert!(boundary::compare_with_key(&input, &input).is_eq());
         let Some((key, suffix)) = GroupKey::split_from(&input) else { return false };
         assert_eq!([key.as_bytes(), &suffix].concat(), input);
         let [tenant, namespace, group] = key.decode_names();

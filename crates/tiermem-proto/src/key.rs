@@ -5,10 +5,12 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::boundary::{compare_with_key, resolve_in_namespace};
+
 /// The tenant of a request that has no tenant token and selects no tenant.
 pub const DEFAULT_TENANT: &str = "default";
 
-const HASH_LENGTH: usize = 4;
+pub(crate) const HASH_LENGTH: usize = 4;
 
 /// `hash(tenant, namespace), tenant, namespace, group`, encoded so that byte order equals name
 /// order and no key is a prefix of another.
@@ -83,7 +85,7 @@ impl fmt::Debug for GroupKey {
     }
 }
 
-/// The encoded group keys in `[start, end)`. An empty `end` is unbounded.
+/// The encoded group keys in `[start, end)`, in the order of [`crate::boundary`]. An empty `end` is unbounded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRange {
     /// Inclusive.
@@ -95,7 +97,8 @@ pub struct KeyRange {
 impl KeyRange {
     /// Whether the range contains the encoded `key`.
     pub fn contains(&self, key: &[u8]) -> bool {
-        key >= &self.start[..] && (self.end.is_empty() || key < &self.end[..])
+        compare_with_key(&self.start, key).is_le()
+            && (self.end.is_empty() || compare_with_key(&self.end, key).is_gt())
     }
 
     /// Whether a key is in both ranges.
@@ -103,9 +106,10 @@ impl KeyRange {
         self.contains(&other.start) || other.contains(&self.start)
     }
 
-    /// Whether the range contains a key that starts with `prefix`.
+    /// Whether the range contains a key that starts with `prefix`, which names a namespace.
     pub fn overlaps_prefix(&self, prefix: &[u8]) -> bool {
-        self.contains(prefix) || self.start.starts_with(prefix)
+        self.contains(prefix)
+            || resolve_in_namespace(&self.start, prefix).is_some_and(|key| key.starts_with(prefix))
     }
 
     /// Whether the range has keys both below `key` and from `key` on.

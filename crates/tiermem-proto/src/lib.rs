@@ -1,5 +1,6 @@
 //! Wire types, identifiers, limits and errors that all tiermem crates share.
 
+pub mod boundary;
 pub mod codec;
 mod error;
 pub mod fault;

@@ -162,7 +162,11 @@ impl Writer<'_> {
             return self.collect_objects(group, *version, *time, &mut garbage.rows);
         }
         // With one row more than the budget, reaching the end of `rows` proves completion.
-        let rows = self.read_rows(&garbage.rows, self.row_budget + 1)?;
+        let limit = self.row_budget + 1;
+        let rows = match garbage.kind {
+            GarbageKind::ForeignGroups => self.read_foreign_groups(&garbage.rows.start, limit)?,
+            _ => self.read_rows(&garbage.rows, limit)?,
+        };
         for (key, value) in rows {
             if self.row_budget == 0 {
                 garbage.rows.start = Key::from(&key);

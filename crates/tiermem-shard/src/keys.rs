@@ -21,7 +21,7 @@
 //! | `Uploads` | | the packs of the open uploads |
 //! | `Uploads` | key in `Files` | nothing; the upload is fenced |
 //!
-//! The rows of a group carry its full key, so a key range of groups is one row range in each
+//! The rows of a group carry its full key, so they are neighbors in each
 //! table. They also carry a version, so the rows of a deleted group never mix with those of its
 //! successor. An integer is its byte count followed by its significant big-endian bytes, which
 //! keeps numeric order.
@@ -134,11 +134,6 @@ impl RowRange {
             Some(key) => self.starting_at(key.into_successor()),
             None => self,
         }
-    }
-
-    /// Excludes the keys outside `other`.
-    pub fn intersect(self, other: Self) -> Self {
-        self.starting_at(other.start).ending_before(other.end)
     }
 
     /// Excludes `end` and the keys above it.

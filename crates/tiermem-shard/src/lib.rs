@@ -22,8 +22,6 @@ pub mod erasure;
 mod expiry;
 mod file_cache;
 mod files;
-#[cfg(test)]
-mod fuzzing;
 mod garbage;
 mod keys;
 mod migration;
@@ -48,7 +46,7 @@ pub use files::is_pack_released;
 pub use range_deletion::RangeDeletion;
 pub use record::*;
 pub use requirement::*;
-pub use split::{Half, Lineage, can_split, encode_key_after, is_trimming};
+pub use split::{Half, Lineage, can_split, is_trimming};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
 pub use verify::{Audit, list_live_payloads, verify_invariants};

@@ -107,10 +107,10 @@ pub fn list_groups_with_prefix(
     limit: usize,
 ) -> Result<Vec<(GroupKey, GroupRecord)>> {
     let rows::ShardRow { record, collector, .. } = get_shard_row(index)?;
-    let after = after.map(|group| keys::encode_group(Table::Groups, group));
-    let range = Key::new(Table::Groups).with_bytes(prefix).into_prefix_range();
-    let rows =
-        range.intersect(split::select_groups(&record.range)).starting_after(after).scan(index);
+    let start = after.map_or(Key::new(Table::Groups), |group| {
+        keys::encode_group(Table::Groups, group).into_successor()
+    });
+    let rows = split::scan_groups(index, record.range, prefix, start);
     let groups = rows.map(|row| {
         let (key, value) = row?;
         let group = KeyReader::new(&key).read_group()?;
@@ -256,9 +256,8 @@ pub fn list_groups(
         return Ok(api::NamePage { next_cursor, ..Default::default() });
     };
     let cursor = keys::encode_group(Table::Groups, &GroupKey::new(tenant, namespace, cursor));
-    let range = Key::new(Table::Groups).with_bytes(&prefix).into_prefix_range();
-    let range = range.intersect(split::select_groups(&owned)).starting_after(Some(cursor));
-    let page = collect_names(range.scan(index), limit, |value| {
+    let rows = split::scan_groups(index, owned, &prefix, cursor.into_successor());
+    let page = collect_names(rows, limit, |value| {
         Ok(codec::decode::<GroupRecord>(value)?.created_version >= row.created_version)
     })?;
     Ok(if page.next_cursor.is_empty() { api::NamePage { next_cursor, ..page } } else { page })

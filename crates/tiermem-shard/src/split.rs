@@ -10,8 +10,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::boundary::{
+    compute_namespace_end, compute_scan_end, decode_group_name, resolve_in_namespace,
+};
 use tiermem_proto::{GroupKey, KeyRange, Membership, api};
-use tiermem_storage::index::IndexRead;
+use tiermem_storage::index::{IndexRead, Rows};
 use tiermem_storage::{Result, StorageError};
 
 use crate::keys::{self, Key, RowRange, Table};
@@ -51,31 +54,45 @@ pub fn is_trimming(index: &dyn IndexRead) -> Result<bool> {
     Ok(rows::get_shard_row(index)?.collector.trimmed_range.is_some())
 }
 
-/// The split key that leaves `group` as the last one of the lower half. A split key inside a
-/// namespace always has this form, so that the cursor of a listing can name it.
-pub fn encode_key_after(group: &GroupKey) -> Bytes {
-    let [tenant, namespace, name] = group.decode_names();
-    GroupKey::encode_prefix(&tenant, &namespace, &format!("{name}\0")).into()
-}
-
-/// The last group of the lower half, if `key` is a result of [`encode_key_after`].
-pub fn decode_key_after(key: &[u8]) -> Option<GroupKey> {
-    let group = Bytes::from([key.strip_suffix(&[1])?, &[0]].concat());
-    GroupKey::split_from(&group).filter(|(_, rest)| rest.is_empty()).map(|(group, _)| group)
-}
-
-/// The rows of the groups in `range`.
-pub(crate) fn select_groups(range: &KeyRange) -> RowRange {
+/// The rows of the groups in `range` whose key starts with `prefix`. If `prefix` is empty, it
+/// includes the whole of a namespace that `range` has a part of.
+fn select_groups(range: &KeyRange, prefix: &[u8]) -> RowRange {
     let encode = |key: &[u8]| Key::new(Table::Groups).with_bytes(key);
-    let rows = RowRange::of_table(Table::Groups).starting_at(encode(&range.start));
-    if range.end.is_empty() { rows } else { rows.ending_before(encode(&range.end)) }
+    let start = resolve_in_namespace(&range.start, prefix).unwrap_or(range.start.to_vec());
+    let end = resolve_in_namespace(&range.end, prefix).unwrap_or(compute_scan_end(&range.end));
+    let rows = encode(prefix).into_prefix_range().starting_at(encode(&start));
+    if end.is_empty() { rows } else { rows.ending_before(encode(&end)) }
+}
+
+/// Scans the rows of the groups in `range` whose key starts with `prefix`, from the row `start` on.
+pub(crate) fn scan_groups<'a>(
+    index: &'a dyn IndexRead,
+    range: KeyRange,
+    prefix: &[u8],
+    start: Key,
+) -> Rows<'a> {
+    let selection = select_groups(&range, prefix).starting_at(start);
+    let mut rows = selection.scan(index);
+    Box::new(std::iter::from_fn(move || {
+        loop {
+            let row = rows.next()?;
+            let foreign = row.as_ref().ok().filter(|(key, _)| !range.contains(&key[1..]));
+            let Some((key, _)) = foreign else { return Some(row) };
+            // Skips to the part of this namespace that is in the range, or to the next namespace.
+            let group = &key[1..];
+            let next = resolve_in_namespace(&range.start, group).filter(|start| **start > *group);
+            let next = next.unwrap_or_else(|| compute_namespace_end(group));
+            let next = Key::new(Table::Groups).with_bytes(&next);
+            rows = selection.clone().starting_at(next).scan(index);
+        }
+    }))
 }
 
 /// The cursor with which a listing of the groups with the encoded `prefix` continues in the shard
 /// after `range`; empty if there is none.
 pub(crate) fn find_next_shard_cursor(range: &KeyRange, prefix: &[u8]) -> String {
-    let last_group = decode_key_after(&range.end).filter(|_| range.end.starts_with(prefix));
-    last_group.map(|group| keys::decode_last_name(group.as_bytes())).unwrap_or_default()
+    let end = resolve_in_namespace(&range.end, prefix).filter(|end| end.starts_with(prefix));
+    end.and_then(|end| decode_group_name(&end)).unwrap_or_default()
 }
 
 /// Removes the namespaces that only the other half of a split has groups in.
@@ -110,9 +127,23 @@ impl Writer<'_> {
         }
         self.shard.range = kept.clone();
         self.collector.trimmed_range = Some(kept);
-        self.discard(Garbage { kind: GarbageKind::ForeignGroups, rows: select_groups(&lost) })?;
+        self.discard(Garbage {
+            kind: GarbageKind::ForeignGroups,
+            rows: select_groups(&lost, &[]),
+        })?;
         let rows = RowRange::of_table(Table::Namespaces);
         self.discard(Garbage { kind: GarbageKind::ForeignNamespaces, rows }).map(drop)
+    }
+
+    /// Reads up to `limit` groups of the other half, from the row `start` on.
+    pub fn read_foreign_groups(&self, start: &Key, limit: usize) -> Result<Vec<(Bytes, Bytes)>> {
+        let owned = self.shard.range.clone();
+        let lower = KeyRange { start: Bytes::new(), end: owned.start };
+        let upper = KeyRange { start: owned.end, end: Bytes::new() };
+        // Only one of the two has rows, so they are in key order.
+        let ranges = [lower, upper].into_iter().filter(|range| *range != KeyRange::default());
+        let rows = ranges.flat_map(|range| scan_groups(&self.rows, range, &[], start.clone()));
+        rows.take(limit).collect()
     }
 
     /// Removes a group of the other half.

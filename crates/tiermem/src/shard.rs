@@ -7,6 +7,8 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use tiermem_client::api::{ReplicaStatus, SplitShardRequest};
 
+use tiermem_proto::boundary::decode_group_name;
+
 use crate::access::ListArguments;
 use crate::address::{Address, escape_name};
 use crate::connection::Connection;
@@ -30,7 +32,8 @@ pub struct SplitArguments {
     /// ID of the shard to halve
     #[arg(value_parser = clap::value_parser!(u32).range(1..), required_unless_present = "at")]
     shard: Option<u32>,
-    /// Split before NAMESPACE, or after NAMESPACE/GROUP
+    /// Split before NAMESPACE, or after NAMESPACE/GROUP. GROUP is stored for ever and cannot be
+    /// erased, so use a short prefix
     #[arg(long, value_name = "ADDRESS", conflicts_with = "shard")]
     at: Option<Address>,
     #[command(flatten)]
@@ -97,20 +100,12 @@ async fn list_shards(arguments: ListArguments) -> Result<()> {
     if arguments.json { print_json(&objects.into()) } else { print_table(rows) }
 }
 
-/// Formats the hash of a start key, and the namespace or group at which the shard was split.
+/// Formats the hash of a start key, and the group name after which its namespace was split.
 fn format_key(key: &[u8]) -> String {
     let hash = (0..HASH_LENGTH).map(|index| format!("{:02x}", key.get(index).unwrap_or(&0)));
     let hash: String = hash.collect();
-    let names = key.get(HASH_LENGTH..).unwrap_or_default().split(|byte| *byte == 0).map(|name| {
-        String::from_utf8_lossy(&name.iter().map(|byte| byte - 1).collect::<Vec<_>>()).into_owned()
-    });
-    match &names.collect::<Vec<_>>()[..] {
-        [_, namespace, group] => match group.strip_suffix('\0') {
-            Some(group) => {
-                format!("{hash} after {}/{}", escape_name(namespace, 0), escape_name(group, 1))
-            }
-            None => format!("{hash} at {}", escape_name(namespace, 0)),
-        },
-        _ => hash,
+    match decode_group_name(key) {
+        Some(name) => format!("{hash} after {}", escape_name(&name, 1)),
+        None => hash,
     }
 }

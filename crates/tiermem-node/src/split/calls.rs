@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::boundary::{compute_namespace_end, resolve_in_namespace};
 use tiermem_proto::{Epoch, Error, ErrorKind, FileId, KeyRange, PackId, Result, api};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::{
     Command, Outcome, OverrideAddress, ShardRecord, WriteOutcome, is_pack_released, query,
 };
-use tiermem_storage::index::compute_prefix_end;
 use tokio::time::Instant;
 
 use crate::node::{CALL_TIMEOUT, Node};
@@ -72,7 +72,7 @@ fn create_reply_error(result: &SplitResult) -> Error {
 
 /// Whether `end`, the end of a shard, is inside the namespace with the encoded `prefix`.
 fn is_inside_namespace(end: &[u8], prefix: &[u8]) -> bool {
-    end.starts_with(prefix) && end != prefix
+    resolve_in_namespace(end, prefix).is_some()
 }
 
 impl Node {
@@ -136,7 +136,7 @@ impl Node {
 
     /// Drops the groups of the deleted namespace with the encoded `prefix` from DRAM.
     pub(crate) fn evict_namespace(&self, prefix: &[u8]) {
-        let (start, end) = (Bytes::copy_from_slice(prefix), compute_prefix_end(prefix).into());
+        let (start, end) = (Bytes::copy_from_slice(prefix), compute_namespace_end(prefix).into());
         self.dram.evict_range(&KeyRange { start, end });
     }
 

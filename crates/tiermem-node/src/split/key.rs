@@ -1,27 +1,51 @@
 //! Chooses the key at which a shard splits. There is no I/O here.
 
 use bytes::Bytes;
-use tiermem_proto::GroupKey;
-use tiermem_shard::encode_key_after;
+use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
+use tiermem_proto::{GroupKey, limits};
 
 /// A key between two namespaces wins unless it is further from the middle by this share of the total
 /// weight, because the listing and the deletion of a namespace are cheapest within one shard.
 const NAMESPACE_PREFERENCE: f64 = 0.15;
 /// A key that leaves a smaller share on one side is not worth a split.
 const MIN_SHARE: f64 = 0.1;
+/// Of the keys inside a namespace that are within this share of the middle, the shortest wins, because
+/// a key is never erased. All groups in that window have its name as a prefix, but for one character.
+const SHORT_KEY_WINDOW: f64 = 0.1;
 
 /// Finds the key that best halves the weight of groups, which it receives in key order.
 pub(super) struct KeySelector {
     total_weight: f64,
     lower_weight: f64,
     previous: Option<GroupKey>,
-    /// The lowest cost so far, with its key.
-    best: Option<(f64, Bytes)>,
+    /// The best key so far, after its cost, its length and its distance from the middle.
+    best: Option<((f64, usize, f64), Bytes)>,
 }
 
-fn encode_namespace(group: &GroupKey) -> Vec<u8> {
-    let [tenant, namespace, _] = group.decode_names();
-    GroupKey::encode_prefix(&tenant, &namespace, "")
+/// Finds a shortest name from `lower` up to, but not including, `upper`.
+fn find_separator(lower: &str, upper: &str) -> String {
+    let common_count = lower.chars().zip(upper.chars()).take_while(|(l, u)| l == u).count();
+    let truncate = |name: &str| name.chars().take(common_count + 1).collect::<String>();
+    let candidates = [truncate(upper), format!("{}{}", truncate(lower), char::MAX)];
+    let is_valid = |name: &String| {
+        (lower..upper).contains(&name.as_str()) && limits::validate_bound("group", name).is_ok()
+    };
+    candidates.into_iter().find(is_valid).unwrap_or_else(|| lower.to_owned())
+}
+
+/// The key between two groups at `distance` from the middle, and its cost. No key separates two
+/// namespaces with the same hash.
+fn propose_key(lower: &GroupKey, upper: &GroupKey, distance: f64) -> Option<(f64, Bytes)> {
+    let before_namespace = encode_before_namespace(upper.as_bytes());
+    if !lower.as_bytes().starts_with(&before_namespace) {
+        return Some((distance, before_namespace));
+    }
+    let ([tenant, namespace, lower], upper) = (lower.decode_names(), upper.decode_names());
+    (tenant == upper[0] && namespace == upper[1]).then(|| {
+        let separator = GroupKey::new(&tenant, &namespace, &find_separator(&lower, &upper[2]));
+        let cost = NAMESPACE_PREFERENCE + (distance - SHORT_KEY_WINDOW).max(0.0);
+        (cost, encode_after_group(&separator))
+    })
 }
 
 impl KeySelector {
@@ -35,15 +59,11 @@ impl KeySelector {
         let distance = (self.lower_weight / self.total_weight - 0.5).abs();
         if let Some(previous) = self.previous.as_ref().filter(|previous| **previous != group)
             && distance <= 0.5 - MIN_SHARE
+            && let Some((cost, key)) = propose_key(previous, &group, distance)
+            && let rank = (cost, key.len(), distance)
+            && self.best.as_ref().is_none_or(|(best_rank, _)| rank < *best_rank)
         {
-            let namespace = encode_namespace(&group);
-            let (cost, key) = match previous.as_bytes().starts_with(&namespace) {
-                true => (distance + NAMESPACE_PREFERENCE, encode_key_after(previous)),
-                false => (distance, namespace.into()),
-            };
-            if self.best.as_ref().is_none_or(|(best_cost, _)| cost < *best_cost) {
-                self.best = Some((cost, key));
-            }
+            self.best = Some((rank, key));
         }
         self.lower_weight += weight as f64;
         self.previous = Some(group);
@@ -52,7 +72,7 @@ impl KeySelector {
     /// Whether no later group can give a better key.
     pub fn is_complete(&self) -> bool {
         let excess = self.lower_weight / self.total_weight - 0.5;
-        excess > self.best.as_ref().map_or(0.5 - MIN_SHARE, |(cost, _)| *cost)
+        excess > self.best.as_ref().map_or(0.5 - MIN_SHARE, |((cost, ..), _)| *cost)
     }
 
     pub fn finish(self) -> Option<Bytes> {
@@ -62,6 +82,8 @@ impl KeySelector {
 
 #[cfg(test)]
 mod tests {
+    use tiermem_proto::boundary::{compare_with_key, decode_group_name};
+
     use super::*;
 
     /// The groups of `weights[n]` are in the `n`th namespace in key order. Returns the number of
@@ -80,7 +102,23 @@ mod tests {
             }
         }
         let key = selector.finish()?;
-        Some(groups.iter().filter(|group| group.as_bytes() < &key[..]).count())
+        Some(groups.iter().filter(|group| compare_with_key(&key, group.as_bytes()).is_gt()).count())
+    }
+
+    #[test]
+    fn key_inside_a_namespace_is_a_short_prefix() {
+        let cases: [(&[&str], _); 5] = [
+            (&["alice@example.com", "bob@example.com"], "b"),
+            (&["a1", "a2", "a3", "a4", "a5", "a6", "b1", "b2", "b3", "b4", "b5", "b6", "b7"], "b"),
+            (&["alice", "b"], "a\u{10FFFF}"),
+            (&["a\u{10FFFF}x", "b"], "a\u{10FFFF}x"),
+            (&["a", "aé"], "a"),
+        ];
+        for (names, expected) in cases {
+            let mut selector = KeySelector::new(names.len() as u64);
+            names.iter().for_each(|name| selector.add_group(GroupKey::new("t", "n", name), 1));
+            assert_eq!(decode_group_name(&selector.finish().unwrap()).unwrap(), expected);
+        }
     }
 
     #[test]

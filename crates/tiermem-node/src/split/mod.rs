@@ -20,9 +20,10 @@ use key::KeySelector;
 pub(crate) use load::LoadSampler;
 pub(crate) use served::ServedRanges;
 use tiermem_control::SplitRequest;
+use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Result, ShardId, api, limits};
-use tiermem_shard::{Command, GroupRecord, ShardRecord, Usage, encode_key_after, query};
+use tiermem_shard::{Command, GroupRecord, ShardRecord, Usage, query};
 use tokio::time::Instant;
 
 use crate::cluster;
@@ -176,11 +177,11 @@ pub(crate) async fn split_shard(
     let key = match (request.shard_id, request.namespace.as_str(), request.group.as_str()) {
         (0, namespace, "") => {
             limits::validate_name("namespace", namespace)?;
-            GroupKey::encode_prefix(tenant, namespace, "").into()
+            encode_before_namespace(&GroupKey::encode_prefix(tenant, namespace, ""))
         }
         (0, namespace, group) => {
             limits::validate_group(namespace, group)?;
-            encode_key_after(&GroupKey::new(tenant, namespace, group))
+            encode_after_group(&GroupKey::new(tenant, namespace, group))
         }
         (id, "", "") => {
             let error = || Error::invalid_argument(format!("shard_id {id} names no data shard"));

@@ -7,6 +7,8 @@ use tiermem_fuzz::fuzz_bytes;
 use tiermem_shard::erasure::ErasureStep;
 use tiermem_storage::index::{IndexRead, Transaction};
 
+use tiermem_proto::boundary::encode_after_group;
+
 use crate::fixture::*;
 
 /// A shard with objects, a trace, an archive copy, overrides and garbage, and one command of each
@@ -83,7 +85,7 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
         Command::SetPolicyFingerprint(1),
         Command::CollectGarbage { request_floor_us: 2 },
         Command::Erasure(ErasureStep::ConfirmNode { node, count: 1 }),
-        Command::KeepHalf { half: Half::Lower, key: encode_key_after(&group) },
+        Command::KeepHalf { half: Half::Lower, key: encode_after_group(&group) },
         Command::SetKindTargets { targets: KindTargets::default(), time },
         Command::Expire { groups: vec![(group, record.version)], time: AgingTime(1 << 40) },
     ];

@@ -1,5 +1,7 @@
 //! The two halves of a split, before and after they are trimmed.
 
+use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
+
 use crate::fixture::*;
 
 const GROUP_COUNT: usize = 120;
@@ -29,7 +31,7 @@ fn create_shard() -> Shard {
 #[test]
 fn each_half_hides_and_then_trims_the_groups_of_the_other() {
     for (half, owned, next_cursor) in [(Half::Lower, 0..50, "g049"), (Half::Upper, 50..120, "")] {
-        let (mut shard, key) = (create_shard(), encode_key_after(&name_group(49)));
+        let (mut shard, key) = (create_shard(), encode_after_group(&name_group(49)));
         let epoch = shard.begin_migration(&name_group(0));
         assert!(can_split(&*shard.snapshot(), &shard.membership, &key).unwrap());
         shard.apply(Command::KeepHalf { half, key });
@@ -38,7 +40,8 @@ fn each_half_hides_and_then_trims_the_groups_of_the_other() {
         assert_eq!(record.open_attempts.contains(&epoch), half == Half::Lower);
 
         for is_trimmed in [false, true] {
-            let (rows, inner_key) = (shard.snapshot(), encode_key_after(&name_group(owned.start)));
+            let (rows, inner_key) =
+                (shard.snapshot(), encode_after_group(&name_group(owned.start)));
             assert_eq!(can_split(&*rows, &shard.membership, &inner_key).unwrap(), is_trimmed);
             let groups = query::list_group_records(&*rows, None, usize::MAX).unwrap();
             assert!(groups.into_iter().map(|(group, _)| group).eq(owned.clone().map(name_group)));
@@ -60,11 +63,50 @@ fn each_half_hides_and_then_trims_the_groups_of_the_other() {
 #[test]
 fn namespace_of_the_other_half_is_not_listed() {
     let mut shard = create_shard();
-    shard.apply(Command::KeepHalf { half: Half::Upper, key: encode_key_after(&name_group(119)) });
+    shard.apply(Command::KeepHalf { half: Half::Upper, key: encode_after_group(&name_group(119)) });
     assert!(is_trimming(&*shard.snapshot()).unwrap());
     for _ in 0..2 {
         let page = query::list_namespaces(&*shard.snapshot(), "t", "", "", 10).unwrap();
         assert_eq!(page.names, [""; 0]);
         shard.collect_garbage();
+    }
+}
+
+#[test]
+fn boundary_divides_all_namespaces_with_its_hash() {
+    let mut owners = std::collections::HashMap::new();
+    let mut namespaces = (0u32..).map(|number| number.to_string());
+    let colliding = namespaces.find_map(|namespace| {
+        let hash = encode_before_namespace(create_key(&namespace, "g").as_bytes());
+        Some([owners.insert(hash, namespace.clone())?, namespace])
+    });
+    let mut colliding = colliding.unwrap();
+    colliding.sort();
+    let list_keys = |indexes: std::ops::Range<usize>| -> Vec<GroupKey> {
+        let names: Vec<_> = indexes.map(|index| format!("g{index:03}")).collect();
+        colliding.iter().flat_map(|n| names.iter().map(|name| create_key(n, name))).collect()
+    };
+    let mut shard = Shard::new();
+    for group in list_keys(0..GROUP_COUNT) {
+        let commit = shard.build_commit(&group, vec![build_put("state", Vec::new())]);
+        shard.apply_unverified(Command::Commit(commit));
+    }
+    for (half, last_lower, owned) in [
+        (Half::Upper, "g009", 10..120),
+        (Half::Lower, "g099", 10..100),
+        (Half::Upper, "g019", 20..100),
+    ] {
+        let key = encode_after_group(&create_key(&colliding[0], last_lower));
+        shard.apply(Command::KeepHalf { half, key });
+        for _ in 0..2 {
+            let rows = shard.snapshot();
+            let groups = query::list_group_records(&*rows, None, usize::MAX).unwrap();
+            assert!(groups.into_iter().map(|(group, _)| group).eq(list_keys(owned.clone())));
+            let page = query::list_groups(&*rows, "t", &colliding[1], "", "", 1000).unwrap();
+            let next_cursor = if owned.end == GROUP_COUNT { "" } else { "g099" };
+            assert_eq!((page.names.len(), &*page.next_cursor), (owned.len(), next_cursor));
+            shard.collect_garbage();
+        }
+        assert_eq!(shard.get_record().group_count, 2 * owned.len() as u64);
     }
 }

@@ -539,9 +539,11 @@ fn large_shard_splits_until_each_part_is_within_the_limit() -> Result<()> {
         let is_spread = async || {
             let statuses = scenario.cluster.collect_statuses();
             let counts = statuses.iter().flat_map(|node| &node.replicas).map(|r| r.group_count);
-            counts.filter(|count| *count > 0).eq([90; 4])
+            let counts = Vec::from_iter(counts.filter(|count| *count > 0));
+            // A split may deviate from the middle by a tenth, for a shorter key.
+            counts.iter().sum::<u64>() == 360 && counts.iter().all(|c| (40..=100).contains(c))
         };
-        wait_until("four shards have 90 groups each", 30, is_spread).await?;
+        wait_until("each shard has 40 to 100 groups", 30, is_spread).await?;
         ensure!(scenario.list_groups("large", "", 0).await? == expected);
         Ok(())
     })

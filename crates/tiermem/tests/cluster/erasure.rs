@@ -206,6 +206,22 @@ async fn erase_removes_deleted_objects_and_rewrites_only_their_packs() {
 }
 
 #[tokio::test]
+async fn erase_leaves_no_name_in_the_boundaries_of_shards() {
+    let cluster = start_cluster(Duration::from_secs(86_400)).await;
+    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    for name in [GROUP, OBJECT] {
+        put_marked(&cluster.client.group(NAMESPACE, name), create_value(PAYLOAD, 1)).await;
+    }
+    let shard = command_line.get_text(&["shard", "split", "--at", NAMESPACE]).await;
+    command_line.get_text(&["shard", "split", shard.trim()]).await;
+    let list_shards = async || command_line.get_text(&["shard", "list"]).await;
+    wait_until("the namespace is split", list_shards, |text| text.contains(" after ")).await;
+
+    command_line.get_text(&["erase", NAMESPACE, "-r", "--max-wait=120s"]).await;
+    assert_eq!(find_all_markers(&cluster), []);
+}
+
+#[tokio::test]
 async fn erase_warns_of_an_absent_address() {
     let cluster = TestCluster::start().await;
     let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };

@@ -71,7 +71,7 @@ async fn operator_splits_shards_with_groups_in_every_tier() {
         assert_eq!(cli.get_text(&["shard", "split", "--at", "user-2/a"]).await, "13\n");
     })
     .await;
-    assert_contains(&cli.get_text(&["shard", "list"]).await, &["at user-1", "after user-2/a"]);
+    assert_contains(&cli.get_text(&["shard", "list"]).await, &["after a"]);
     assert_contains(&cli.get_text(&["status"]).await, &["13 (0 splitting)"]);
     expect_failure(cli.run(&["shard", "split", "99"], b"").await, &["shard_id 99"]);
     verify_all(&agents).await;
