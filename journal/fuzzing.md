@@ -31,11 +31,11 @@ the parsing before the checksum only. There is no address sanitizer; the decoder
 
 ## Not fixed, and not covered
 
-- `apply` trusts the counters in index rows. The first version of `fuzz_index_row` also applied
-  commands to the changed index, and overflowed at once: a payload row larger than the usage of its
-  group, and, with `verify_invariants` as a filter, a version counter of `u64::MAX`. A debug build
-  panics there, and a release build wraps. About 30 sites would need checked arithmetic. Only a defect
-  in `apply` can write such rows, since the index checksums its blocks. The target now runs queries only.
+- `apply` trusts that no counter is near `u64::MAX`, and that the version counter is right. The first
+  version of `fuzz_index_row` also applied commands to the changed index, and overflowed at once: a
+  payload row larger than the usage of its group, and, with `verify_invariants` as a filter, a version
+  counter of `u64::MAX`. The target now runs queries only. The first case is fixed: every subtraction
+  from a stored counter goes through `Counter::decrease`, and fails as a damaged index.
 - A peer frame reserves its announced length, at most 256 MiB, and an export frame at most 64 MiB.
   The length prefix is read by `tokio-util`; the peer targets start after it.
 - Raft envelopes are converted, but not stepped into a replica. The records of the Python adapters

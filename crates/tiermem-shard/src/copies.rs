@@ -1,6 +1,6 @@
 //! The copy rule, and the classification of payloads by durable home.
 
-use std::ops::{AddAssign, SubAssign};
+use std::ops::AddAssign;
 
 use tiermem_proto::{FileId, Location, Membership};
 
@@ -64,13 +64,5 @@ impl AddAssign for Usage {
         self.fresh_bytes += other.fresh_bytes;
         self.warm_bytes += other.warm_bytes;
         self.cold_bytes += other.cold_bytes;
-    }
-}
-
-impl SubAssign for Usage {
-    fn sub_assign(&mut self, other: Self) {
-        self.fresh_bytes -= other.fresh_bytes;
-        self.warm_bytes -= other.warm_bytes;
-        self.cold_bytes -= other.cold_bytes;
     }
 }

@@ -5,6 +5,7 @@ use tiermem_proto::FileId;
 use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Transaction};
 
+use crate::counter::Counter;
 use crate::rows::get_row;
 use crate::writer::put_row;
 use crate::{FileRecord, ShardRecord, keys};
@@ -72,7 +73,7 @@ impl FileCache {
     }
 
     /// Removes the segments without references, and updates the counters that derive from files.
-    pub fn finish_command(&mut self, shard: &mut ShardRecord) {
+    pub fn finish_command(&mut self, shard: &mut ShardRecord) -> Result<()> {
         let count_damaged = |record: Option<FileRecord>| {
             u64::from(record.is_some_and(|record| record.is_damaged && record.live_bytes > 0))
         };
@@ -82,7 +83,7 @@ impl FileCache {
             let is_pack = matches!(file.id, FileId::Pack(_));
             file.current.take_if(|record| !is_pack && record.live_bytes == 0);
             shard.damaged_file_count += count_damaged(file.current);
-            shard.damaged_file_count -= count_damaged(file.finished);
+            shard.damaged_file_count.decrease(count_damaged(file.finished))?;
             if is_pack {
                 // A command may name any size. Wrapping keeps the sum exact once the row is gone.
                 let change = get_length(file.current).wrapping_sub(get_length(file.finished));
@@ -90,6 +91,7 @@ impl FileCache {
             }
             (file.finished, file.is_used_by_command) = (file.current, false);
         }
+        Ok(())
     }
 
     /// Writes the rows that finished commands have changed.

@@ -6,6 +6,7 @@
 use tiermem_proto::{BootId, FileId, Location, NodeId, PackId, SegmentId};
 use tiermem_storage::{Result, StorageError};
 
+use crate::counter::Counter;
 use crate::file_cache::CachedFile;
 use crate::query::get_fence;
 use crate::writer::Writer;
@@ -76,7 +77,7 @@ impl Writer<'_> {
         for location in &payload.locations {
             self.remove_reference(location, payload.size)?;
         }
-        self.shard.usage -= payload.usage();
+        self.shard.usage.decrease(payload.usage())?;
         self.dropped_payloads.push(payload.id);
         self.delete(key);
         Ok(())

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tiermem_proto::{Error, GroupKey, codec, limits};
 use tiermem_storage::{Result, StorageError};
 
+use crate::counter::Counter;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::request::Execution;
 use crate::rows::{
@@ -44,8 +45,8 @@ impl Writer<'_> {
         let mut namespace: NamespaceRow = get_row(&self.rows, &key)?.ok_or_else(|| {
             StorageError::Corrupt(format!("group {group:?} has no namespace row"))
         })?;
-        namespace.group_count -= 1;
-        self.shard.group_count -= 1;
+        namespace.group_count.decrease(1)?;
+        self.shard.group_count.decrease(1)?;
         self.put_namespace(&key, &namespace);
         self.record_group_deletion(group)?;
         self.discard_group(group, record)
@@ -78,16 +79,16 @@ impl Writer<'_> {
         record: &mut GroupRecord,
         object: ObjectRow,
     ) -> Result<()> {
-        record.object_count -= 1;
-        record.overrides.remove_object(object.kind(), object.target());
-        record.logical_bytes -= object.size();
+        record.object_count.decrease(1)?;
+        record.overrides.remove_object(object.kind(), object.target())?;
+        record.logical_bytes.decrease(object.size())?;
         match object {
             ObjectRow::Value { payloads, .. } => {
                 for (slot, _) in payloads.iter() {
                     let key = keys::encode_payload(group, slot);
                     let payload = rows::get_referenced_payload(&self.rows, &key)?;
                     self.remove_payload(&key, &payload)?;
-                    record.usage -= payload.usage();
+                    record.usage.decrease(payload.usage())?;
                 }
             }
             ObjectRow::Trace(mut trace) => {
@@ -95,7 +96,7 @@ impl Writer<'_> {
                 let created_version = record.created_version;
                 let kind = GarbageKind::Trace { group: group.clone(), created_version };
                 let rows = keys::encode_trace(group, trace.id).into_prefix_range();
-                record.usage -= self.discard(Garbage { kind, rows })?;
+                record.usage.decrease(self.discard(Garbage { kind, rows })?)?;
             }
         }
         Ok(())
@@ -129,7 +130,7 @@ impl Writer<'_> {
             if let Some(row) = get_row::<NamespaceRow>(&writer.rows, &key)? {
                 writer.delete(&key);
                 writer.record_deletion(&key)?;
-                writer.shard.group_count -= row.group_count;
+                writer.shard.group_count.decrease(row.group_count)?;
                 writer.collector.deleted_namespace_count += 1;
                 let rows = Key::new(Table::Groups).with_bytes(&prefix).into_prefix_range();
                 writer.discard(Garbage { kind: GarbageKind::Namespace, rows })?;
@@ -202,7 +203,7 @@ impl Writer<'_> {
             }
         }
         match garbage.kind {
-            GarbageKind::Namespace => self.collector.deleted_namespace_count -= 1,
+            GarbageKind::Namespace => self.collector.deleted_namespace_count.decrease(1)?,
             GarbageKind::ForeignNamespaces => self.collector.trimmed_range = None,
             _ => {}
         }
@@ -253,12 +254,12 @@ impl Writer<'_> {
                 self.put(&key, &garbage);
             }
             self.row_budget = self.row_budget.saturating_sub(1);
-            if let GarbageKind::Trace { group, created_version } = garbage.kind {
-                self.update_group(&group, |record| {
-                    if record.created_version == created_version {
-                        record.usage -= freed;
-                    }
-                })?;
+            if let GarbageKind::Trace { group, created_version } = garbage.kind
+                && let Some(mut record) = self.get_group(&group)?
+                && record.created_version == created_version
+            {
+                record.usage.decrease(freed)?;
+                self.put_group(&group, &record, record.get_index_entries());
             }
         }
         Ok(())

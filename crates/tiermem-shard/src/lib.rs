@@ -17,6 +17,7 @@
 mod command;
 mod commit;
 mod copies;
+mod counter;
 mod dram_entries;
 pub mod erasure;
 mod expiry;
@@ -85,14 +86,14 @@ pub fn apply_batch<'a>(
         let mut writer = Writer::open(transaction.lend_changes(), membership)?;
         let is_commit = matches!(command, Command::Commit(_));
         outcomes.push(execute_command(&mut writer, command)?);
-        writer.finish_command();
+        writer.finish_command()?;
         let can_share = |next: &Result<(&Membership, Command)>| {
             is_commit
                 && matches!(next, Ok((other, Command::Commit(_))) if std::ptr::eq(*other, membership))
         };
         while let Some(Ok((_, command))) = commands.next_if(can_share) {
             outcomes.push(execute_command(&mut writer, command)?);
-            writer.finish_command();
+            writer.finish_command()?;
         }
         transaction.restore_changes(writer.finish());
     }

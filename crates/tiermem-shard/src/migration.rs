@@ -7,6 +7,7 @@ use tiermem_proto::{AgingTime, Epoch, FileId, GroupKey, Location};
 use tiermem_storage::Result;
 
 use crate::copies::{LOCAL_COPY_COUNT, is_confirmed, is_reachable, measure_redundancy};
+use crate::counter::Counter;
 use crate::writer::Writer;
 use crate::{
     Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, PayloadRecord, Placement,
@@ -137,7 +138,7 @@ impl Writer<'_> {
             let old_usage = old.usage();
             let new = PayloadRecord { locations, ..old };
             for usage in [&mut record.usage, &mut self.shard.usage] {
-                *usage -= old_usage;
+                usage.decrease(old_usage)?;
                 *usage += new.usage();
             }
             self.put(&keys::encode_payload(group, slot), &new);

@@ -110,7 +110,7 @@ impl Writer<'_> {
             let Some(mut row) = get_object(&self.rows, group, &record, name)? else {
                 return Ok(Err(change.address.create_absent_error()));
             };
-            record.overrides.remove_object(row.kind(), row.target());
+            record.overrides.remove_object(row.kind(), row.target())?;
             row.set_target(change.target.unwrap_or(row.target()));
             record.overrides.add_object(row.kind(), row.target());
             let target_count = record.overrides.target_counts.len() as u64;

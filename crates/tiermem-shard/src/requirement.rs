@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingTime, Tier, api};
 
+use crate::counter::Counter;
 use crate::{GroupRecord, ObjectKind};
 
 /// The p99 of a read from NVMe. A lower latency target needs DRAM.
@@ -126,14 +127,15 @@ impl GroupOverrides {
         }
     }
 
-    pub(crate) fn remove_object(&mut self, kind: ObjectKind, target: Option<Target>) {
-        match target {
-            Some(target) => self.target_counts.retain(|counted, count| {
-                *count -= u64::from(*counted == target);
-                *count > 0
-            }),
-            None => self.kind_counts[kind as usize] -= 1,
-        }
+    pub(crate) fn remove_object(
+        &mut self,
+        kind: ObjectKind,
+        target: Option<Target>,
+    ) -> tiermem_storage::Result<()> {
+        let Some(target) = target else { return self.kind_counts[kind as usize].decrease(1) };
+        self.target_counts.entry(target).or_default().decrease(1)?;
+        self.target_counts.retain(|_, count| *count > 0);
+        Ok(())
     }
 
     /// Gives each object its most specific target, and combines them.

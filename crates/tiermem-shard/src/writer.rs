@@ -69,10 +69,11 @@ impl<'a> Writer<'a> {
     }
 
     /// Ends the current command.
-    pub fn finish_command(&mut self) {
-        self.files.finish_command(&mut self.shard);
+    pub fn finish_command(&mut self) -> Result<()> {
+        self.files.finish_command(&mut self.shard)?;
         self.dropped_payloads.clear();
         self.row_budget = INLINE_ROW_BUDGET;
+        Ok(())
     }
 
     /// Returns the writes of all finished commands.

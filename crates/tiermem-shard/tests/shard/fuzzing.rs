@@ -136,7 +136,7 @@ fn fuzz_shard_commands() {
 }
 
 /// The input is a row, which replaces the row with its key or is added. No command is applied,
-/// because `apply` assumes that the counters of all rows agree; see `journal/fuzzing.md`.
+/// because `apply` assumes that no counter is near `u64::MAX`.
 #[test]
 fn fuzz_index_row() {
     let (shard, _) = create_shard_and_commands();
@@ -151,4 +151,30 @@ fn fuzz_index_row() {
         index.put(key, value);
         run_queries(&index)
     });
+}
+
+/// Sets each byte of each row to zero in turn, which includes every small counter.
+#[test]
+fn counter_that_is_too_low_is_an_error() {
+    let (shard, mut commands) = create_shard_and_commands();
+    commands.push(Command::CollectGarbage { request_floor_us: 0 });
+    let (snapshot, mut detected_count) = (shard.snapshot(), 0);
+    for (key, value) in shard.list_rows() {
+        for index in (0..value.len()).filter(|index| value[*index] != 0) {
+            let mut changed_value = value.to_vec();
+            changed_value[index] = 0;
+            for command in &commands {
+                let mut transaction = Transaction::new(&*snapshot);
+                transaction.put(&key[..], &changed_value);
+                // The version counter is no sum of other rows.
+                if query::get_shard(&transaction).is_ok_and(|record| record.counter == 0) {
+                    continue;
+                }
+                let result = apply(&mut transaction, &shard.membership, command.clone());
+                detected_count +=
+                    usize::from(result.is_err_and(|e| e.to_string().contains("disagree")));
+            }
+        }
+    }
+    assert!(detected_count > 0);
 }
