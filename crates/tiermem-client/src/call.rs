@@ -81,6 +81,14 @@ impl Attempt {
         self.route.connection.peer.record_activity();
     }
 
+    /// Extracts the message of a gRPC call, or classifies its failure.
+    pub fn extract_message<T>(
+        &self,
+        result: Result<tonic::Response<T>, Status>,
+    ) -> Result<T, Failure> {
+        result.map(tonic::Response::into_inner).map_err(|status| self.classify_status(status))
+    }
+
     /// Classifies a failed gRPC call.
     pub fn classify_status(&self, status: Status) -> Failure {
         if let Some(error) = Error::from_status(&status) {
@@ -125,10 +133,7 @@ impl Client {
     {
         let run_attempt = |attempt: Attempt| {
             let response = send(attempt.clone());
-            async move {
-                let response = response.await.map_err(|status| attempt.classify_status(status))?;
-                Ok(response.into_inner())
-            }
+            async move { attempt.extract_message(response.await) }
         };
         self.call(target, state, run_attempt).await
     }

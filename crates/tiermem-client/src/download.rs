@@ -41,7 +41,7 @@ impl PartReader {
     ) -> Result<(ReadResponse, Self), Failure> {
         let mut stub = attempt.create_memory_stub();
         let response = stub.read_stream(attempt.wrap_message(request.clone())).await;
-        let parts = response.map_err(|status| attempt.classify_status(status))?.into_inner();
+        let parts = attempt.extract_message(response)?;
         let mut reader = Self { attempt, parts, remaining_bytes: 0 };
         let Some(Part::Header(header)) = reader.read_part().await? else {
             return Err(report_protocol_violation("does not start with a header"));

@@ -32,7 +32,7 @@ impl Client {
         let open_stream = |attempt: Attempt| async move {
             let mut stub = attempt.create_memory_stub();
             let response = stub.export_group(attempt.wrap_message(request.clone())).await;
-            let parts = response.map_err(|status| attempt.classify_status(status))?.into_inner();
+            let parts = attempt.extract_message(response)?;
             Ok((attempt, parts))
         };
         let (attempt, parts) = self.call(Target::Key(key.as_bytes()), state, open_stream).await?;

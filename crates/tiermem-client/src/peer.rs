@@ -43,6 +43,14 @@ impl Connection {
     }
 }
 
+/// Why a probe got no answer.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ProbeFailure {
+    Unreachable,
+    /// The client has refused the certificate of the node, which no retry changes.
+    InvalidCertificate,
+}
+
 #[derive(Default)]
 struct PeerState {
     channel: Option<Channel>,
@@ -58,6 +66,8 @@ struct PeerState {
     last_error: Option<String>,
     /// How the latest probe was refused, and when it started.
     denial: Option<(Error, Instant)>,
+    /// Why the latest probe got no answer, and when it started.
+    probe_failure: Option<(ProbeFailure, Instant)>,
 }
 
 pub(crate) struct Peer {
@@ -111,6 +121,12 @@ impl Peer {
     pub fn get_denial_since(&self, time: Instant) -> Option<Error> {
         let state = self.state.lock();
         state.denial.as_ref().filter(|(_, start)| *start >= time).map(|(error, _)| error.clone())
+    }
+
+    /// The failure of a probe that started at or after `time`.
+    pub fn get_probe_failure_since(&self, time: Instant) -> Option<ProbeFailure> {
+        let failure = self.state.lock().probe_failure;
+        failure.filter(|(_, start)| *start >= time).map(|(failure, _)| failure)
     }
 
     /// Notes that a stream has advanced, so that a probe behind its data does not time out.
@@ -175,8 +191,15 @@ impl Probe {
         let denial = error.clone().flatten().filter(|e| e.kind() == ErrorKind::PermissionDenied);
         state.denial = denial.map(|denial| (denial, start));
         if let (Err(status), Some(None)) = (&result, error) {
+            let failure = classify_probe_failure(status);
+            state.probe_failure = Some((failure, start));
             if state.round_trip_time.is_none() && is_handshake_failure(status) {
-                let advice = peer.channels.get_handshake_advice();
+                let advice = match failure {
+                    ProbeFailure::InvalidCertificate => {
+                        "TIERMEM_CA_CERTIFICATE must be the ca.pem of this cluster, and the clock must be right"
+                    }
+                    ProbeFailure::Unreachable => peer.channels.get_handshake_advice(),
+                };
                 state.last_error = Some(format!("{} ({advice})", describe_status(status)));
             }
             (state.channel, state.pipeline) = (None, Arc::default());
@@ -187,7 +210,7 @@ impl Probe {
         let elapsed = start.elapsed();
         state.round_trip_time = Some(state.round_trip_time.map_or(elapsed, |t| t.min(elapsed)));
         state.channel = Some(channel);
-        state.unreachable_since = None;
+        (state.unreachable_since, state.probe_failure) = (None, None);
         result.ok().map(tonic::Response::into_inner)
     }
 }
@@ -203,6 +226,16 @@ pub(crate) fn iterate_causes(
     status: &Status,
 ) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
     std::iter::successors(std::error::Error::source(status), |cause| cause.source())
+}
+
+fn classify_probe_failure(status: &Status) -> ProbeFailure {
+    // The source of an I/O error skips the error that it wraps.
+    let mut tls_errors = iterate_causes(status)
+        .filter_map(|cause| cause.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref());
+    match tls_errors.any(|error| matches!(error, &rustls::Error::InvalidCertificate(_))) {
+        true => ProbeFailure::InvalidCertificate,
+        false => ProbeFailure::Unreachable,
+    }
 }
 
 /// Whether the node was reached, but the connection then failed.

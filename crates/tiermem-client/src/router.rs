@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::channel::ChannelFactory;
-use crate::peer::{Connection, Peer};
+use crate::peer::{Connection, Peer, ProbeFailure};
 use crate::shard_map::{ShardMap, Target};
 use crate::{Error, Result};
 
@@ -136,7 +136,8 @@ impl Router {
         self.start_probe(&route.connection.peer, PROBE_INTERVAL);
     }
 
-    /// Waits until a node can take the attempt numbered `attempt_index`, or refuses the token.
+    /// Waits until a node can take the attempt numbered `attempt_index`, or refuses the token,
+    /// or no node has a valid certificate.
     pub async fn wait_for_route(
         self: &Arc<Self>,
         target: Target<'_>,
@@ -153,9 +154,25 @@ impl Router {
             if let Some(denial) = self.state.read().peers.iter().find_map(get_denial) {
                 return Err(denial);
             }
+            if self.are_seeds_untrusted_since(wait_start) {
+                return Err(Error::unavailable(format!(
+                    "no node has a certificate that this client trusts: {}",
+                    self.describe_problems(Target::Seed)
+                )));
+            }
             self.probe_target(target, PROBE_INTERVAL);
             let _ = timeout(PROBE_INTERVAL, probe_finished).await;
         }
+    }
+
+    /// Whether no node has ever answered, and all seeds have failed a probe since `time`, at least one
+    /// of them for its certificate.
+    fn are_seeds_untrusted_since(&self, time: Instant) -> bool {
+        let state = self.state.read();
+        let mut failures = state.peers.iter().map(|peer| peer.get_probe_failure_since(time));
+        state.clock.is_none()
+            && failures.clone().all(|failure| failure.is_some())
+            && failures.any(|failure| failure == Some(ProbeFailure::InvalidCertificate))
     }
 
     fn select_route(self: &Arc<Self>, target: Target<'_>, attempt_index: usize) -> Option<Route> {

@@ -69,7 +69,7 @@ impl Client {
                 return attempt.send_pipelined_commit(request).await;
             }
             let response = attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
-            Ok(response.map_err(|status| attempt.classify_status(status))?.into_inner())
+            attempt.extract_message(response)
         })
         .await
     }

@@ -105,13 +105,15 @@ async fn client_without_the_right_ca_reaches_no_node() {
     let other_directory = tempfile::tempdir().unwrap();
     let other = Credentials::generate(other_directory.path()).unwrap();
     let other_certificate = Some(other.get_ca_certificate().to_owned());
-    for (ca_certificate, expected) in
-        [(None, "TIERMEM_CA_CERTIFICATE"), (other_certificate, "certificate")]
-    {
+    let untrusted = "no node has a certificate that this client trusts";
+    for (ca_certificate, timeout, expected) in [
+        (None, Duration::from_secs(3), "timeout"),
+        (other_certificate, Duration::from_secs(60), untrusted),
+    ] {
         let token = secure.credentials.get_admin_token().cloned();
         let client = secure.connect_with(ClientCredentials { token, ca_certificate });
-        let result = client.with_timeout(Duration::from_secs(3)).get_routing().await;
-        assert_contains(&expect_error(result, Unavailable), &[expected]);
+        let result = client.with_timeout(timeout).get_routing().await;
+        assert_contains(&expect_error(result, Unavailable), &[expected, "TIERMEM_CA_CERTIFICATE"]);
     }
 }
 
