@@ -67,6 +67,8 @@ impl Principal {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Metering {
     Counted,
+    /// Counted, unless it repeats a read that the pipeline has counted and deferred.
+    StreamedRead,
     /// Deletes, routing, and further parts of a request that has been counted.
     Exempt,
 }
@@ -135,12 +137,20 @@ impl AccessControl {
         if let Some(id) = principal.token_id.filter(|id| !map.access.tokens.contains_key(id)) {
             return Err(create_token_denial(id));
         }
-        match map.access.get_quota(tenant)?.requests_per_second {
-            // A node forwards as an admin, so a forwarded request counts once.
-            Some(rate) if (principal.role, metering) == (Role::Tenant, Metering::Counted) => {
-                self.rate_limiter.admit(tenant, rate)
+        // A node forwards as an admin, so a forwarded request counts once.
+        match (map.access.get_quota(tenant)?.requests_per_second, principal.role, metering) {
+            (Some(rate), Role::Tenant, Metering::Counted) => self.rate_limiter.admit(tenant, rate),
+            (Some(rate), Role::Tenant, Metering::StreamedRead) => {
+                self.rate_limiter.admit_streamed_read(tenant, rate)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Records that `principal` must repeat an admitted read as a stream.
+    pub fn defer_read(&self, principal: &Principal) {
+        if principal.role == Role::Tenant {
+            self.rate_limiter.defer_read(principal.get_tenant());
         }
     }
 

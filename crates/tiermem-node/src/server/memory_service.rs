@@ -147,7 +147,13 @@ impl Memory for Gateway {
             Ok((header, Some(data)))
         };
         let (header, data) = self
-            .dispatch(request, Effect::None, Metering::Counted, NodeService::read_stream, forward)
+            .dispatch(
+                request,
+                Effect::None,
+                Metering::StreamedRead,
+                NodeService::read_stream,
+                forward,
+            )
             .await?;
         let make_part = |part| api::ReadPart { part: Some(part) };
         let header = stream::iter([Ok(make_part(read_part::Part::Header(header)))]);

@@ -74,7 +74,11 @@ impl Caller {
                 let mut timer = metrics.start_timer(Operation::Read);
                 timer.check(access.admit(service, principal, Metering::Counted))?;
                 let read = data::read_small(timer.check(service.get_node())?, tenant, &request);
-                timer.record(Box::pin(read).await).map(CallResult::Read)
+                let response = timer.record(Box::pin(read).await)?;
+                if response.streamed {
+                    access.defer_read(principal);
+                }
+                Ok(CallResult::Read(response))
             }
         }
     }

@@ -113,3 +113,16 @@ async fn request_rate_is_limited_and_deletes_always_work() {
     let read = async || group.get("state").await.err().map(|error| error.kind());
     wait_until("a read is refused", read, |kind| *kind == Some(RateLimited)).await;
 }
+
+/// With one request a second, a second charge for the stream would refuse every attempt.
+#[tokio::test]
+async fn read_that_leaves_the_pipeline_counts_once() {
+    let secure = SecureCluster::start().await;
+    let group = secure.connect(Some(&secure.create_tenant("a").await)).group("n", "g");
+    let value = generate_data(1, 2 << 20);
+    group.commit().put("large", value.clone()).await.unwrap();
+    secure.set_quotas(None, Some(1)).await;
+    for _ in 0..3 {
+        assert_eq!(group.get("large").await.unwrap().unwrap(), value);
+    }
+}
