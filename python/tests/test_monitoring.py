@@ -144,6 +144,7 @@ def test_metrics_count_requests_and_match_the_status(tiered: Cluster) -> None:
     [
         ("GET", "health/live", {}, 200, "live"),
         ("GET", "health/ready", {}, 200, "ready"),
+        ("GET", "health/archive", {}, 200, "no upload has failed"),
         ("POST", "api/overview", {}, 405, "read-only"),
         ("GET", "../Cargo.toml", {}, 404, "does not exist"),
         ("GET", "api/overview?range=1y", {}, 400, '"1y"'),

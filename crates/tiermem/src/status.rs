@@ -79,9 +79,14 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     let reachable_count = status.nodes.iter().filter(|node| node.reachable).count();
     let [fresh, warm, cold] =
         [status.fresh_bytes, status.warm_bytes, status.cold_bytes].map(format_bytes);
+    let health = match (status.healthy, status.warnings.is_empty()) {
+        (true, true) => "healthy",
+        (true, false) => "healthy, with a warning",
+        (false, _) => "not healthy",
+    };
     let rows = [
         ("cluster", status.cluster_id.clone()),
-        ("health", if status.healthy { "healthy" } else { "not healthy" }.into()),
+        ("health", health.into()),
         ("nodes", format!("{reachable_count} of {} reachable", status.nodes.len())),
         ("shards", format!("{} ({} splitting)", status.shard_count, status.pending_split_count)),
         ("groups", status.group_count.to_string()),
@@ -94,6 +99,9 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     print_table(rows.map(|(name, value)| [name.into(), value]))?;
     for problem in &status.problems {
         print_line(format_args!("problem: {}", escape_text(problem)))?;
+    }
+    for warning in &status.warnings {
+        print_line(format_args!("warning: {}", escape_text(warning)))?;
     }
     print_line("")?;
     print_costs(status)
@@ -148,7 +156,7 @@ fn describe_cluster(status: &ClusterStatus) -> Value {
     let tiers = list_tiers(status)
         .map(|(name, tier)| (name, describe_fields!(tier; physical_bytes, monthly_cost)));
     describe_fields!(status;
-        healthy, problems, cluster_id, group_count, fresh_bytes, warm_bytes, cold_bytes,
+        healthy, problems, warnings, cluster_id, group_count, fresh_bytes, warm_bytes, cold_bytes,
         three_copy_monthly_cost, time_scale, shard_count, pending_split_count;
         "monthly_cost": sum_monthly_cost(status),
         "tiers": Value::from_iter(tiers),

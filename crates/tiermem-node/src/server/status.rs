@@ -68,6 +68,7 @@ pub(super) fn summarize_cluster(
     let live_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
     ClusterStatus {
         healthy: status.problems.is_empty(),
+        warnings: describe_upload_errors(&nodes).into_iter().collect(),
         dram: Some(price_tier(nodes.iter().map(|node| node.dram_bytes).sum(), prices.dram)),
         nvme: Some(price_tier(nodes.iter().map(|node| node.nvme_bytes).sum(), prices.nvme)),
         archive: Some(price_tier(pack_bytes, prices.archive)),
@@ -172,6 +173,18 @@ fn format_shards(shard_ids: &[u32]) -> String {
         (listed, ..=MAX_LISTED_SHARDS) => format!("shards {listed}"),
         (listed, count) => format!("shards {listed} and {} more", count - MAX_LISTED_SHARDS),
     }
+}
+
+/// It is no problem, because a rolling restart must not wait for the archive.
+fn describe_upload_errors(nodes: &[NodeStatus]) -> Option<String> {
+    let errors = nodes.iter().filter_map(|n| Some((&n.name, &n.migrations.as_ref()?.upload_error)));
+    let errors: Vec<_> = errors.filter(|(_, error)| !error.is_empty()).collect();
+    let ((name, error), failing_count) = (errors.first()?, errors.len());
+    Some(format!(
+        "uploads to the archive fail on {failing_count} of {} nodes, so new data stays on NVMe until \
+         that is full; node {name} reports: {error}",
+        nodes.len()
+    ))
 }
 
 fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {

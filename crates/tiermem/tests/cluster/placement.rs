@@ -174,8 +174,13 @@ async fn repair_runs_without_archive_and_uploads_resume_with_it() {
         wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy).await;
     }
     verify_groups(&cluster, 0..80).await;
+    wait_for_status(&cluster, "a warning names the archive", |status| {
+        status.healthy && status.warnings.iter().any(|text| text.contains("archive fail"))
+    })
+    .await;
     cluster.launch_healthy().await;
     wait_for_states(&cluster, [40, 0, 40]).await;
+    wait_for_status(&cluster, "no warning remains", |status| status.warnings.is_empty()).await;
     verify_groups(&cluster, 0..80).await;
 }
 

@@ -76,6 +76,7 @@ impl Families {
             ("raft_applied_entries", "Sum of the applied indexes of all replicas.", sum_indexes),
             ("pending_repairs", "Checks and repairs of led shards.", health.pending_repair_count),
             ("scrub_problems", "Damage that has not been repaired.", health.scrub_problem_count),
+            ("upload_failing", "1 if the latest upload failed.", health.has_upload_error.into()),
         ];
         for (name, help, value) in gauges {
             self.add_value((name, help), value as f64);

@@ -225,6 +225,7 @@ fn list_problems(nodes: &[NodeRow], raft_group_count: u64) -> Vec<String> {
         ("Shards with fewer than five active voters", sum_health(|h| h.degraded_shard_count)),
         ("Pending checks and repairs", sum_health(|health| health.pending_repair_count)),
         ("Unrepaired scrub findings", sum_health(|health| health.scrub_problem_count)),
+        ("Nodes whose uploads to the archive fail", sum_health(|h| h.has_upload_error.into())),
     ];
     let problems = counts.into_iter().filter(|(_, count)| *count > 0);
     problems.map(|(description, count)| format!("{description}: {count}")).collect()

@@ -140,8 +140,18 @@ pub(super) async fn handle_request(monitor: &Arc<Monitor>, request: &Parts) -> R
                 Err(reason) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, reason),
             }
         }
+        "/health/archive" if has_upload_error(monitor) => {
+            create_text_response(StatusCode::SERVICE_UNAVAILABLE, "uploads to the archive fail")
+        }
+        "/health/archive" => create_text_response(StatusCode::OK, "no upload has failed"),
         _ => handle_admin_request(monitor, request).await.unwrap_or_else(convert_error),
     }
+}
+
+fn has_upload_error(monitor: &Monitor) -> bool {
+    let Ok(service) = monitor.gateway.get_service() else { return false };
+    let node = service.get_node();
+    node.is_ok_and(|node| !node.migration_counters.get_status(node).upload_error.is_empty())
 }
 
 async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result<Response> {

@@ -50,6 +50,7 @@ pub(super) struct NodeHealth {
     pub degraded_shard_count: u64,
     pub pending_repair_count: u64,
     pub scrub_problem_count: u64,
+    pub has_upload_error: bool,
 }
 
 /// One observation of this node.
@@ -119,6 +120,7 @@ fn assess_health(status: &NodeStatus, is_ready: bool) -> NodeHealth {
         }),
         pending_repair_count: status.replicas.iter().map(|r| r.pending_repair_count).sum(),
         scrub_problem_count: status.scrub.as_ref().map_or(0, |scrub| scrub.problems.len() as u64),
+        has_upload_error: status.migrations.as_ref().is_some_and(|m| !m.upload_error.is_empty()),
     }
 }
 
