@@ -1,11 +1,7 @@
 //! The cost of operations on large traces, groups and namespaces.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use bytes::Bytes;
-use tiermem_storage::index::{Direction, IndexRead, Rows};
-
 use crate::fixture::*;
+use crate::recording_index::RecordingIndex;
 
 const LARGE_COUNT: u64 = 2000;
 /// Above what the inline budget allows, and far below `LARGE_COUNT`.
@@ -106,49 +102,20 @@ fn expired_requests_are_removed_in_bounded_steps() {
     assert_eq!(shard.list_rows().len(), 2);
 }
 
-/// Counts the rows that a query reads.
-struct CountingIndex<'a>(&'a dyn IndexRead, AtomicUsize);
-
-impl IndexRead for CountingIndex<'_> {
-    fn get(&self, key: &[u8]) -> tiermem_storage::Result<Option<Bytes>> {
-        self.1.fetch_add(1, Ordering::Relaxed);
-        self.0.get(key)
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
-        let rows = self.0.scan(start, end, direction);
-        Box::new(rows.inspect(|_| _ = self.1.fetch_add(1, Ordering::Relaxed)))
-    }
-}
-
 #[test]
 fn trace_read_touches_only_the_selected_records() {
     use api::trace_read::Start;
     let (shard, group) = create_long_trace();
-    let snapshot = shard.snapshot();
     for (start, first_offset) in [(Start::Last(10), LARGE_COUNT - 10), (Start::Offset(250), 250)] {
         let read = api::TraceRead { name: "a".into(), start: Some(start), limit: Some(10) };
         let request = api::ReadRequest { traces: vec![read], ..Default::default() };
-        let index = CountingIndex(&*snapshot, AtomicUsize::new(0));
+        let index = RecordingIndex::new(&shard);
         let plan = query::plan_read(&index, &group, &request).unwrap().unwrap();
         let sequences = plan.slices.iter().map(|slice| slice.payload.id.sequence);
         assert!(sequences.eq(first_offset..first_offset + 10));
         // Group, namespace and object; up to two chunks; a payload for each record.
-        assert!((14..=15).contains(&index.1.into_inner()));
-    }
-}
-
-/// Records where scans start.
-struct ScanRecorder<'a>(&'a dyn IndexRead, std::sync::Mutex<Vec<Vec<u8>>>);
-
-impl IndexRead for ScanRecorder<'_> {
-    fn get(&self, key: &[u8]) -> tiermem_storage::Result<Option<Bytes>> {
-        self.0.get(key)
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
-        self.1.lock().unwrap().push(start.to_vec());
-        self.0.scan(start, end, direction)
+        let reads = index.into_reads();
+        assert!((14..=15).contains(&(reads.get_count + reads.scanned_row_count)));
     }
 }
 
@@ -160,10 +127,9 @@ fn due_scan_starts_above_removed_entries_with_the_same_time() {
     }
     shard.commit(&groups[0], vec![Operation::DeleteGroup]);
     shard.apply(Command::CollectGarbage { request_floor_us: 0 });
-    let snapshot = shard.snapshot();
-    let index = ScanRecorder(&*snapshot, Default::default());
+    let index = RecordingIndex::new(&shard);
     assert_eq!(query::list_due_groups(&index, None, AgingTime(200), 9).unwrap().len(), 1);
-    assert!(index.1.lock().unwrap()[0].ends_with(groups[1].as_bytes()));
+    assert!(index.into_reads().scan_starts[0].ends_with(groups[1].as_bytes()));
     // The audit of this commit checks that the cursor moves back.
     shard.commit(&groups[0], vec![build_put("a", vec![])]);
 }

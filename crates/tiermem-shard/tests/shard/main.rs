@@ -10,4 +10,5 @@ mod model;
 mod overrides;
 mod random_commands;
 mod range_deletions;
+mod recording_index;
 mod splits;

@@ -1,11 +1,7 @@
 //! Deletions of name ranges that exceed the budget of one commit.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use tiermem_storage::index::{Direction, IndexRead, Rows};
-
 use crate::fixture::*;
+use crate::recording_index::RecordingIndex;
 
 const OBJECT_COUNT: u64 = 3000;
 
@@ -99,21 +95,6 @@ fn too_many_queued_deletions_are_refused_until_they_are_collected() {
     assert!(matches!(shard.write(&commit), WriteOutcome::Applied { .. }));
 }
 
-/// Counts the rows that scans visit.
-struct CountingIndex(Arc<dyn IndexRead>, AtomicUsize);
-
-impl IndexRead for CountingIndex {
-    fn get(&self, key: &[u8]) -> tiermem_storage::Result<Option<bytes::Bytes>> {
-        self.0.get(key)
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
-        Box::new(self.0.scan(start, end, direction).inspect(|_| {
-            self.1.fetch_add(1, Ordering::Relaxed);
-        }))
-    }
-}
-
 #[test]
 fn range_read_skips_hidden_objects_outside_the_rewritten_names() {
     let (mut shard, group) = create_large_group();
@@ -121,7 +102,7 @@ fn range_read_skips_hidden_objects_outside_the_rewritten_names() {
     shard.commit(&group, vec![build_append("old/2000", vec![]), build_put("recent", vec![])]);
     let expected = ["kept", "old/2000", "old/2002", "recent"];
     for reverse in [false, true] {
-        let index = CountingIndex(shard.snapshot(), AtomicUsize::new(0));
+        let index = RecordingIndex::new(&shard);
         let range = api::RangeRead { reverse, ..Default::default() };
         let request = api::ReadRequest { ranges: vec![range], ..Default::default() };
         let mut plan = query::plan_read(&index, &group, &request).unwrap().unwrap();
@@ -131,6 +112,6 @@ fn range_read_skips_hidden_objects_outside_the_rewritten_names() {
         }
         assert_eq!(objects.iter().map(|object| &object.name).collect::<Vec<_>>(), expected);
         // The fifth row is the hidden `old/2001`.
-        assert_eq!(index.1.into_inner(), 5, "reverse: {reverse}");
+        assert_eq!(index.into_reads().scanned_row_count, 5, "reverse: {reverse}");
     }
 }
