@@ -204,7 +204,7 @@ impl DramTier {
             };
             keys.iter().for_each(|key| self.evict_group(key));
         }
-        self.history.lock().remove_range(range);
+        self.update_history(|history| history.remove_range(range));
     }
 
     /// Drops the groups that were last used before `cutoff`.
@@ -342,8 +342,13 @@ impl DramTier {
     }
 
     fn record_move(&self, key: GroupKey) {
+        self.update_history(|history| history.record_move(key));
+    }
+
+    /// Runs `update` under the lock, and publishes the size of the history.
+    fn update_history(&self, update: impl FnOnce(&mut MoveHistory)) {
         let mut history = self.history.lock();
-        history.record_move(key);
+        update(&mut history);
         self.history_bytes.store(history.get_used_bytes(), Relaxed);
     }
 }

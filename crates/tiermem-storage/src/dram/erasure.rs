@@ -17,8 +17,6 @@ impl DramTier {
     /// Drops the payloads and the move history of `group`.
     pub fn forget_group(&self, group: &GroupKey) {
         self.evict_group(group);
-        let mut history = self.history.lock();
-        history.remove_group(group);
-        self.history_bytes.store(history.get_used_bytes(), std::sync::atomic::Ordering::Relaxed);
+        self.update_history(|history| history.remove_group(group));
     }
 }
