@@ -106,10 +106,10 @@ pub fn evaluate_group(
     let is_move_due = plan.move_time <= now;
     let job = match record.placement.tier {
         DurableTier::Archive if is_move_due => {
-            Some(Job::promote(group, record, Purpose::Promotion))
+            Some(Job::plan_promotion(group, record, Purpose::Promotion))
         }
         DurableTier::Nvme if is_move_due => {
-            Some(Job::demote(index, group, record, Purpose::Demotion)?)
+            Some(Job::plan_demotion(index, group, record, Purpose::Demotion)?)
         }
         // Its commits keep their local copies, because an upload for each would cost more.
         DurableTier::Archive if plan.reason == Reason::NvmeFull => {
@@ -117,18 +117,19 @@ pub fn evaluate_group(
             None
         }
         // An interrupted release, an abandoned promotion or an import has left local copies.
-        DurableTier::Archive if usage.fresh_bytes + usage.warm_bytes > 0 => {
-            Some(Job { target: None, ..Job::demote(index, group, record, Purpose::Demotion)? })
-        }
+        DurableTier::Archive if usage.fresh_bytes + usage.warm_bytes > 0 => Some(Job {
+            target: None,
+            ..Job::plan_demotion(index, group, record, Purpose::Demotion)?
+        }),
         DurableTier::Archive => None,
         // Repair has dropped the lost local copy of a warm payload.
         DurableTier::Nvme if usage.cold_bytes > 0 => {
-            Some(Job { target: None, ..Job::promote(group, record, Purpose::Promotion) })
+            Some(Job { target: None, ..Job::plan_promotion(group, record, Purpose::Promotion) })
         }
         DurableTier::Nvme => match get_upload_cutoff(context) {
             None => None,
             Some(cutoff) => {
-                let mut job = Job::upload(group, record, Purpose::Demotion, cutoff)?;
+                let mut job = Job::plan_upload(group, record, Purpose::Demotion, cutoff)?;
                 let rows = unsettled.observe_sample(index, &job, context.topology)?;
                 history.settled_version = unsettled.get_settled_version(record.version);
                 let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
@@ -176,8 +177,8 @@ pub(crate) fn plan_tier(
     let policy = &context.policy.apply_requirement(requirement);
     let context = Context { policy, ..*context };
     match record.placement.tier {
-        DurableTier::Nvme => plan_demotion(record, history, &context),
-        DurableTier::Archive => plan_promotion(record, history, &context),
+        DurableTier::Nvme => plan_demotion_time(record, history, &context),
+        DurableTier::Archive => plan_promotion_time(record, history, &context),
     }
 }
 
@@ -186,7 +187,7 @@ fn build_plan(reason: Reason, move_time: AgingTime) -> TierPlan {
 }
 
 /// [`plan_tier`] for a group on NVMe. The policy of `context` includes its requirement.
-fn plan_demotion(record: &GroupRecord, history: &History, context: &Context<'_>) -> TierPlan {
+fn plan_demotion_time(record: &GroupRecord, history: &History, context: &Context<'_>) -> TierPlan {
     let Context { policy, now, .. } = *context;
     let (requirement, access_time) =
         (record.placement.requirement, record.placement.last_access_time);
@@ -211,7 +212,7 @@ fn plan_demotion(record: &GroupRecord, history: &History, context: &Context<'_>)
 }
 
 /// [`plan_tier`] for a group in the archive. The policy of `context` includes its requirement.
-fn plan_promotion(record: &GroupRecord, history: &History, context: &Context<'_>) -> TierPlan {
+fn plan_promotion_time(record: &GroupRecord, history: &History, context: &Context<'_>) -> TierPlan {
     let Context { policy, now, .. } = *context;
     let access_time = record.placement.last_access_time;
     let excludes_archive = policy.excludes_archive(record.logical_bytes);

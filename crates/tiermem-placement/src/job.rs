@@ -124,13 +124,13 @@ impl Job {
     }
 
     /// Gives every payload a local copy.
-    pub(crate) fn promote(group: &GroupKey, record: &GroupRecord, purpose: Purpose) -> Self {
+    pub(crate) fn plan_promotion(group: &GroupKey, record: &GroupRecord, purpose: Purpose) -> Self {
         let (target, estimated_bytes) = (Some(DurableTier::Nvme), record.usage.cold_bytes);
         Self { target, estimated_bytes, ..Self::new(group, record, purpose) }
     }
 
     /// Uploads the payloads written until `until`, and leaves them one local copy.
-    pub(crate) fn upload(
+    pub(crate) fn plan_upload(
         group: &GroupKey,
         record: &GroupRecord,
         purpose: Purpose,
@@ -146,7 +146,7 @@ impl Job {
     }
 
     /// Leaves only archive copies. A scattered group is repacked, unless space is short.
-    pub(crate) fn demote(
+    pub(crate) fn plan_demotion(
         index: &dyn IndexRead,
         group: &GroupKey,
         record: &GroupRecord,
@@ -176,15 +176,15 @@ impl Job {
         request_time: AgingTime,
     ) -> Result<Self> {
         let job = match tier {
-            DurableTier::Nvme => Self::promote(group, record, Purpose::Move),
-            DurableTier::Archive => Self::demote(index, group, record, Purpose::Move)?,
+            DurableTier::Nvme => Self::plan_promotion(group, record, Purpose::Move),
+            DurableTier::Archive => Self::plan_demotion(index, group, record, Purpose::Move)?,
         };
         Ok(Self { hold_time: Some(request_time), ..job })
     }
 
     /// Uploads all fresh payloads for a waiting client, and keeps the tier.
     pub fn plan_explicit_upload(group: &GroupKey, record: &GroupRecord) -> Result<Self> {
-        Self::upload(group, record, Purpose::Move, AgingTime::NEVER)
+        Self::plan_upload(group, record, Purpose::Move, AgingTime::NEVER)
     }
 
     /// Moves the copies of a group out of the files of a scope or, for a repair, out of the files

@@ -88,7 +88,7 @@ pub fn plan_relief(
         let fresh_bytes = record.usage.fresh_bytes;
         if can_upload && excess_bytes > 0 && fresh_bytes > 0 {
             excess_bytes = excess_bytes.saturating_sub(fresh_bytes * (LOCAL_COPY_COUNT as u64 - 1));
-            *job = Some(Job::upload(group, record, Purpose::SpaceRelief, context.now)?);
+            *job = Some(Job::plan_upload(group, record, Purpose::SpaceRelief, context.now)?);
         }
     }
     let mut candidates = Vec::with_capacity(groups.len());
@@ -113,7 +113,7 @@ pub fn plan_relief(
                 target: (placement.tier == DurableTier::Nvme).then_some(DurableTier::Archive),
                 upload_until: can_upload.then_some(AgingTime::NEVER),
                 estimated_bytes: uploaded_bytes,
-                ..Job::demote(index, group, record, Purpose::SpaceRelief)?
+                ..Job::plan_demotion(index, group, record, Purpose::SpaceRelief)?
             });
         }
     }

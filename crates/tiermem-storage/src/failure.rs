@@ -48,14 +48,3 @@ pub(crate) fn classify_io_error(subject: &str, error: &std::io::Error) -> Storag
         _ => StorageError::Fatal(format!("I/O error in {subject}: {error}")),
     }
 }
-
-/// Starts a background thread of an engine.
-pub(crate) fn spawn_thread(
-    name: &str,
-    body: impl FnOnce() + Send + 'static,
-) -> Result<std::thread::JoinHandle<()>, StorageError> {
-    std::thread::Builder::new()
-        .name(name.into())
-        .spawn(body)
-        .map_err(|error| StorageError::Fatal(format!("cannot start thread {name}: {error}")))
-}

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use crate::blocking::run_blocking;
 use crate::disk::BLOCK_BYTES;
 use crate::failure::classify_io_error;
 use crate::scheduler::{CHUNK_BYTES, Priority, Scheduler};
@@ -33,14 +34,6 @@ pub(crate) async fn read_file(
         }
     }
     Ok(offset)
-}
-
-/// Runs file operations outside the runtime.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    operation: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let result = tokio::task::spawn_blocking(operation).await;
-    result.map_err(|error| StorageError::Unavailable(format!("a file task failed: {error}")))?
 }
 
 fn read_chunk(path: &Path, offset: u64) -> io::Result<Vec<u8>> {

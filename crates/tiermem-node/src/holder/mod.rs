@@ -1,4 +1,4 @@
-//! The care of this node's files: the check after a restart, the scrubs, and reclamation.
+//! The maintenance of this node's files: the check after a restart, the scrubs, and reclamation.
 
 mod check;
 mod compaction;
@@ -20,7 +20,7 @@ use crate::raft_host::{Shard, ShardSnapshot};
 
 const FILE_PAGE_LENGTH: usize = 256;
 
-/// What the tasks that care for files share with the rest of the node.
+/// What the maintenance tasks share with the rest of the node.
 #[derive(Default)]
 pub(crate) struct State {
     pub scrub: scrub::ScrubState,

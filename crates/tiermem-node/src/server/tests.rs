@@ -116,7 +116,7 @@ fn get_kind(status: &tonic::Status) -> ErrorKind {
     Error::from_status(status).unwrap_or_else(|| panic!("no detail in {status:?}")).kind()
 }
 
-fn make_commit(namespace: &str, data: Bytes) -> api::CommitRequest {
+fn create_commit(namespace: &str, data: Bytes) -> api::CommitRequest {
     let put = api::Put { name: "object".into(), data, ..Default::default() };
     api::CommitRequest {
         namespace: namespace.into(),
@@ -134,10 +134,10 @@ async fn every_node_forwards_requests_and_streams() {
     let mut not_leader_count = 0;
     for (number, node) in (1..).zip(&nodes) {
         let mut stub = MemoryClient::new(node.connect().await);
-        stub.commit(make_commit(&format!("small-{number}"), Bytes::from("data"))).await.unwrap();
+        stub.commit(create_commit(&format!("small-{number}"), Bytes::from("data"))).await.unwrap();
 
         let chunk = Bytes::from(vec![number; 1 << 20]);
-        let mut parts = vec![Part::Header(make_commit("large", Bytes::new()))];
+        let mut parts = vec![Part::Header(create_commit("large", Bytes::new()))];
         parts.extend(vec![Part::PutData(PutData { put_index: 0, data: chunk.clone() }); 6]);
         let to_stream = |parts: Vec<Part>| {
             stream::iter(parts.into_iter().map(|part| api::CommitPart { part: Some(part) }))
@@ -180,7 +180,7 @@ async fn every_node_forwards_requests_and_streams() {
 async fn node_with_corrupt_metadata_catches_up_without_seeds() {
     let root = tempfile::tempdir().unwrap();
     let (mut nodes, client) = start_cluster(root.path()).await;
-    client.commit(make_commit("namespace", Bytes::from("data"))).await.unwrap();
+    client.commit(create_commit("namespace", Bytes::from("data"))).await.unwrap();
     let has_peer_file = |node: &TestNode| node.options.data_directory.join("peers").exists();
     wait_for_status(&client, |_| nodes.iter().all(has_peer_file)).await;
 
@@ -225,11 +225,12 @@ async fn bad_requests_get_typed_errors() {
     let channel = nodes[0].connect().await;
     let mut stub = MemoryClient::new(channel.clone());
 
-    let status = stub.commit(make_commit("namespace", Bytes::new())).await.unwrap_err();
+    let status = stub.commit(create_commit("namespace", Bytes::new())).await.unwrap_err();
     assert!(
         get_kind(&status) == ErrorKind::Unavailable && status.message().contains("tiermem init")
     );
-    let status = stub.commit(make_commit("namespace", vec![0; 64 << 20].into())).await.unwrap_err();
+    let status =
+        stub.commit(create_commit("namespace", vec![0; 64 << 20].into())).await.unwrap_err();
     assert!(get_kind(&status) == ErrorKind::LimitExceeded && status.message().contains("67108864"));
     let status = stub.commit_stream(stream::empty()).await.unwrap_err();
     assert_eq!(get_kind(&status), ErrorKind::InvalidArgument);

@@ -26,9 +26,9 @@ use super::pacing::{Pacer, StepCounter};
 use super::view::{TableSet, View};
 use super::write_buffer::WriteBuffer;
 use super::{Changes, Index, IndexRead, WriteBatch, lsm_purge, lsm_scrub};
+use crate::blocking::run_blocking;
 use crate::failure::catch_panic;
 use crate::scheduler::Scheduler;
-use crate::scrub::run_blocking;
 use crate::{Result, StorageError, Tasks};
 
 /// The size of the changed rows that starts a flush. A row that changes again counts once.
@@ -163,7 +163,7 @@ fn spawn_thread(
             shared.errors.tasks.fail(error);
         }
     };
-    crate::failure::spawn_thread(name, run)
+    crate::blocking::spawn_thread(name, run)
 }
 
 #[async_trait]

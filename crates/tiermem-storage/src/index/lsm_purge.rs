@@ -8,7 +8,7 @@ use lsm_tree::file::TABLES_FOLDER;
 use lsm_tree::{AbstractTree, SeqNo, Tree};
 
 use crate::Result;
-use crate::scrub::run_blocking;
+use crate::blocking::run_blocking;
 
 /// The size of the rewritten tables, which are all in the last level.
 const REWRITTEN_TABLE_BYTES: u64 = 64 << 20;

@@ -4,8 +4,9 @@ use lsm_tree::{AbstractTree, Table, TableId, Tree};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::lsm_files::{classify_error, verify_manifest};
+use crate::blocking::run_blocking;
 use crate::scheduler::Scheduler;
-use crate::scrub::{read_file, run_blocking};
+use crate::scrub::read_file;
 use crate::{Result, StorageError};
 
 /// Reads the manifest and every table of `tree`, and returns the bytes read.

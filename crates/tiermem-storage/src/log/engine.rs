@@ -178,7 +178,7 @@ fn spawn_thread(
     body: impl FnOnce(&Health) + Send + 'static,
 ) -> Result<JoinHandle<()>> {
     let health = health.clone();
-    crate::failure::spawn_thread(name, move || body(&health))
+    crate::blocking::spawn_thread(name, move || body(&health))
 }
 
 #[async_trait]

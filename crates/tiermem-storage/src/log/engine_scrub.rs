@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use raft_engine::Engine;
 use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt, LogQueue};
 
+use crate::blocking::run_blocking;
 use crate::scheduler::Scheduler;
-use crate::scrub::{read_file, run_blocking};
+use crate::scrub::read_file;
 use crate::{Result, StorageError};
 
 const FILE_HEADER: &[u8] =

@@ -11,48 +11,48 @@ use crate::StorageError;
 
 const SHARD: ShardId = ShardId::CONTROL;
 
-fn make_entries(indexes: std::ops::Range<u64>, term: u64) -> Vec<Entry> {
+fn create_entries(indexes: std::ops::Range<u64>, term: u64) -> Vec<Entry> {
     let data = Bytes::from(vec![term as u8; 300]);
     indexes.map(|index| Entry { index, term, data: data.clone(), ..Entry::default() }).collect()
 }
 
-fn make_hard_state(term: u64) -> HardState {
+fn create_hard_state(term: u64) -> HardState {
     HardState { term, vote: 2, commit: 1, ..HardState::default() }
 }
 
 async fn check_contract<L: LogStore>(mut log: L, restart: impl Fn(L) -> L) {
     use LogWrite::{Append, ClearEntries, Remove, SetHardState, TruncateBefore};
-    let append = |indexes, term| Append(make_entries(indexes, term));
+    let append = |indexes, term| Append(create_entries(indexes, term));
     let expect = |term, entries: &[Vec<Entry>]| {
-        Some(StoredLog { hard_state: make_hard_state(term), entries: entries.concat() })
+        Some(StoredLog { hard_state: create_hard_state(term), entries: entries.concat() })
     };
     let cases = [
         (
             "append",
-            vec![append(1..6, 1), SetHardState(make_hard_state(1))],
-            expect(1, &[make_entries(1..6, 1)]),
+            vec![append(1..6, 1), SetHardState(create_hard_state(1))],
+            expect(1, &[create_entries(1..6, 1)]),
         ),
         (
             "replace suffix",
             vec![append(3..5, 2), Append(Vec::new())],
-            expect(1, &[make_entries(1..3, 1), make_entries(3..5, 2)]),
+            expect(1, &[create_entries(1..3, 1), create_entries(3..5, 2)]),
         ),
         (
             "truncate",
             vec![TruncateBefore(4), TruncateBefore(2)],
-            expect(1, &[make_entries(4..5, 2)]),
+            expect(1, &[create_entries(4..5, 2)]),
         ),
         ("truncate all", vec![TruncateBefore(9)], expect(1, &[])),
-        ("append after truncation", vec![append(5..7, 2)], expect(1, &[make_entries(5..7, 2)])),
+        ("append after truncation", vec![append(5..7, 2)], expect(1, &[create_entries(5..7, 2)])),
         (
             "clear and skip",
-            vec![SetHardState(make_hard_state(3)), ClearEntries, append(50..52, 3)],
-            expect(3, &[make_entries(50..52, 3)]),
+            vec![SetHardState(create_hard_state(3)), ClearEntries, append(50..52, 3)],
+            expect(3, &[create_entries(50..52, 3)]),
         ),
         (
             "clear and rewind",
             vec![TruncateBefore(51), ClearEntries, append(10..11, 3)],
-            expect(3, &[make_entries(10..11, 3)]),
+            expect(3, &[create_entries(10..11, 3)]),
         ),
         ("remove", vec![Remove], None),
     ];
@@ -85,14 +85,14 @@ async fn engine_log_meets_contract() {
 #[tokio::test(start_paused = true)]
 async fn power_loss_keeps_a_prefix_with_all_synced_batches() {
     let log = MemoryLog::new(1, Duration::from_millis(5));
-    let make_batch = |index| [(SHARD, LogWrite::Append(make_entries(index..index + 1, 1)))];
+    let create_batch = |index| [(SHARD, LogWrite::Append(create_entries(index..index + 1, 1)))];
     for index in 1..=3 {
-        log.write(&make_batch(index), index == 2).await.unwrap();
+        log.write(&create_batch(index), index == 2).await.unwrap();
     }
-    let interrupted = futures::FutureExt::now_or_never(log.write(&make_batch(4), true));
+    let interrupted = futures::FutureExt::now_or_never(log.write(&create_batch(4), true));
     assert!(interrupted.is_none());
     log.set_full(true);
-    assert!(matches!(log.write(&make_batch(5), true).await, Err(StorageError::Full(_))));
+    assert!(matches!(log.write(&create_batch(5), true).await, Err(StorageError::Full(_))));
     let entry_counts: std::collections::BTreeSet<_> = (0..50)
         .map(|seed| log.copy_durable_state(seed).load().unwrap()[&SHARD].entries.len())
         .collect();
@@ -116,10 +116,10 @@ async fn engine_log_matches_memory_log_across_purges() {
         let write = match random.random_range(0..20) {
             0 => LogWrite::Remove,
             1 => LogWrite::ClearEntries,
-            2..5 => LogWrite::SetHardState(make_hard_state(term)),
+            2..5 => LogWrite::SetHardState(create_hard_state(term)),
             5..9 => LogWrite::TruncateBefore(index),
-            9..12 => LogWrite::Append(make_entries(index..index + 1, term)),
-            _ => LogWrite::Append(make_entries(end..end + 5, term)),
+            9..12 => LogWrite::Append(create_entries(index..index + 1, term)),
+            _ => LogWrite::Append(create_entries(end..end + 5, term)),
         };
         let batch = [(shard, write)];
         log.write(&batch, false).await.unwrap();
@@ -149,7 +149,7 @@ async fn damage_gives_corrupt_unless_it_is_a_torn_unsynced_write() {
         let directory = tempfile::tempdir().unwrap();
         let log = EngineLog::open(directory.path()).unwrap();
         for (start, sync) in [(1, true), (4, true), (7, false)] {
-            let write = LogWrite::Append(make_entries(start..start + 3, 1));
+            let write = LogWrite::Append(create_entries(start..start + 3, 1));
             log.write(&[(SHARD, write)], sync).await.unwrap();
         }
         drop(log);
