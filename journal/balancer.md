@@ -60,6 +60,12 @@ The necessary number is ten replicas for each new node.
 - The first chaos run with joins never became healthy. A message that was in flight during a removal
   had created the replica again, empty, and the status listed it as inactive for ever. Moves had been
   too rare to show that. Such a replica is now dropped.
+- The flow counters labelled a copy as coming from the archive whenever the leader had not heard from
+  its holder. A leader does not hear from a node that has just left its shard, though its copies are
+  still read. 667a93d uses that label only for a cold payload or a holder that counts as silent.
+- The count of relocated bytes was below the bytes that arrived, because it covered only repairs. A
+  compaction on a node that is being replaced writes to its successor, and bdf4fa8 counts those copies
+  too. Both commits changed only counters, and added no test.
 
 ## Not done
 

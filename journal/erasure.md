@@ -42,6 +42,9 @@ pack with deleted bytes has no row in the shard that deleted them.
 Erasure only asks for evacuation and waits. The existing code deletes files, so the deletion rule
 has no second implementation.
 
+A deleted object is recorded under its group too; see `caveat-review.md`. Since then, a file of a group
+that exists is rewritten only if it has a dead payload of that group.
+
 ## The log
 
 raft-engine can rewrite both its queues, but it keeps the purged files for reuse, and a reused file

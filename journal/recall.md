@@ -69,6 +69,11 @@ The month-old p99 of the five runs was 31, 32, 49, 138 and 406 ms, against a tar
 had similar tails, so the load dominates and these runs do not decide the target. In all five, each
 byte of these files was downloaded once, promotion included.
 
+A streamed read recorded its touch before it fetched anything. On a busy node the promotion could then
+start its GET first, and an urgent read does not join a background GET. Since 7324b27 the touch follows
+the fetch of each window, as it already did for a small read. That order of events was inferred from the
+code and not reproduced, and the change was not measured by itself.
+
 ## An archive that answers in 5 ms
 
 The cost model used the measured p99, but only GETs were samples. A cluster that keeps its month-old
