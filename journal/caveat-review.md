@@ -50,7 +50,7 @@ migrations after the collection instead of before it.
 | Quotas are approximate | They are off by default. |
 | The store hides expired items, and deletes them only in a sweep | Item TTLs are off by default, and the sweeper is documented with them. |
 | A TTL depends on the clocks of the leaders | It was not stated, and now is. Nodes do not compare their clocks. |
-| A stale node accepts a revoked admin token for operator calls until its next heartbeat | Open. It cannot get a new token that way, but it could drain a node. |
+| Until its next heartbeat, a node that missed a revocation accepts the token for operator calls, and for a shard that it still leads | Open. Closing it takes a round trip to the control group for each call, or a lease. `CreateToken` checks the caller again before it returns a secret. |
 | Never remove an `--archive` service, or expire packs by a lifecycle rule | Nothing checks the list. The packs stay where they are, and `status` reports them as missing. |
 | A new pack is not read back, and a cold payload has one copy | The archive is assumed durable, and an upload carries a checksum. |
 | Unlinked blocks, backups, versioned buckets, exports and rolled-back disks are not erased | They are outside the files of the cluster. |

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tiermem_proto::DIRECT_METADATA_KEY;
 use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::memory_client::MemoryClient;
 use tiermem_proto::api::pipeline_client::PipelineClient;
+use tiermem_proto::{DIRECT_METADATA_KEY, FORWARDED_TOKEN_METADATA_KEY};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::codegen::http::HeaderValue;
 use tonic::metadata::MetadataValue;
@@ -50,6 +50,7 @@ pub(crate) struct Attempt {
     pub progress: Arc<Mutex<Progress>>,
     /// The tenant that the client has selected instead of that of its token.
     pub tenant: Option<HeaderValue>,
+    pub forwarded_token_id: Option<u64>,
 }
 
 impl Attempt {
@@ -72,6 +73,9 @@ impl Attempt {
         let mut request = Request::new(message);
         if self.route.leader_id.is_some() {
             request.metadata_mut().insert(DIRECT_METADATA_KEY, MetadataValue::from_static("1"));
+        }
+        if let Some(token_id) = self.forwarded_token_id {
+            request.metadata_mut().insert(FORWARDED_TOKEN_METADATA_KEY, token_id.into());
         }
         request
     }
@@ -176,6 +180,7 @@ impl Client {
                 send_deadline: deadline - self.options.timeout / 10,
                 progress: Arc::default(),
                 tenant: self.selected_tenant.clone(),
+                forwarded_token_id: self.forwarded_token_id,
             };
             let future = Box::pin(run_attempt(attempt.clone()));
             let failure = match self.supervise(target, &attempt, deadline, future).await {

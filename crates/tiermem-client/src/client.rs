@@ -50,6 +50,8 @@ pub struct Client {
     pub(crate) options: ClientOptions,
     /// Set by [`Client::with_tenant`]. Each call of this handle must send it.
     pub(crate) selected_tenant: Option<HeaderValue>,
+    /// Set by [`Client::with_forwarded_token`].
+    pub(crate) forwarded_token_id: Option<u64>,
 }
 
 impl fmt::Debug for Client {
@@ -74,7 +76,12 @@ impl Client {
         let router =
             Router::new(endpoints, !options.forwarding, ChannelFactory::new(&credentials))?;
         options.timeout = options.timeout.min(MAX_TIMEOUT);
-        Ok(Self { router: Arc::new(router), options, selected_tenant: None })
+        Ok(Self {
+            router: Arc::new(router),
+            options,
+            selected_tenant: None,
+            forwarded_token_id: None,
+        })
     }
 
     /// Returns a client with the same connections and another timeout.
@@ -90,6 +97,11 @@ impl Client {
         limits::validate_tenant(tenant)?;
         let selected_tenant = Some(tenant.parse().expect("a tenant name is printable ASCII"));
         Ok(Self { selected_tenant, ..self.clone() })
+    }
+
+    /// For a node that forwards calls: the leader refuses them if `token_id` has been revoked.
+    pub fn with_forwarded_token(self, token_id: Option<u64>) -> Self {
+        Self { forwarded_token_id: token_id, ..self }
     }
 
     /// The tenant whose data this client addresses.

@@ -29,6 +29,8 @@ pub use time::{AgingClock, AgingTime};
 pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";
 /// The gRPC metadata entry with which an admin selects the tenant of a call.
 pub const TENANT_METADATA_KEY: &str = "tiermem-tenant";
+/// The gRPC metadata entry in which a forwarding node names the ID of the token of its caller.
+pub const FORWARDED_TOKEN_METADATA_KEY: &str = "tiermem-forwarded-token";
 
 impl From<&str> for api::DeleteNamespaceRequest {
     fn from(namespace: &str) -> Self {

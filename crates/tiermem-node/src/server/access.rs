@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use tiermem_control::{AccessTable, ClusterMap};
 use tiermem_proto::{
-    DEFAULT_TENANT, Error, ErrorKind, GroupKey, Result, TENANT_METADATA_KEY, api, limits,
+    DEFAULT_TENANT, Error, ErrorKind, FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result,
+    TENANT_METADATA_KEY, api, limits,
 };
 use tiermem_security::{Credentials, SecretHash, TokenParts};
 use tonic::codegen::http::HeaderMap;
@@ -24,8 +25,9 @@ pub(super) struct Principal {
     role: Role,
     /// The tenant of the token, or the one that an admin has selected. `None` is the default.
     tenant: Option<Arc<str>>,
-    /// `None` if the token is not in the access table, and so cannot be revoked.
-    token_id: Option<u64>,
+    /// `None` if the token is not in the access table, and so cannot be revoked. In a forwarded
+    /// call it is that of the first caller, because the forwarding node may have an older map.
+    pub token_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -120,6 +122,16 @@ impl AccessControl {
             }
             principal.tenant = Some(selection.into());
         }
+        if let (None, Some(value)) = (principal.token_id, headers.get(FORWARDED_TOKEN_METADATA_KEY))
+        {
+            let id = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+                create_denial(format!(
+                    "{FORWARDED_TOKEN_METADATA_KEY} is {value:?}, expected a token ID"
+                ))
+            })?;
+            check_token_is_known(&get_map(service)?.access, id)?;
+            principal.token_id = Some(id);
+        }
         Ok(principal)
     }
 
@@ -183,13 +195,18 @@ fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
     token.map(Some).ok_or_else(|| create_denial("the authorization entry is not `Bearer TOKEN`"))
 }
 
-fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Principal> {
-    let TokenParts { tenant, id, secret_hash } = parts;
+fn check_token_is_known(table: &AccessTable, id: u64) -> Result<()> {
     if id > table.last_token_id {
         return Err(Error::unavailable(format!(
             "token {id} is newer than the cluster map of this node, or belongs to another cluster"
         )));
     }
+    Ok(())
+}
+
+fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Principal> {
+    let TokenParts { tenant, id, secret_hash } = parts;
+    check_token_is_known(table, id)?;
     let record = (table.tokens.get(&id))
         .filter(|record| record.secret_hash == secret_hash && record.tenant.as_deref() == tenant)
         .ok_or_else(|| create_token_denial(id))?;

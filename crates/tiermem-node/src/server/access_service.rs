@@ -6,6 +6,7 @@ use tiermem_proto::{Error, Result, api, limits};
 use tiermem_security::{Secret, Token};
 use tonic::{Request, Response};
 
+use super::access::Metering;
 use super::grpc::{Effect, Gateway, Reply, run_until_stopped};
 use crate::{NodeService, cluster};
 
@@ -81,7 +82,7 @@ impl Access for Gateway {
         request: Request<api::CreateTokenRequest>,
     ) -> Reply<api::CreateTokenResponse> {
         let service = self.authorize_admin(&request)?;
-        let api::CreateTokenRequest { tenant, admin, label } = request.into_inner();
+        let api::CreateTokenRequest { tenant, admin, label } = request.get_ref().clone();
         if admin != tenant.is_empty() {
             return Err(Error::invalid_argument("set exactly one of `tenant` and `admin`").into());
         }
@@ -93,6 +94,8 @@ impl Access for Gateway {
         let record =
             TokenRecord { tenant: tenant.map(Into::into), secret_hash, label, creation_time_us };
         let table = change_access(&service, AccessCommand::CreateToken(record)).await?;
+        // Only now is the map of this node certain to have a revocation of the caller's token.
+        self.authorize(&request, Metering::Exempt)?;
         let id = table.find_token(&secret_hash);
         let id =
             id.ok_or_else(|| Error::unavailable("the token was revoked during its creation"))?;

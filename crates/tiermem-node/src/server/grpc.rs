@@ -81,6 +81,11 @@ impl Gateway {
         self.forwarder.with_tenant(tenant)
     }
 
+    /// As [`Self::get_forwarder`], for the data calls of `principal`.
+    pub fn get_principal_forwarder(&self, principal: &Principal) -> Result<Client> {
+        Ok(self.get_forwarder(principal.get_tenant())?.with_forwarded_token(principal.token_id))
+    }
+
     /// Admits an authenticated call. A stream admits each further request of its principal with
     /// [`AccessControl::admit`].
     pub fn authorize<T>(

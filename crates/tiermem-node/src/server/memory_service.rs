@@ -54,7 +54,7 @@ impl Gateway {
             run_until_stopped(&service, effect, run_locally(&service, tenant, &message)).await;
         let result = timer.record(result);
         if may_forward && is_not_leader(&result) {
-            let forwarder = self.get_forwarder(tenant)?;
+            let forwarder = self.get_principal_forwarder(&principal)?;
             // Boxed, so that the common path does not carry the state of a whole client call.
             return run_until_stopped(&service, effect, Box::pin(forward(forwarder, message)))
                 .await;
@@ -118,7 +118,10 @@ impl Memory for Gateway {
         let commit = async {
             let upload = timer.check(service.begin_commit(tenant, &header));
             if may_forward && is_not_leader(&upload) {
-                return self.get_forwarder(tenant)?.commit_stream(header, parts).await;
+                return self
+                    .get_principal_forwarder(&principal)?
+                    .commit_stream(header, parts)
+                    .await;
             }
             let result = timer.record(receive_upload(upload?, parts).await);
             if may_forward && is_not_leader(&result) {
@@ -251,7 +254,7 @@ impl Memory for Gateway {
             // Without a cluster, the forwarder would retry until its timeout.
             let (service, principal) = self.authorize(&request, Metering::Counted)?;
             service.get_node()?;
-            let forwarder = self.get_forwarder(principal.get_tenant())?;
+            let forwarder = self.get_principal_forwarder(&principal)?;
             return Ok(Response::new(forward(forwarder, request.into_inner()).await?));
         };
         let list =

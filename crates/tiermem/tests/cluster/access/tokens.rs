@@ -164,6 +164,36 @@ async fn revocation_ends_open_streams_and_survives_a_power_cut() {
 }
 
 #[tokio::test]
+async fn node_that_missed_a_revocation_forwards_no_call_of_that_token() {
+    let mut secure = SecureCluster::start().await;
+    let token = secure.create_tenant("a").await;
+    let admin = secure.cluster.client.with_tenant("a").unwrap();
+    let group = admin.group("n", "g");
+    group.commit().put("state", "first").await.unwrap();
+    let mut memory = MemoryClient::new(secure.open_channel(0).await);
+    let address = api::StatRequest { namespace: "n".into(), group: "g".into() };
+    let create_call = |token, entries| create_request(token, entries, address.clone());
+    memory.stat(create_call(Some(&token), &[])).await.unwrap();
+
+    secure.cluster.node_mut(0).pause().unwrap();
+    // If the paused node led the shard, this replaces it.
+    group.commit().put("state", "second").await.unwrap();
+    admin.revoke_token(token.get_parts().id).await.unwrap();
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        secure.cluster.node_mut(0).resume().unwrap();
+    };
+    let (result, ()) = tokio::join!(memory.stat(create_call(Some(&token), &[])), resume);
+    assert_contains(result.unwrap_err().message(), &["revoked"]);
+
+    // The check at the leader, which the race above may not reach.
+    let id = token.get_parts().id.to_string();
+    let entries = [(tiermem_proto::FORWARDED_TOKEN_METADATA_KEY, id.as_str())];
+    let call = create_call(secure.credentials.get_admin_token(), &entries);
+    assert_contains(memory.stat(call).await.unwrap_err().message(), &["revoked"]);
+}
+
+#[tokio::test]
 async fn tokens_work_while_the_control_group_is_down() {
     let mut secure = SecureCluster::start_with(|options| options.node_count = Some(8)).await;
     let admin = secure.cluster.client.clone();
