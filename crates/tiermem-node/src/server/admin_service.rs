@@ -1,6 +1,7 @@
 //! The `Admin` service.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -21,6 +22,9 @@ use crate::status::name_state;
 
 /// A node that takes longer to report its status counts as unreachable.
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Extends that timeout unless the node is down. The slowest of many nodes takes longer.
+const EXTRA_STATUS_TIMEOUT_PER_NODE: Duration = Duration::from_millis(25);
+const MAX_NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// More handshakes at once could use up that timeout on this node's own CPU.
 const MAX_CONCURRENT_STATUS_CALLS: usize = 48;
 
@@ -40,13 +44,13 @@ impl Admin for Gateway {
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<ClusterStatus> {
         Ok(Response::new(
-            collect_cluster_status(&*self.authorize_admin(&request)?, &self.client_credentials)
-                .await,
+            collect_cluster_status(self.authorize_admin(&request)?, &self.client_credentials)
+                .await?,
         ))
     }
 
     async fn get_node_status(&self, request: Request<GetStatusRequest>) -> Reply<NodeStatus> {
-        Ok(Response::new(describe_process(&*self.authorize_admin(&request)?)))
+        Ok(Response::new(describe_process(self.authorize_admin(&request)?).await?))
     }
 
     async fn set_time_scale(
@@ -92,8 +96,10 @@ impl Admin for Gateway {
     }
 }
 
-fn describe_process(service: &NodeService) -> NodeStatus {
-    add_cpu_time(service.get_node_status())
+/// Counting the migration backlog reads the index, so it stays off the threads of requests.
+async fn describe_process(service: Arc<NodeService>) -> Result<NodeStatus, Error> {
+    let status = tokio::task::spawn_blocking(move || add_cpu_time(service.get_node_status()));
+    status.await.map_err(|error| Error::unavailable(format!("cannot describe the node: {error}")))
 }
 
 pub(super) fn add_cpu_time(status: NodeStatus) -> NodeStatus {
@@ -102,40 +108,53 @@ pub(super) fn add_cpu_time(status: NodeStatus) -> NodeStatus {
 }
 
 async fn collect_cluster_status(
-    service: &NodeService,
+    service: Arc<NodeService>,
     credentials: &ClientCredentials,
-) -> ClusterStatus {
-    let (local, prices) = (describe_process(service), &service.config().prices);
+) -> Result<ClusterStatus, Error> {
+    let (local, prices) = (describe_process(service.clone()).await?, &service.config().prices);
     let Ok(map) = service.get_map() else {
-        return summarize_cluster(vec![local], &BTreeMap::new(), prices);
+        return Ok(summarize_cluster(vec![local], &BTreeMap::new(), prices));
     };
     let (local, cluster_id) = (&local, &map.cluster_id.to_string());
     let permits = &Semaphore::new(MAX_CONCURRENT_STATUS_CALLS);
+    let node_count = map.nodes.len();
     let nodes = map.nodes.iter().map(|(id, record)| async move {
         let _permit = permits.acquire().await;
         let reported = match record.state {
             _ if id.0 == local.node_id => Some(local.clone()),
             NodeState::Lost { .. } => None,
-            _ => fetch_node_status(&record.info.endpoint, credentials).await,
+            state => {
+                let timeout = compute_status_timeout(state, node_count);
+                fetch_node_status(&record.info.endpoint, credentials, timeout).await
+            }
         };
         merge_node_status(*id, record, cluster_id, reported)
     });
     let shards = (map.shards.iter())
         .map(|(id, shard)| (id.0, shard.replicas.iter().map(|node| node.0).collect()))
         .collect();
-    ClusterStatus {
+    Ok(ClusterStatus {
         cluster_id: cluster_id.clone(),
         time_scale: map.clock.scale,
         shard_count: map.data_shards().count() as u32,
         pending_split_count: map.split_requests.len() as u32,
         ..summarize_cluster(join_all(nodes).await, &shards, prices)
-    }
+    })
+}
+
+fn compute_status_timeout(state: NodeState, node_count: usize) -> Duration {
+    let extra_count = if state == NodeState::Down { 0 } else { node_count as u32 };
+    (NODE_STATUS_TIMEOUT + EXTRA_STATUS_TIMEOUT_PER_NODE * extra_count).min(MAX_NODE_STATUS_TIMEOUT)
 }
 
 /// Makes one attempt on a new connection, so a stopped node costs no timeout.
-async fn fetch_node_status(endpoint: &str, credentials: &ClientCredentials) -> Option<NodeStatus> {
+async fn fetch_node_status(
+    endpoint: &str,
+    credentials: &ClientCredentials,
+    timeout: Duration,
+) -> Option<NodeStatus> {
     let fetch = tiermem_client::probe_node_status(endpoint, credentials);
-    tokio::time::timeout(NODE_STATUS_TIMEOUT, fetch).await.ok().flatten()
+    tokio::time::timeout(timeout, fetch).await.ok().flatten()
 }
 
 /// Combines the registry entry of a node with what its endpoint has reported.
