@@ -65,7 +65,6 @@ pub(crate) struct Node {
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
-    pub served_ranges: crate::split::ServedRanges,
     peer_contacts: Mutex<BTreeMap<NodeId, (Instant, u64)>>,
     next_payload_sequence: AtomicU64,
     random: Mutex<StdRng>,
@@ -113,7 +112,6 @@ impl Node {
             activity: cluster::Activity::default(),
             inbox,
             shards: RwLock::default(),
-            served_ranges: Default::default(),
             peer_contacts: Mutex::default(),
             next_payload_sequence: AtomicU64::new(0),
             random: Mutex::new(StdRng::from_seed(seed)),

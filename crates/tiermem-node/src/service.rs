@@ -310,7 +310,7 @@ impl Node {
                     Response::Done
                 }
                 MemberRequest::WritePayloads { writes, priority } => {
-                    let locations = self.store_payloads(writes, priority).await?;
+                    let locations = self.segments.write(writes, priority).await?;
                     reach_failpoint(self.id, "Holder.after_write").await;
                     Response::Locations(locations)
                 }

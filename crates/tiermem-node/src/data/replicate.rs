@@ -81,20 +81,6 @@ impl Node {
             let payload = Payload { id: record.id, checksum: record.checksum, data: data? };
             writes.push(SegmentWrite { group, lifetime: Lifetime::Long, payload });
         }
-        self.store_payloads(writes, priority).await
-    }
-
-    /// Serves [`Node::write_payloads`]. A write can arrive before this boot has a replica of its
-    /// shard, so the shard is recorded here: the deletion of the segment needs its release.
-    pub(crate) async fn store_payloads(
-        &self,
-        writes: Vec<SegmentWrite>,
-        priority: Priority,
-    ) -> Result<Vec<Location>> {
-        let map = self.get_map();
-        for run in writes.chunk_by(|left, right| left.group == right.group) {
-            self.served_ranges.record_key(&map, run[0].group.as_bytes());
-        }
         Ok(self.segments.write(writes, priority).await?)
     }
 

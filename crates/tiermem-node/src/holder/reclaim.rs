@@ -1,9 +1,9 @@
 //! Deletes segments under the deletion rule.
 //!
 //! The local replicas only suggest which segments are unreferenced. A segment is deleted once
-//! committed releases cover every key that it may hold: for a segment of this boot, the ranges of
-//! all shards that this boot has served; for an older one, all keys, since the disk may have lost
-//! the record of what it served.
+//! committed releases cover every key that it may hold: the keys in its directory, or all keys if
+//! the segment is corrupt. The number of releases thus depends on the segment, and not on the size
+//! of the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use futures::future::join_all;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{KeyRange, Result, SegmentId, ShardId};
 use tiermem_shard::{Command, Outcome, SegmentFence};
+use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::SegmentSummary;
 use tokio::time::Instant;
 
@@ -34,24 +35,38 @@ pub(super) fn is_settled(segment: &SegmentSummary) -> bool {
     !segment.is_open && segment.idle_time >= HOLD_PERIOD
 }
 
+/// An unreferenced segment that has not been deleted yet.
+struct Candidate {
+    /// They cover every key that the segment may hold.
+    ranges: Vec<KeyRange>,
+    attempt_time: Instant,
+}
+
 pub(super) async fn run(node: Arc<Node>) {
     let mut compactor = Compactor::default();
-    let mut attempt_times: BTreeMap<SegmentId, Instant> = BTreeMap::new();
+    let mut candidates = BTreeMap::<SegmentId, Candidate>::new();
     loop {
         let segments = node.segments.list_segments();
         let Ok(references) = collect_references(&node) else { return };
-        attempt_times.retain(|_, time| time.elapsed() < RETRY_INTERVAL);
-        let unreferenced =
-            segments.iter().filter(|s| is_settled(s) && !references.contains_key(&s.id));
-        let candidates: Vec<SegmentId> = unreferenced
+        let unreferenced: BTreeSet<SegmentId> = (segments.iter())
+            .filter(|segment| is_settled(segment) && !references.contains_key(&segment.id))
             .map(|segment| segment.id)
-            .filter(|id| !attempt_times.contains_key(id))
-            .take(MAX_CANDIDATE_COUNT)
             .collect();
-        attempt_times.extend(candidates.iter().map(|id| (*id, Instant::now())));
-        if !candidates.is_empty() {
-            release_and_delete(&node, &segments, candidates).await;
+        candidates.retain(|id, _| unreferenced.contains(id));
+        let mut selected = BTreeMap::new();
+        for id in unreferenced {
+            let ranges = match candidates.get(&id) {
+                _ if selected.len() == MAX_CANDIDATE_COUNT => break,
+                Some(candidate) if candidate.attempt_time.elapsed() < RETRY_INTERVAL => continue,
+                Some(candidate) => candidate.ranges.clone(),
+                None => list_key_ranges(&node, id).await,
+            };
+            selected.insert(id, Candidate { ranges, attempt_time: Instant::now() });
         }
+        if !selected.is_empty() {
+            release_and_delete(&node, &segments, &selected).await;
+        }
+        candidates.extend(selected);
         compactor.run_round(&node, &segments, &references).await;
         let interval = MIN_ROUND_INTERVAL + ROUND_INTERVAL_PER_SEGMENT * segments.len() as u32;
         tokio::time::sleep(interval).await;
@@ -68,7 +83,28 @@ fn collect_references(node: &Node) -> Result<References> {
     Ok(references)
 }
 
-async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates: Vec<SegmentId>) {
+/// Lists the ranges of the local replicas, and of the shards that own a key in `segment`.
+async fn list_key_ranges(node: &Node, segment: SegmentId) -> Vec<KeyRange> {
+    let map = node.get_map();
+    let mut shards: BTreeSet<ShardId> = list_data_shards(node).iter().map(|s| s.id).collect();
+    // A node with a replica of every shard need not read the directory.
+    if map.data_shards().any(|(id, _)| !shards.contains(&id)) {
+        match node.segments.read_directory(segment, Priority::SpaceRelief).await {
+            Ok(entries) => {
+                shards.extend(entries.iter().map(|e| map.find_shard(e.group.as_bytes())))
+            }
+            Err(_) => return vec![KeyRange::default()],
+        }
+    }
+    let selected = map.data_shards().filter(|(id, _)| shards.contains(id));
+    selected.map(|(_, shard)| shard.range.clone()).collect()
+}
+
+async fn release_and_delete(
+    node: &Arc<Node>,
+    all: &[SegmentSummary],
+    candidates: &BTreeMap<SegmentId, Candidate>,
+) {
     let own_segments = || all.iter().filter(|segment| segment.id.boot == node.boot);
     let fence = SegmentFence {
         boot: node.boot,
@@ -76,27 +112,16 @@ async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates
         exceptions: own_segments().filter(|s| !is_settled(s)).map(|s| s.id.sequence).collect(),
     };
     let map = node.get_map();
-    let served_shards = node.served_ranges.list_shards(&map);
-    let is_required = |segment: &SegmentId, shard: ShardId| {
-        segment.boot != node.boot || served_shards.contains(&shard)
-    };
-    let required: Vec<(ShardId, &KeyRange)> = (map.data_shards())
-        .filter(|(id, _)| candidates.iter().any(|segment| is_required(segment, *id)))
-        .map(|(id, shard)| (id, &shard.range))
-        .collect();
-    let command = Command::ReleaseSegments { node: node.id, fence, candidates: candidates.clone() };
+    let releases = map.data_shards().filter_map(|(id, shard)| {
+        let overlapping = (candidates.iter())
+            .filter(|(_, candidate)| candidate.ranges.iter().any(|r| r.overlaps(&shard.range)));
+        let required: Vec<SegmentId> = overlapping.map(|(segment, _)| *segment).collect();
+        (!required.is_empty()).then(|| request_release(node, id, &shard.range, &fence, required))
+    });
     reach_failpoint(node.id, "Segment.before_fence").await;
-    let outcomes =
-        join_all(required.iter().map(|(id, _)| propose(node, *id, command.clone()))).await;
-
-    let mut released: BTreeSet<SegmentId> = candidates.into_iter().collect();
-    for ((shard, required_range), outcome) in required.into_iter().zip(outcomes) {
-        let covered = match outcome {
-            Ok(Outcome::Released { range, segments }) if range == *required_range => segments,
-            _ => Vec::new(),
-        };
-        released.retain(|segment| !is_required(segment, shard) || covered.contains(segment));
-    }
+    let refused: BTreeSet<SegmentId> = join_all(releases).await.into_iter().flatten().collect();
+    let released: BTreeSet<SegmentId> =
+        candidates.keys().copied().filter(|segment| !refused.contains(segment)).collect();
     if released.is_empty() {
         return;
     }
@@ -111,4 +136,22 @@ async fn release_and_delete(node: &Arc<Node>, all: &[SegmentSummary], candidates
         }
     }
     reach_failpoint(node.id, "Segment.after_delete").await;
+}
+
+/// Asks `shard` to release `candidates` for all of `expected_range`. Returns the unreleased ones.
+async fn request_release(
+    node: &Arc<Node>,
+    shard: ShardId,
+    expected_range: &KeyRange,
+    fence: &SegmentFence,
+    mut candidates: Vec<SegmentId>,
+) -> Vec<SegmentId> {
+    let fence = fence.clone();
+    let command = Command::ReleaseSegments { node: node.id, fence, candidates: candidates.clone() };
+    if let Ok(Outcome::Released { range, segments }) = propose(node, shard, command).await
+        && range == *expected_range
+    {
+        candidates.retain(|segment| !segments.contains(segment));
+    }
+    candidates
 }

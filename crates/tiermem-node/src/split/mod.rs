@@ -8,7 +8,6 @@
 mod calls;
 mod key;
 mod load;
-mod served;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +17,6 @@ use bytes::Bytes;
 pub(crate) use calls::{SplitCall, SplitReply};
 use key::KeySelector;
 pub(crate) use load::LoadSampler;
-pub(crate) use served::ServedRanges;
 use tiermem_control::SplitRequest;
 use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
 use tiermem_proto::fault::reach_failpoint;

@@ -1,9 +1,11 @@
 //! Balancing after joins and drains, and the failover of idle shards.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::{Tier, api};
+use tiermem_storage::disk::{Disk, FileName};
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::fixture::{
@@ -116,6 +118,39 @@ fn balancing_survives_the_loss_of_the_control_leader_and_of_a_target() -> Result
         cluster.power_on(control_leader);
         sleep_seconds(10).await;
         wait_for_balance(scenario, joined).await
+    })
+}
+
+#[test]
+fn restarted_node_deletes_its_segments_without_unrelated_shards() -> Result<()> {
+    let options = ClusterOptions { node_count: 16, shard_count: 16, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(0).await?;
+        let segments = scenario.list_locations(0).into_iter().filter_map(|copy| copy.segment());
+        let segment = segments.min().context("the group has no local copy")?;
+        let holder = cluster.find_machine(segment.node).context("no holder")?;
+        cluster.power_off(holder.index);
+        cluster.power_on(holder.index);
+        scenario.wait_until_healthy().await?;
+
+        let map = scenario.get_service(holder.index)?.get_map()?;
+        let list_replica_sets = || map.data_shards().map(|(_, shard)| &shard.replicas);
+        let neighbors: BTreeSet<_> =
+            list_replica_sets().filter(|set| set.contains(&segment.node)).flatten().collect();
+        let unrelated = list_replica_sets().find(|set| set.iter().all(|n| !neighbors.contains(n)));
+        let machines = unrelated.context("no unrelated shard")?.iter();
+        let machines: Vec<_> = machines.filter_map(|node| cluster.find_machine(*node)).collect();
+        machines.iter().for_each(|machine| machine.set_paused(true));
+        scenario.delete_group(0).await?;
+        let disk = holder.get_storage().disk;
+        let is_deleted = async || {
+            let files = disk.list_files().await;
+            files.is_ok_and(|files| files.iter().all(|f| f.0 != FileName::Segment(segment)))
+        };
+        wait_until("the segment is deleted", 30, is_deleted).await?;
+        machines.iter().for_each(|machine| machine.set_paused(false));
+        Ok(())
     })
 }
 
