@@ -33,6 +33,10 @@ const BATCH_BYTES: u64 = 1 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The age at which a segment is closed even if it is neither full nor idle.
 const MAX_OPEN_DURATION: Duration = Duration::from_secs(600);
+/// The garbage in an open segment cannot be reclaimed. So a segment that is older than `IDLE_TIMEOUT`
+/// is closed at this fraction of the used bytes, but not below `MIN_EARLY_CLOSE_BYTES`.
+const EARLY_CLOSE_DIVISOR: u64 = 64;
+const MIN_EARLY_CLOSE_BYTES: u64 = 4 << 20;
 
 pub(super) struct WriteRequest {
     pub part: Part,
@@ -137,15 +141,22 @@ impl Writer {
                     }
                 }
             }
-            let is_finished = |segment: &OpenSegment| {
-                segment.failure.is_some()
-                    || segment.end_offset >= self.segment_bytes
-                    || self.last_write_time - segment.creation_time >= MAX_OPEN_DURATION
-            };
-            if self.segment.as_ref().is_some_and(is_finished) {
+            if self.segment.as_ref().is_some_and(|segment| self.is_finished(segment)) {
                 self.close_segment(None).await;
             }
         }
+    }
+
+    fn is_finished(&self, segment: &OpenSegment) -> bool {
+        let age = self.last_write_time - segment.creation_time;
+        let is_large_share = || {
+            let used_bytes = self.files.catalog.lock().get_used_bytes();
+            segment.end_offset >= MIN_EARLY_CLOSE_BYTES.max(used_bytes / EARLY_CLOSE_DIVISOR)
+        };
+        segment.failure.is_some()
+            || segment.end_offset >= self.segment_bytes
+            || age >= MAX_OPEN_DURATION
+            || (age >= IDLE_TIMEOUT && is_large_share())
     }
 
     /// Starts to write the first queued requests.
