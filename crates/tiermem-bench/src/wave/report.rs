@@ -15,6 +15,8 @@ use crate::latency::{LatencyHistogram, LatencySummary};
 const WINDOW: Duration = Duration::from_secs(10);
 const TIMELINE_STEP: Duration = Duration::from_secs(2);
 const MONTH_OLD_REQUIREMENT: Duration = Duration::from_millis(50);
+/// The time after a kill from which month-old reads must meet the requirement again.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 /// The time around a kill in which a stalled request counts toward `resume_ms`.
 const FAILOVER_WINDOW: Duration = Duration::from_secs(2);
 
@@ -106,7 +108,10 @@ impl History {
         for read in slow_reads() {
             slow_month_old_read_counts[(get_offset_s(read) / WINDOW.as_secs_f64()) as usize] += 1;
         }
+        let recovered = (kill_time + RECOVERY_LIMIT).min(period.end)..period.end;
+        let recovered = self.summarize_latency(OperationKind::MonthOldRead, recovered);
         FailureReport {
+            recovered_month_old_p99_ms: recovered.p99_ms,
             slow_month_old_read_counts,
             resume_ms: stalls[0].max(stalls[1]),
             month_old_read_count: reads().count(),
@@ -141,6 +146,8 @@ pub struct TimelinePoint {
 #[derive(Debug, Serialize)]
 pub struct FailureReport {
     resume_ms: f64,
+    /// The reads from `RECOVERY_LIMIT` after the kill on.
+    recovered_month_old_p99_ms: f64,
     month_old_read_count: usize,
     slow_month_old_read_count: usize,
     /// The same for each `WINDOW` after the kill.
@@ -236,11 +243,13 @@ impl fmt::Display for WaveReport {
             writeln!(
                 formatter,
                 "node killed: requests resumed within {:.0} ms; {} of {} month-old reads took over \
-                 {MONTH_OLD_REQUIREMENT:?}, none after {:.0} s",
+                 {MONTH_OLD_REQUIREMENT:?}, none after {:.0} s; their p99 after {RECOVERY_LIMIT:?} \
+                 is {:.1} ms",
                 failure.resume_ms,
                 failure.slow_month_old_read_count,
                 failure.month_old_read_count,
-                failure.last_slow_month_old_read_s.unwrap_or(0.0).ceil()
+                failure.last_slow_month_old_read_s.unwrap_or(0.0).ceil(),
+                failure.recovered_month_old_p99_ms
             )?;
         }
         writeln!(formatter, "errors: {}; wrong answers: {}", self.errors, self.wrong_answers)?;
