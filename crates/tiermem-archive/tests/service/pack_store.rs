@@ -254,6 +254,59 @@ async fn measure_read_latency() {
     }
 }
 
+/// Prints the latency of cold reads of 1 MiB on an archive whose bandwidth four nodes saturate.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement; run it with --ignored --nocapture"]
+async fn measure_reads_beside_saturating_uploads() {
+    const DURATION: Duration = Duration::from_secs(45);
+    let configure = |config: &mut tiermem_config::EmulatorConfig| {
+        *config = Default::default();
+        config.bandwidth = ByteSize::mb(60);
+    };
+    for (uploader_count, is_limited) in [(0, false), (6, false), (6, true)] {
+        let service = Service::start_in(TempDir::new().unwrap(), configure).await;
+        let run_node = async |node_index: u32| {
+            let packs = connect_packs(&service, &format!("s3://tiermem/{node_index}"));
+            let (pack, mut latencies) = (TestPack::new(0, 1, 1 << 20), Vec::new());
+            let large_payloads = vec![pack.payloads[0].clone(); 16];
+            pack.upload(&packs).await.unwrap();
+            let checksum = compute_checksum(&pack.payloads[0]);
+            let extents = [Extent { offset: 0, size: 1 << 20, checksum }];
+            packs.read(pack.id, &extents, Priority::Foreground).await.unwrap();
+            let run_uploader = async |ordinal| {
+                let id = PackId { ordinal, ..pack.id };
+                let pack = TestPack { id, payloads: large_payloads.clone() };
+                loop {
+                    let _permit =
+                        if is_limited { Some(packs.acquire_upload_permit().await) } else { None };
+                    pack.upload(&packs).await.unwrap();
+                    packs.delete(id).await.unwrap();
+                }
+            };
+            let run_reader = async {
+                loop {
+                    tokio::time::sleep(Duration::from_millis(300)).await;
+                    let start_time = Instant::now();
+                    packs.read(pack.id, &extents, Priority::Foreground).await.unwrap();
+                    latencies.push(start_time.elapsed());
+                }
+            };
+            let uploaders = futures::future::join_all((1..=uploader_count).map(run_uploader));
+            let traffic = futures::future::join(uploaders, run_reader);
+            let _: Result<(Vec<()>, ()), _> = tokio::time::timeout(DURATION, traffic).await;
+            latencies
+        };
+        let mut latencies = futures::future::join_all((0..4).map(run_node)).await.concat();
+        latencies.sort_unstable();
+        let [p50, p90] = [50, 90].map(|percent| latencies[latencies.len() * percent / 100]);
+        let rate = service.get_stats().await.uploaded_bytes as f64 / DURATION.as_micros() as f64;
+        println!(
+            "uploader_count={uploader_count}, is_limited={is_limited}: p50 {p50:.0?}, \
+             p90 {p90:.0?}, {rate:.0} MB/s"
+        );
+    }
+}
+
 #[tokio::test]
 async fn status_404_of_another_http_server_is_not_a_lost_pack() {
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};

@@ -15,6 +15,7 @@ use tiermem_proto::api::ArchiveTraffic;
 use tokio::time::{Instant, sleep};
 
 use super::latency::LatencyTracker;
+use super::overload::UploadLimiter;
 use super::retry::{AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, run_attempts};
 use crate::{Result, StorageError};
 
@@ -39,11 +40,13 @@ pub(super) struct ArchiveClient {
     pub store: Arc<dyn ObjectStore>,
     pub latency: Mutex<LatencyTracker>,
     pub traffic: Mutex<ArchiveTraffic>,
+    pub upload_limiter: UploadLimiter,
 }
 
 impl ArchiveClient {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, latency: Mutex::default(), traffic: Mutex::default() }
+        let (latency, traffic, upload_limiter) = Default::default();
+        Self { store, latency, traffic, upload_limiter }
     }
 
     pub fn overlap_on_stall(&self) -> Overlap<'static> {
@@ -68,6 +71,8 @@ impl ArchiveClient {
         if let Some(first_byte_time) = progress.get_first_time() {
             self.latency.lock().record_sample(Instant::now(), first_byte_time - start_time);
         }
+        // It includes the attempts that the archive has refused.
+        self.upload_limiter.record_read(start_time.elapsed(), fetched.data.len() as u64);
         Ok(fetched)
     }
 
@@ -82,6 +87,7 @@ impl ArchiveClient {
         let request = tokio::time::timeout(PROGRESS_TIMEOUT, self.store.get_opts(path, options));
         if let Ok(Ok(response)) = request.await {
             self.latency.lock().record_sample(Instant::now(), start_time.elapsed());
+            self.upload_limiter.record_read(start_time.elapsed(), 0);
             // Reading the body keeps the connection reusable.
             let _ = tokio::time::timeout(PROGRESS_TIMEOUT, response.bytes()).await;
         }
@@ -136,13 +142,17 @@ impl ArchiveClient {
         let (body, progress) = (&body, &Progress::default());
         let start_attempt = |attempt_index: u32| async move {
             let timeout = first_timeout * (1 << attempt_index);
-            tokio::select! {
+            let result = tokio::select! {
                 biased;
                 result = self.attempt_create(path, body.clone(), options, footer, progress) => result,
                 () = sleep(timeout) => {
                     Err(AttemptError::Transient(format!("no response for {timeout:?}")))
                 }
+            };
+            if matches!(result, Err(AttemptError::Transient(_))) {
+                self.upload_limiter.record_overload();
             }
+            result
         };
         let description = || format!("PUT {path}");
         let result = tokio::select! {
@@ -190,9 +200,11 @@ impl ArchiveClient {
                 Ok(self.store.head(path).await?)
             };
             let (overlap, probe_progress) = (self.overlap_on_stall(), Progress::default());
+            let start_time = Instant::now();
             let result = run_attempts(&String::new, overlap, &probe_progress, probe).await;
             if matches!(result, Ok(_) | Err(StorageError::NotFound(_))) {
                 progress.record();
+                self.upload_limiter.record_read(start_time.elapsed(), 0);
             }
         }
     }

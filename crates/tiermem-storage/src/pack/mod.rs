@@ -10,6 +10,7 @@ mod format;
 #[cfg(test)]
 mod fuzzing;
 mod latency;
+mod overload;
 mod pacing;
 mod retry;
 mod single_flight;
@@ -35,6 +36,7 @@ pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
 pub use self::latency::PROBE_INTERVAL;
+pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
 use self::single_flight::SingleFlight;
 pub use self::tombstone::OpenRequests;
@@ -96,6 +98,12 @@ impl PackStore {
     pub fn with_scheduler(mut self, scheduler: Arc<Scheduler>) -> Self {
         self.put_options.extensions.insert(UploadPacing(scheduler));
         self
+    }
+
+    /// Waits until an upload that no client needs may start. It waits only while the archive is
+    /// overloaded. Hold the result until the upload has ended.
+    pub async fn acquire_upload_permit(&self) -> UploadPermit<'_> {
+        self.client.upload_limiter.acquire_permit().await
     }
 
     /// Uploads a pack and returns its size. After an error the pack may exist, now or later.
