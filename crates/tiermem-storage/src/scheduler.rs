@@ -54,9 +54,24 @@ pub enum Priority {
     SpaceRelief,
     /// Saves cost.
     Demotion,
+    /// Reclaims garbage. It ranks below a demotion, which may still empty the same files.
+    Compaction,
     /// Verifies checksums.
     Scrub,
 }
+
+/// Work that follows the rate of disk requests, but does not take from it.
+#[derive(Clone, Copy, Debug)]
+pub enum Budget {
+    /// Its bytes were charged when they were read.
+    Upload,
+    /// Freed blocks. They would otherwise delay the end of the demotion that frees them.
+    Deletion,
+    /// Changes of index rows, whose cost does not depend on the size of their payloads.
+    IndexChange,
+}
+
+const BUDGET_COUNT: usize = Budget::IndexChange as usize + 1;
 
 /// The state of a scheduler, for metrics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +89,7 @@ pub struct SchedulerStatus {
 /// The scheduler of one disk.
 pub struct Scheduler {
     state: Mutex<State>,
-    upload_queue: tokio::sync::Mutex<()>,
+    budget_queues: [tokio::sync::Mutex<()>; BUDGET_COUNT],
 }
 
 /// The rank of a waiter: its arrival time, delayed by its priority, and its arrival number.
@@ -86,7 +101,7 @@ struct State {
     waiters: BTreeMap<Rank, Arc<Notify>>,
     arrival_count: u64,
     next_admission: Instant,
-    next_upload: Instant,
+    next_budget_times: [Instant; BUDGET_COUNT],
     in_flight_bytes: u64,
     admitted_bytes: u64,
 }
@@ -106,11 +121,11 @@ impl Default for Scheduler {
             waiters: BTreeMap::new(),
             arrival_count: 0,
             next_admission: now,
-            next_upload: now,
+            next_budget_times: [now; BUDGET_COUNT],
             in_flight_bytes: 0,
             admitted_bytes: 0,
         };
-        Self { state: Mutex::new(state), upload_queue: tokio::sync::Mutex::default() }
+        Self { state: Mutex::new(state), budget_queues: Default::default() }
     }
 }
 
@@ -132,12 +147,11 @@ impl Scheduler {
         self.acquire(Priority::Repair, CPU_STEP_BYTES).await;
     }
 
-    /// Waits until `bytes` may be sent to the archive. Uploads follow the same rate as disk
-    /// requests, but have their own budget, because their bytes were charged when they were read.
-    pub async fn acquire_upload(&self, bytes: u64) {
-        let _turn = self.upload_queue.lock().await;
+    /// Waits until work that costs `bytes` of `budget` may start.
+    pub async fn acquire_budget(&self, budget: Budget, bytes: u64) {
+        let _turn = self.budget_queues[budget as usize].lock().await;
         loop {
-            let Some(deadline) = self.state.lock().try_admit_upload(bytes) else { return };
+            let Some(deadline) = self.state.lock().try_spend_budget(budget, bytes) else { return };
             tokio::time::sleep_until(deadline).await;
         }
     }
@@ -145,6 +159,15 @@ impl Scheduler {
     /// Reports the latency of one foreground operation.
     pub fn record_latency(&self, class: LatencyClass, latency: Duration) {
         self.state.lock().controller.record_latency(class, latency, Instant::now());
+    }
+
+    /// Reports a foreground disk request of `bytes`. Its latency counts for each chunk, so that a
+    /// large request does not look like interference.
+    pub(crate) fn record_disk_request(&self, class: LatencyClass, bytes: u64, latency: Duration) {
+        let chunk_count = bytes.div_ceil(CHUNK_BYTES).max(1) as u32;
+        let controller = &mut self.state.lock().controller;
+        controller.record_latency(class, latency / chunk_count, Instant::now());
+        controller.record_foreground_transfer(bytes);
     }
 
     /// Selects the mode, and this node's share of the rate.
@@ -231,15 +254,18 @@ impl State {
     }
 
     /// Returns the time of the next try, unless the bytes are admitted.
-    fn try_admit_upload(&mut self, bytes: u64) -> Option<Instant> {
-        let now = Instant::now();
+    fn try_spend_budget(&mut self, budget: Budget, bytes: u64) -> Option<Instant> {
+        let (now, next_time) = (Instant::now(), &mut self.next_budget_times[budget as usize]);
         match self.controller.get_admission(now) {
             _ if self.mode == SchedulerMode::Off => None,
             Admission::Unlimited => None,
             Admission::Paused => Some(now + MAX_SLEEP),
-            Admission::Limited { .. } if self.next_upload > now => Some(self.next_upload),
+            Admission::Limited { .. } if *next_time > now => Some(*next_time),
             Admission::Limited { bytes_per_second: rate } => {
-                self.next_upload = advance_admission_time(self.next_upload, now, bytes, rate);
+                *next_time = advance_admission_time(*next_time, now, bytes, rate);
+                if matches!(budget, Budget::IndexChange) {
+                    self.controller.record_index_charge(bytes);
+                }
                 None
             }
         }

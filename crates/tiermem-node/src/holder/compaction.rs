@@ -88,7 +88,7 @@ impl Compactor {
             .filter_map(|segment| self.assess(segment.id, segment.physical_bytes, references));
         let selected = select_segments(candidates.collect(), is_nearly_full);
         let free_count = MAX_RUNNING_COUNT.saturating_sub(self.request_times.len());
-        let priority = if is_nearly_full { Priority::SpaceRelief } else { Priority::Demotion };
+        let priority = if is_nearly_full { Priority::SpaceRelief } else { Priority::Compaction };
         let mut requests = Vec::new();
         for Candidate { id, physical_bytes, .. } in selected.into_iter().take(free_count) {
             // Without a directory, the scrub reports the segment, and repair empties it.

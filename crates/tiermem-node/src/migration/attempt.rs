@@ -152,13 +152,14 @@ impl Engine {
         let copier = Copier::new(self, epoch, purpose);
         loop {
             attempt.record_touches(|group| self.touches.pending.contains(group));
-            let action = {
+            let (action, topology) = {
                 let view = self.take_view()?;
-                self.node.check_index(attempt.plan_step(&view.rows, &view.get_context()))?
+                let action = attempt.plan_step(&view.rows, &view.get_context());
+                (self.node.check_index(action)?, view.topology)
             };
             match action {
                 Action::Copy(tasks) => {
-                    attempt.record_copies(copier.copy_payloads(tasks).await);
+                    attempt.record_copies(copier.copy_payloads(tasks, &topology).await);
                     reach_step("after", "copy").await;
                 }
                 Action::Relocate(entry) => {
@@ -167,6 +168,7 @@ impl Engine {
                         crate::planted::delete_vacated_segments(&self.node, &self.shard, &entry)
                             .await;
                     }
+                    let change_count = entry.groups.iter().map(|group| group.changes.len()).sum();
                     reach_step("before", step).await;
                     match self.shard.propose(&Command::Relocate(entry)).await? {
                         Outcome::Relocated(results) => attempt.record_relocation(results),
@@ -177,7 +179,7 @@ impl Engine {
                         }
                     }
                     reach_step("after", step).await;
-                    self.pace_step(purpose).await;
+                    self.pace_entry(purpose, change_count).await;
                 }
                 Action::Yield => self.pace_step(purpose).await,
                 Action::Finish => break,

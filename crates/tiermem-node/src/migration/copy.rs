@@ -52,9 +52,8 @@ pub(super) fn split_by_size<T>(
     runs
 }
 
-/// Without `topology`, no holder counts as silent.
-fn get_source_tier(topology: Option<&Topology>, payload: &PayloadRecord) -> Tier {
-    let is_holder_silent = topology.is_some_and(|topology| topology.needs_rebuild(payload));
+fn get_source_tier(topology: &Topology, payload: &PayloadRecord) -> Tier {
+    let is_holder_silent = topology.needs_rebuild(payload);
     if is_only_in_archive(payload) || is_holder_silent { Tier::Archive } else { Tier::Nvme }
 }
 
@@ -150,24 +149,22 @@ impl<'a> Copier<'a> {
         }
     }
 
-    fn select_priority(&self) -> Priority {
-        let is_space_short = || self.engine.take_view().is_ok_and(|v| !v.topology.full.is_empty());
+    fn select_priority(&self, topology: &Topology) -> Priority {
         match self.purpose {
             Purpose::Repair => Priority::Repair,
             Purpose::Move | Purpose::Promotion => Priority::Promotion,
             Purpose::SpaceRelief => Priority::SpaceRelief,
-            Purpose::SegmentCompaction if is_space_short() => Priority::SpaceRelief,
-            Purpose::SegmentCompaction | Purpose::Demotion | Purpose::PackCompaction => {
-                Priority::Demotion
-            }
+            Purpose::SegmentCompaction if !topology.full.is_empty() => Priority::SpaceRelief,
+            Purpose::Demotion => Priority::Demotion,
+            Purpose::SegmentCompaction | Purpose::PackCompaction => Priority::Compaction,
         }
     }
 
-    pub async fn copy_payloads(&self, tasks: Vec<CopyTask>) -> CopyReport {
-        let priority = self.select_priority();
+    /// `topology` is the one for which `tasks` were planned.
+    pub async fn copy_payloads(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
         let chunks = split_by_size(tasks, PACK_BYTES, |task| task.payload.size);
         let mut total = CopyReport::default();
-        for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, priority))).await {
+        for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, topology))).await {
             total.copies.extend(report.copies);
             total.pack_sizes.extend(report.pack_sizes);
         }
@@ -199,13 +196,19 @@ impl<'a> Copier<'a> {
     }
 
     /// Copies at most one pack of payloads.
-    async fn copy_chunk(&self, mut tasks: Vec<CopyTask>, priority: Priority) -> CopyReport {
-        let node = &self.engine.node;
+    async fn copy_chunk(&self, mut tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
+        let (node, priority) = (&self.engine.node, self.select_priority(topology));
         self.verify_packs(&mut tasks, priority).await;
         let mut items: Vec<Item> =
             tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();
         let loaded = || items.iter().filter(|item| item.passes_through_leader());
-        let pool = match loaded().any(|item| item.task.additions.upload) {
+        let has_upload = loaded().any(|item| item.task.additions.upload);
+        // Before the memory is reserved, so that urgent uploads do not wait for these.
+        let _upload_permit = match has_upload && priority >= Priority::Demotion {
+            true => Some(node.packs.acquire_upload_permit().await),
+            false => None,
+        };
+        let pool = match has_upload {
             true => &node.migration_memory.uploads,
             false => &node.migration_memory.promotions,
         };
@@ -227,12 +230,11 @@ impl<'a> Copier<'a> {
         }
         self.write_local_copies(&mut items, priority).await;
         let pack_sizes = self.upload_pack(&mut items).await.into_iter().collect();
-        let topology = self.engine.take_view().ok().map(|view| view.topology);
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
             for location in added {
                 let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
                 node.migration_counters.record_flow(
-                    get_source_tier(topology.as_ref(), payload),
+                    get_source_tier(topology, payload),
                     target,
                     payload.size,
                 );

@@ -13,6 +13,7 @@ use tiermem_placement::{Context, Policy, Purpose};
 use tiermem_proto::{AgingTime, FileId, GroupKey, Result};
 use tiermem_shard::{FileRecord, GroupRecord, ShardRecord, query};
 use tiermem_storage::index::Keyspace;
+use tiermem_storage::scheduler::Budget;
 use tokio::time::Instant;
 
 use super::attempt::Claims;
@@ -31,6 +32,11 @@ pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(super) const PAGE_LENGTH: usize = 128;
 /// The groups that a paced loop evaluates in one step.
 pub(super) const STEP_GROUP_COUNT: usize = 8;
+/// The charge for the index work of one uploaded payload, on all replicas. The default
+/// `scheduler.rate` then permits 1,700 a second. See `journal/wave.md`.
+const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
+/// It is lower, because compaction must keep up with the commits that overwrite small payloads.
+const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
 const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
 
 /// One snapshot, with everything that decisions about it need.
@@ -254,6 +260,20 @@ impl Engine {
             self.node.segments.scheduler().acquire_cpu_step().await;
         }
         tokio::task::yield_now().await;
+    }
+
+    /// As [`Self::pace_step`], after an entry that has changed the locations of `change_count`
+    /// payloads.
+    pub async fn pace_entry(&self, purpose: Purpose, change_count: usize) {
+        let charge_bytes = match purpose {
+            Purpose::Demotion | Purpose::PackCompaction => UPLOAD_CHANGE_CHARGE_BYTES,
+            Purpose::SegmentCompaction => COMPACTION_CHANGE_CHARGE_BYTES,
+            _ => 0,
+        } * change_count as u64;
+        if charge_bytes > 0 {
+            self.node.segments.scheduler().acquire_budget(Budget::IndexChange, charge_bytes).await;
+        }
+        self.pace_step(purpose).await;
     }
 
     /// Sleeps between two passes of a loop: longer if the pass has failed or left work undone.

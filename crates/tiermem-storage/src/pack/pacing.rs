@@ -16,7 +16,7 @@ use object_store::client::{
     HttpResponse, HttpService,
 };
 
-use crate::scheduler::{CHUNK_BYTES, Scheduler};
+use crate::scheduler::{Budget, CHUNK_BYTES, Scheduler};
 
 /// The request extension that selects pacing.
 #[derive(Clone)]
@@ -91,7 +91,7 @@ fn pace_body(
         let scheduler = scheduler.clone();
         async move {
             if required_bytes > 0 {
-                scheduler.acquire_upload(required_bytes).await;
+                scheduler.acquire_budget(Budget::Upload, required_bytes).await;
             }
             Ok(frame)
         }

@@ -2,7 +2,9 @@
 //!
 //! A disk with a bandwidth quota is fast up to the quota and stalls above it, so latency gives no
 //! warning. The limit therefore remembers the rate at which the device was congested, and returns
-//! to it more slowly each time that the congestion recurs. It does no I/O and reads no clock.
+//! to it more slowly each time that the congestion recurs. It is dropped when the foreground
+//! traffic that shared the device then has ended, as after an import. It does no I/O and reads no
+//! clock.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -27,15 +29,19 @@ const RECURRENCE_FACTORS: Range<f64> = 0.85..1.6;
 pub(super) struct Window {
     pub seconds: f64,
     pub background_bytes: f64,
+    /// Smoothed over several windows.
+    pub foreground_rate: f64,
     pub permitted_rate: f64,
     /// Foreground operations stalled while background work was running.
     pub has_stalls: bool,
 }
 
 struct Limit {
-    /// In bytes per second, as is `congested_rate`.
+    /// In bytes per second, as are the next two fields.
     rate: f64,
     congested_rate: f64,
+    /// The foreground traffic during the congestion.
+    foreground_rate: f64,
     growth: f64,
     age_seconds: f64,
 }
@@ -70,7 +76,10 @@ impl CongestionLimit {
                 return;
             }
         }
-        self.limit.take_if(|limit| limit.rate > limit.congested_rate * RECURRENCE_FACTORS.end);
+        self.limit.take_if(|limit| {
+            let freed_rate = (limit.foreground_rate - window.foreground_rate).max(0.0);
+            limit.rate + freed_rate > limit.congested_rate * RECURRENCE_FACTORS.end
+        });
         if self.windows.len() == WINDOW_COUNT {
             self.windows.pop_front();
         }
@@ -92,6 +101,33 @@ impl CongestionLimit {
             .map_or(INITIAL_GROWTH, |limit| (limit.growth / GROWTH_BACKOFF).max(MIN_GROWTH));
         let congested_rate = congested_rate.max(min_rate / DECREASE_FACTOR);
         let rate = congested_rate * DECREASE_FACTOR;
-        self.limit = Some(Limit { rate, congested_rate, growth, age_seconds: 0.0 });
+        let foreground_rate = window.foreground_rate;
+        self.limit =
+            Some(Limit { rate, congested_rate, foreground_rate, growth, age_seconds: 0.0 });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_ends_with_the_foreground_traffic_that_caused_it() {
+        for (later_foreground_rate, expects_limit) in [(200.0, true), (190.0, true), (20.0, false)]
+        {
+            let mut limit = CongestionLimit::new(1);
+            let window = Window {
+                seconds: 1.0,
+                background_bytes: 40.0,
+                foreground_rate: 200.0,
+                permitted_rate: 40.0,
+                has_stalls: true,
+            };
+            limit.record_window(window, 1.0);
+            let foreground_rate = later_foreground_rate;
+            limit.record_window(Window { foreground_rate, has_stalls: false, ..window }, 1.0);
+            let is_limited = limit.get_rate().is_finite();
+            assert_eq!(is_limited, expects_limit, "foreground_rate={foreground_rate}");
+        }
     }
 }

@@ -137,6 +137,8 @@ pub(super) struct RateController {
     rate: f64,
     /// The smoothed background traffic.
     recent_traffic: f64,
+    /// The smoothed foreground traffic of the disk.
+    foreground_traffic: f64,
     /// Lowers the floor, so a single stall, such as a journal commit, does not count.
     floor_limit: CongestionLimit,
     /// Limits only the rate above the floor, where any stall counts.
@@ -144,6 +146,9 @@ pub(super) struct RateController {
     window_start: Instant,
     window_transfer_time: Duration,
     window_bytes: u64,
+    /// The charges for index changes. The traffic of a window is the larger of the two sums.
+    window_index_bytes: u64,
+    window_foreground_bytes: u64,
     is_probing: bool,
     last_quiet_time: Instant,
     last_foreground_time: Option<Instant>,
@@ -159,11 +164,14 @@ impl RateController {
             disk_rate: SchedulerConfig::default().rate.as_u64() as f64,
             rate: 0.0,
             recent_traffic: 0.0,
+            foreground_traffic: 0.0,
             floor_limit: CongestionLimit::new(3),
             surplus_limit: CongestionLimit::new(1),
             window_start: now,
             window_transfer_time: Duration::ZERO,
             window_bytes: 0,
+            window_index_bytes: 0,
+            window_foreground_bytes: 0,
             is_probing: false,
             last_quiet_time: now,
             last_foreground_time: None,
@@ -200,6 +208,14 @@ impl RateController {
         self.window_bytes += bytes;
     }
 
+    pub fn record_index_charge(&mut self, bytes: u64) {
+        self.window_index_bytes += bytes;
+    }
+
+    pub fn record_foreground_transfer(&mut self, bytes: u64) {
+        self.window_foreground_bytes += bytes;
+    }
+
     /// Reports the time that one background disk request took.
     pub fn record_transfer(&mut self, duration: Duration) {
         self.window_transfer_time += duration;
@@ -232,14 +248,19 @@ impl RateController {
             return;
         }
         let seconds = elapsed.as_secs_f64();
-        let traffic = self.window_bytes as f64 / seconds;
+        let background_bytes = self.window_bytes.max(self.window_index_bytes) as f64;
+        let traffic = background_bytes / seconds;
         self.recent_traffic += (traffic - self.recent_traffic) * seconds.min(1.0);
+        let foreground_traffic = self.window_foreground_bytes as f64 / seconds;
+        self.foreground_traffic +=
+            (foreground_traffic - self.foreground_traffic) * seconds.min(1.0);
         let is_idle = traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION
             && self.window_transfer_time < elapsed.mul_f64(QUIET_FRACTION);
         let has_stalls = has_stalls && !is_idle && !self.is_probing;
         self.update_limits(Window {
             seconds,
-            background_bytes: self.window_bytes as f64,
+            background_bytes,
+            foreground_rate: self.foreground_traffic,
             permitted_rate: self.get_rate(),
             has_stalls,
         });
@@ -265,6 +286,8 @@ impl RateController {
         self.is_probing = sample_count > 0 && now - self.last_quiet_time >= interval;
         self.window_start = now;
         self.window_bytes = 0;
+        self.window_index_bytes = 0;
+        self.window_foreground_bytes = 0;
         self.window_transfer_time = Duration::ZERO;
         for (_, state) in &mut self.classes {
             state.window_samples.clear();

@@ -217,7 +217,7 @@ impl Catalog {
         // Only compaction may use all of the reserve: it alone returns more than it takes.
         let quarter_count = match priority {
             Priority::Foreground | Priority::Promotion => 4,
-            Priority::Repair | Priority::Demotion | Priority::Scrub => 2,
+            Priority::Repair | Priority::Demotion | Priority::Compaction | Priority::Scrub => 2,
             Priority::SpaceRelief => 0,
         };
         let withheld_bytes = self.reserved_bytes + reserve_bytes * quarter_count / 4;

@@ -13,7 +13,7 @@ use tiermem_proto::SegmentId;
 
 use super::files::SegmentFiles;
 use crate::disk::FileName;
-use crate::scheduler::Priority;
+use crate::scheduler::Budget;
 
 /// The bytes that one truncation frees.
 pub(super) const STEP_BYTES: u64 = 2 << 20;
@@ -39,7 +39,7 @@ impl SegmentFiles {
     /// Returns the remaining length.
     async fn shrink_spare(&self, id: SegmentId, mut length: u64) -> u64 {
         while length > STEP_BYTES && self.catalog.lock().has_space_for_spares() {
-            self.scheduler.acquire(Priority::SpaceRelief, STEP_CHARGE_BYTES).await;
+            self.scheduler.acquire_budget(Budget::Deletion, STEP_CHARGE_BYTES).await;
             let result = self.disk.truncate(FileName::Spare(id), length - STEP_BYTES).await;
             if self.stop_if_fatal(result).is_err() {
                 break;

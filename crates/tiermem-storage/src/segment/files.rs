@@ -165,7 +165,6 @@ impl SegmentFiles {
         Ok(())
     }
 
-    /// Reports the latency for each chunk, so that large requests do not look like interference.
     async fn measure_latency<T>(
         &self,
         class: LatencyClass,
@@ -174,8 +173,7 @@ impl SegmentFiles {
     ) -> T {
         let start_time = Instant::now();
         let output = request.await;
-        let chunk_count = bytes.div_ceil(CHUNK_BYTES).max(1) as u32;
-        self.scheduler.record_latency(class, start_time.elapsed() / chunk_count);
+        self.scheduler.record_disk_request(class, bytes, start_time.elapsed());
         output
     }
 }

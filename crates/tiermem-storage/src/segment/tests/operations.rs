@@ -205,7 +205,9 @@ async fn large_file_shrinks_in_paced_steps_and_counts_as_used() {
     tokio::time::sleep(Duration::from_millis(10)).await;
     let remaining_bytes: u64 = sum_lengths().await;
     assert!((2 * MIB..19 * MIB).contains(&remaining_bytes), "remaining_bytes={remaining_bytes}");
-    assert_eq!(node.store.used_bytes(), remaining_bytes);
+    // The bytes of a step count as used until its truncation is durable.
+    let unsynced_bytes = node.store.used_bytes() - remaining_bytes;
+    assert!([0, 2 * MIB].contains(&unsynced_bytes), "unsynced_bytes={unsynced_bytes}");
 
     let crashed_disk = Arc::new(disk.copy_durable_state(1));
     let restarted = TestNode::start(crashed_disk.clone(), 2, 4096 * MIB).await;
