@@ -22,6 +22,10 @@ runs below used five nodes on one shared machine. No speed was measured.
 | Data is not encrypted at rest | Segments, index, log and packs were readable by all local users. | Their directories are created with mode 0700. |
 | Some warnings name a group | From the code: the checksum error of an upload did, and erasure does not reach logs. | It names only the payload. |
 
+Each fix but the last has a test. I repeated the first four reproductions on the new binaries: no file
+had the value, the groups lived for their whole TTL, and the token was refused in 4 of 4 trials. The
+cost of erasing objects under a workload with many deletions was not measured.
+
 ## Options for the erasure of an object
 
 Only the last was built.
