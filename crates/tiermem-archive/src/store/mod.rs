@@ -305,16 +305,17 @@ impl Store {
         let bucket = self.get_bucket(bucket)?;
         let _key_lock = self.lock_key(key)?;
         bucket.check_precondition(key, precondition)?;
-        let Some(record) = bucket.objects.lock().get(key).cloned() else {
-            return Ok(());
-        };
+        let is_indexed = bucket.objects.lock().contains_key(key);
+        // A damaged file is not in the index, but it still holds the data.
         match fs::remove_file(bucket.directory.join(format_file_name(key))) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            Err(_) if !is_indexed => return Ok(()),
             _ => self.sync_or_poison(&bucket.directory)?,
         }
-        bucket.objects.lock().remove(key);
-        self.object_count.fetch_sub(1, SeqCst);
-        self.stored_bytes.fetch_sub(record.size, SeqCst);
+        if let Some(record) = bucket.objects.lock().remove(key) {
+            self.object_count.fetch_sub(1, SeqCst);
+            self.stored_bytes.fetch_sub(record.size, SeqCst);
+        }
         Ok(())
     }
 

@@ -44,7 +44,7 @@ async fn start_errors_name_the_cause_and_change_nothing() {
 }
 
 #[tokio::test]
-async fn damaged_file_does_not_hide_other_objects() {
+async fn damaged_file_hides_no_other_object_and_can_be_deleted() {
     let service = Service::start().await;
     service.send_request(Method::PUT, "/tiermem/damaged", "data").await;
     let mut files = service.directory.path().join("data/buckets/tiermem").read_dir().unwrap();
@@ -60,6 +60,10 @@ async fn damaged_file_does_not_hide_other_objects() {
         (200, "data".into())
     );
     assert!(path.exists());
+    assert_eq!(service.send_request(Method::DELETE, "/tiermem/damaged", "").await.0, 204);
+    assert!(!path.exists(), "the bytes of a deleted object remain");
+    let stats = service.get_stats().await;
+    assert_eq!((stats.object_count, stats.stored_bytes), (1, 4));
 }
 
 #[tokio::test]
