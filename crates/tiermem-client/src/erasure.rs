@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::api::{EraseRequest, EraseResponse};
+use crate::request_id::generate_nonce;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Result};
@@ -17,7 +18,7 @@ impl Client {
     /// client applies to one poll, so the wait has no limit while a node or the archive is down.
     /// Dropping the future ends only the wait.
     pub async fn erase(&self, mut report_progress: impl FnMut(&[String])) -> Result<EraseResponse> {
-        let request = EraseRequest { token: rand::random_range(1..=u64::MAX) };
+        let request = EraseRequest { token: (generate_nonce() as u64).max(1) };
         loop {
             let state = RetryState::new(Semantics::Read, None);
             let poll = self.call_unary(Target::AnyNode, state, |attempt| async move {

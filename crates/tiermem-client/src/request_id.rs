@@ -5,12 +5,16 @@ use rand::rngs::OsRng;
 
 use crate::{Error, RequestId, Result};
 
-/// The nonce comes from the operating system, because forked processes would share the state of a
+/// Reads from the operating system, because forked processes would share the state of a
 /// thread-local generator.
-pub(crate) fn generate_request_id(issue_time_us: u64) -> RequestId {
+pub(crate) fn generate_nonce() -> u128 {
     let mut nonce = [0; 16];
     OsRng.try_fill_bytes(&mut nonce).expect("the operating system provides random bytes");
-    let nonce = u128::from_le_bytes(nonce);
+    u128::from_le_bytes(nonce)
+}
+
+pub(crate) fn generate_request_id(issue_time_us: u64) -> RequestId {
+    let nonce = generate_nonce();
     RequestId { issue_time_us, nonce_high: (nonce >> 64) as u64, nonce_low: nonce as u64 }
 }
 
