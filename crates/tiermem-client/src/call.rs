@@ -23,9 +23,6 @@ use crate::{Client, Error, ErrorKind, RequestId, Result, limits};
 
 /// An attempt without progress for this long makes the client ask who leads.
 const STALL_THRESHOLD: Duration = Duration::from_millis(200);
-const MAX_BACKOFF: Duration = Duration::from_millis(50);
-/// The interval between retries of a write whose outcome a definite-looking error leaves open.
-const REJECTED_WRITE_BACKOFF: Duration = Duration::from_millis(250);
 /// How many failed attempts of a stream may extend the deadline by their progress.
 const MAX_DEADLINE_EXTENSIONS: u32 = 3;
 
@@ -187,23 +184,12 @@ impl Client {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
             };
-            let mut backoff = compute_backoff(attempt_index);
-            if let Failure::Rejected(error) = &failure {
-                match error.kind() {
-                    ErrorKind::NotLeader => {
-                        self.router.record_hint(target, &attempt.route, error.detail.leader_id);
-                    }
-                    ErrorKind::TierFull | ErrorKind::QuotaExceeded | ErrorKind::RateLimited => {
-                        backoff = REJECTED_WRITE_BACKOFF
-                    }
-                    _ if error.detail.retry_after_ms > 0 => {
-                        let delay = Duration::from_millis(error.detail.retry_after_ms.into());
-                        let max_factor = f64::from(2 << attempt_index.min(3));
-                        backoff = delay.mul_f64(rand::random_range(1.0..=max_factor));
-                    }
-                    _ => {}
-                }
+            if let Failure::Rejected(error) = &failure
+                && error.kind() == ErrorKind::NotLeader
+            {
+                self.router.record_hint(target, &attempt.route, error.detail.leader_id);
             }
+            let backoff = failure.compute_backoff(attempt_index);
             match state.handle_failure(failure) {
                 Decision::Retry => {}
                 Decision::Reissue { cluster_time_us } => {
@@ -267,17 +253,6 @@ impl Client {
             biased;
             result = future => result,
             reason = watch_attempt => Err(attempt.classify_interruption(reason)),
-        }
-    }
-}
-
-/// The delay after a failed attempt. The first retry usually follows a hint, so it is immediate.
-fn compute_backoff(attempt_index: usize) -> Duration {
-    match attempt_index {
-        0 => Duration::ZERO,
-        _ => {
-            let limit = Duration::from_millis(2 << attempt_index.min(8)).min(MAX_BACKOFF);
-            limit.mul_f64(rand::random_range(0.5..=1.0))
         }
     }
 }

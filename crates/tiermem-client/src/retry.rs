@@ -3,7 +3,13 @@
 //!   definite. Every other end of the call is `OutcomeUnknown`.
 //! - A request ID is replaced only if no attempt with it can have been applied.
 
+use std::time::Duration;
+
 use crate::{Error, ErrorKind, RequestId, format_request_id};
+
+const MAX_BACKOFF: Duration = Duration::from_millis(50);
+/// The interval between retries of a write whose outcome a definite-looking error leaves open.
+const REJECTED_WRITE_BACKOFF: Duration = Duration::from_millis(250);
 
 /// How repeated attempts of a call affect the cluster.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,6 +37,32 @@ pub(crate) enum Failure {
     Rejected(Error),
     /// The attempt had no effect, and no further attempt is possible.
     Aborted(Error),
+}
+
+impl Failure {
+    /// The delay before the next attempt. The first retry usually follows a hint, so it is
+    /// immediate unless the node asks for a delay.
+    pub fn compute_backoff(&self, attempt_index: usize) -> Duration {
+        if let Self::Rejected(error) = self {
+            match error.kind() {
+                ErrorKind::NotLeader => {}
+                ErrorKind::TierFull | ErrorKind::QuotaExceeded | ErrorKind::RateLimited => {
+                    return REJECTED_WRITE_BACKOFF;
+                }
+                _ if error.detail.retry_after_ms > 0 => {
+                    let delay = Duration::from_millis(error.detail.retry_after_ms.into());
+                    let max_factor = f64::from(2 << attempt_index.min(3));
+                    return delay.mul_f64(rand::random_range(1.0..=max_factor));
+                }
+                _ => {}
+            }
+        }
+        if attempt_index == 0 {
+            return Duration::ZERO;
+        }
+        let limit = Duration::from_millis(2 << attempt_index.min(8)).min(MAX_BACKOFF);
+        limit.mul_f64(rand::random_range(0.5..=1.0))
+    }
 }
 
 /// The next step of a call.
@@ -156,6 +188,26 @@ mod tests {
         Reissues,
     }
     use Expected::*;
+
+    #[test]
+    fn backoff_depends_on_the_failure_and_the_attempt() {
+        let reject = |kind, retry_after_ms| {
+            let mut error = Error::new(kind, "rejected");
+            error.detail.retry_after_ms = retry_after_ms;
+            Failure::Rejected(error)
+        };
+        let cases = [
+            (reject(NotLeader, 100), 0, 0..=0),
+            (reject(TierFull, 0), 0, 250..=250),
+            (reject(Unavailable, 100), 0, 100..=200),
+            (reject(Unavailable, 100), 1000, 100..=1600),
+            (Failure::NoReply("connection reset".into()), 1000, 25..=50),
+        ];
+        for (failure, attempt_index, expected_ms) in cases {
+            let backoff = failure.compute_backoff(attempt_index);
+            assert!(expected_ms.contains(&backoff.as_millis()), "{backoff:?} after {failure:?}");
+        }
+    }
 
     #[test]
     fn failures_lead_to_expected_outcome() {
