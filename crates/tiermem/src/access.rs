@@ -13,8 +13,9 @@ use futures::TryStreamExt;
 use serde_json::json;
 use tiermem_client::Client;
 use tiermem_client::api::{CreateTokenRequest, PutTenantRequest, Tenant, TokenInfo};
+use tiermem_proto::DEFAULT_TENANT;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, ReportArguments};
 use crate::output::{format_bytes, print_diagnostic, print_json, print_line, print_table};
 
 /// The subcommands of `tenant`.
@@ -25,7 +26,7 @@ pub enum TenantCommand {
     /// Change the quotas of a tenant
     Set(QuotaArguments),
     /// List the tenants, their quotas and their stored bytes
-    List(ListArguments),
+    List(ReportArguments),
     /// Delete a tenant that has no tokens and no data
     Delete {
         /// Name of the tenant
@@ -53,16 +54,6 @@ pub struct QuotaArguments {
     connection: Connection,
 }
 
-/// The arguments of `tenant list`, `token list` and `shard list`.
-#[derive(Args)]
-pub struct ListArguments {
-    /// Print JSON
-    #[arg(long)]
-    pub json: bool,
-    #[command(flatten)]
-    pub connection: Connection,
-}
-
 /// The subcommands of `token`.
 #[derive(Subcommand)]
 pub enum TokenCommand {
@@ -84,7 +75,7 @@ pub enum TokenCommand {
         connection: Connection,
     },
     /// List the tokens, without their secrets
-    List(ListArguments),
+    List(ReportArguments),
     /// Revoke a token
     Revoke {
         /// Its ID, from `token list`
@@ -119,7 +110,7 @@ impl TenantCommand {
         match self {
             Self::Create(arguments) => arguments.put_tenant(true).await,
             Self::Set(arguments) => arguments.put_tenant(false).await,
-            Self::List(ListArguments { json, connection }) => {
+            Self::List(ReportArguments { json, connection }) => {
                 print_tenants(&connection.create_client()?.list_tenants().await?, json)
             }
             Self::Delete { name, recursive, connection } => {
@@ -150,7 +141,7 @@ impl QuotaArguments {
 }
 
 async fn empty_tenant(client: &Client, name: &str) -> Result<()> {
-    ensure!(name != "default", "tenant {name:?} cannot be deleted");
+    ensure!(name != DEFAULT_TENANT, "tenant {name:?} cannot be deleted");
     let tenant_client = client.with_tenant(name)?;
     for token in client.list_tokens().await? {
         if token.tenant.as_deref() == Some(name) {
@@ -197,7 +188,7 @@ impl TokenCommand {
                     CreateTokenRequest { tenant: tenant_name.unwrap_or_default(), admin, label };
                 create_token(&connection.create_client()?, request, output).await
             }
-            Self::List(ListArguments { json, connection }) => {
+            Self::List(ReportArguments { json, connection }) => {
                 print_tokens(&connection.create_client()?.list_tokens().await?, json)
             }
             Self::Revoke { id, connection } => {

@@ -7,6 +7,19 @@ use clap::Args;
 use tiermem_client::{Client, ClientOptions};
 use tiermem_security::CredentialArguments;
 
+/// Where a node listens, and where a client looks for one, unless an option says otherwise.
+pub const DEFAULT_NODE_ADDRESS: &str = "127.0.0.1:7400";
+
+/// The arguments of `status` and of the `list` subcommands.
+#[derive(Args)]
+pub struct ReportArguments {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
 /// How to reach the cluster.
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
@@ -15,7 +28,7 @@ pub struct Connection {
     #[arg(
         long,
         env = "TIERMEM_ENDPOINTS",
-        default_value = "127.0.0.1:7400",
+        default_value = DEFAULT_NODE_ADDRESS,
         value_name = "HOST:PORT,..."
     )]
     pub endpoints: String,

@@ -63,7 +63,7 @@ enum Command {
     #[command(subcommand)]
     Archive(ArchiveCommand),
     /// Print health, bytes per tier, migration backlog and monthly cost
-    Status(status::StatusArguments),
+    Status(connection::ReportArguments),
     /// Store a file or standard input as an object
     Put(data::PutArguments),
     /// Write an object to standard output or a file
@@ -99,7 +99,7 @@ enum NodeCommand {
     /// Run one node in the foreground
     Run(server::NodeArguments),
     /// List the nodes of the cluster
-    List(status::StatusArguments),
+    List(connection::ReportArguments),
     /// Move all replicas and payloads off a node, and wait until it holds nothing
     Drain(admin::DrainArguments),
     /// Declare that nodes never return, so that their shards continue without them

@@ -1,7 +1,7 @@
 //! Output. Data goes to standard output and diagnostics to standard error. A closed stream never
 //! causes a panic, and no stored name reaches a terminal with its control characters.
 
-use std::fmt::{self, Display};
+use std::fmt::Display;
 use std::io::{self, Write};
 
 use anyhow::Result;
@@ -9,16 +9,9 @@ use bytesize::ByteSize;
 use tiermem_client::{Kind, Tier};
 
 /// The reader of standard output has exited, as `head` does. The command ends with success.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
 pub struct StdoutClosed;
-
-impl Display for StdoutClosed {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("standard output is closed")
-    }
-}
-
-impl std::error::Error for StdoutClosed {}
 
 /// Writes `data` to standard output and flushes it.
 pub fn write_stdout(data: &[u8]) -> Result<()> {

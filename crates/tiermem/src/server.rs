@@ -14,6 +14,7 @@ use tiermem_launcher::SUPERVISED_VARIABLE;
 use tiermem_node::server::{NodeServer, ServerOptions};
 use tiermem_security::{Credentials, DIRECTORY_VARIABLE, check_listen_address};
 
+use crate::connection::DEFAULT_NODE_ADDRESS;
 use crate::logging::{FORMAT_VARIABLE, LogFormat};
 use crate::output::print_line;
 use crate::signal::listen_for_signals;
@@ -72,7 +73,7 @@ pub struct NodeArguments {
     #[arg(long)]
     name: String,
     /// Address of the gRPC API; the next port is for other nodes, and the one after it for HTTP
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_NODE_ADDRESS)]
     #[arg(value_parser = resolve_address)]
     listen: SocketAddr,
     /// Endpoints through which a node with an empty directory joins or rejoins a cluster

@@ -6,12 +6,10 @@ use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tiermem_client::api::{ReplicaStatus, SplitShardRequest};
-
 use tiermem_proto::boundary::decode_group_name;
 
-use crate::access::ListArguments;
 use crate::address::{Address, escape_name};
-use crate::connection::Connection;
+use crate::connection::{Connection, ReportArguments};
 use crate::output::{escape_text, format_bytes, print_json, print_line, print_table};
 
 /// The length of the namespace hash at the start of a key.
@@ -21,7 +19,7 @@ const HASH_LENGTH: usize = 4;
 #[derive(Subcommand)]
 pub enum ShardCommand {
     /// List the shards in key order
-    List(ListArguments),
+    List(ReportArguments),
     /// Split a shard in two, and print the ID of the upper half
     Split(SplitArguments),
 }
@@ -63,7 +61,7 @@ async fn split_shard(SplitArguments { shard, at, connection }: SplitArguments) -
     print_line(client.split_shard(request).await?.shard_id)
 }
 
-async fn list_shards(arguments: ListArguments) -> Result<()> {
+async fn list_shards(arguments: ReportArguments) -> Result<()> {
     let client = arguments.connection.create_client()?;
     let (routing, status) = (client.get_routing().await?, client.get_status().await?);
     let mut leaders: BTreeMap<u32, &ReplicaStatus> = BTreeMap::new();

@@ -1,13 +1,13 @@
 //! SIGINT and SIGTERM.
 
-use std::fmt;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A signal asked the process to stop.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by signal {}", .0.as_raw_value())]
 pub struct Interrupted(SignalKind);
 
 impl Interrupted {
@@ -16,14 +16,6 @@ impl Interrupted {
         ExitCode::from(128 + self.0.as_raw_value() as u8)
     }
 }
-
-impl fmt::Display for Interrupted {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "interrupted by signal {}", self.0.as_raw_value())
-    }
-}
-
-impl std::error::Error for Interrupted {}
 
 /// Installs the handlers at once, and returns a future that completes at the first signal.
 pub fn listen_for_signals() -> Result<impl Future<Output = Interrupted> + Send + 'static> {

@@ -1,14 +1,13 @@
 //! `status` and `node list`.
 
 use anyhow::Result;
-use clap::Args;
 use serde_json::{Value, json};
 use tiermem_client::api::{
     ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
     ScrubCounters, ScrubStatus, TierStatus,
 };
 
-use crate::connection::Connection;
+use crate::connection::ReportArguments;
 use crate::output::{
     escape_text, format_bytes, format_dollars, format_tier, print_json, print_line, print_table,
 };
@@ -20,17 +19,7 @@ macro_rules! describe_fields {
     };
 }
 
-/// The arguments of `status` and `node list`.
-#[derive(Args)]
-pub struct StatusArguments {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    connection: Connection,
-}
-
-impl StatusArguments {
+impl ReportArguments {
     /// Prints the status of the cluster. An unhealthy cluster is not an error.
     pub async fn print_cluster(self) -> Result<()> {
         let status = self.connection.create_client()?.get_status().await?;

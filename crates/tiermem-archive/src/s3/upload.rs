@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
-use hex_simd::AsciiCase;
 use hyper::HeaderMap;
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum, Crc32c, Md5};
@@ -31,7 +30,7 @@ pub(super) struct ReceivedBody {
 }
 
 pub(super) fn format_etag(md5: &[u8; 16]) -> String {
-    hex_simd::encode_to_string(md5, AsciiCase::Lower)
+    hex::encode(md5)
 }
 
 fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
@@ -89,7 +88,7 @@ impl BodyWriter {
 
 /// The SHA-256 that the signature covers, in base64, unless the body is unsigned or chunked.
 fn get_signed_sha256(headers: &HeaderMap) -> Option<String> {
-    let digest = hex_simd::decode_to_vec(get_header(headers, CONTENT_SHA256)?).ok()?;
+    let digest = hex::decode(get_header(headers, CONTENT_SHA256)?).ok()?;
     Some(base64_simd::STANDARD.encode_to_string(digest))
 }
 

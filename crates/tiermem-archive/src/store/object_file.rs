@@ -10,7 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use hex_simd::AsciiCase;
 use s3s::crypto::{Checksum, Sha256};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::compute_checksum;
@@ -38,7 +37,7 @@ pub(crate) struct ObjectRecord {
 }
 
 pub(super) fn format_file_name(key: &str) -> String {
-    hex_simd::encode_to_string(Sha256::checksum(key.as_bytes()), AsciiCase::Lower)
+    hex::encode(Sha256::checksum(key.as_bytes()))
 }
 
 /// Appends `record` to a file that holds the data.
