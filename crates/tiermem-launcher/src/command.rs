@@ -12,7 +12,8 @@ use crate::process::{Process, Specification};
 /// More workers than this only add wakeups when several nodes share a machine.
 const MAX_WORKER_THREADS: usize = 4;
 
-pub(crate) fn get_node_name(index: usize) -> String {
+/// The name of the node at `index`, which is also the name of its directory.
+pub fn get_node_name(index: usize) -> String {
     format!("node-{}", index + 1)
 }
 

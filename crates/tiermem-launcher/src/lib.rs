@@ -26,6 +26,7 @@ mod ports;
 mod process;
 
 pub use cluster::LocalCluster;
+pub use command::get_node_name;
 pub use error::LaunchError;
 pub use options::{ClusterOptions, NodeOptions};
 pub use process::{Process, SUPERVISED_VARIABLE};

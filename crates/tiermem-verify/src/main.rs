@@ -2,6 +2,7 @@
 
 mod commands {
     pub mod chaos;
+    mod common;
     pub mod failover;
     pub mod model;
     pub mod record;

@@ -15,13 +15,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tiermem_client::{Client, Group};
-use tiermem_launcher::ClusterOptions;
+use tiermem_launcher::{ClusterOptions, get_node_name};
 use tiermem_proto::api::NodeStatus;
 use tiermem_proto::{DEFAULT_TENANT, GroupKey, KeyRange};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::testbed::{Testbed, name_node};
+use super::testbed::Testbed;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -161,7 +161,7 @@ async fn run_trial(
     let mut leaders = testbed.cluster.wait_until_healthy().await?.nodes;
     leaders.retain(|node| !list_led_data_shards(node).is_empty());
     let leader = leaders.choose(random).context("no node leads a shard")?;
-    let index = testbed.list_nodes().into_iter().find(|index| name_node(*index) == leader.name);
+    let index = testbed.list_nodes().into_iter().find(|index| get_node_name(*index) == leader.name);
     let index = index.with_context(|| format!("the leader {:?} is unknown", leader.name))?;
     if matches!(fault, LeaderFault::IdleKill | LeaderFault::IdlePause) {
         trial.lock().is_idle = true;

@@ -19,13 +19,14 @@ use rand::{Rng, SeedableRng};
 use tiermem_archive::Faults;
 use tiermem_client::api::DrainRequest;
 use tiermem_client::{Client, ErrorKind};
+use tiermem_launcher::get_node_name;
 
 use super::budget::Budget;
 use super::files::{TargetFile, copy_directory};
 use super::pack_damage::damage_pack;
 use super::proxy::Cuts;
 use super::split::request_random_split;
-use super::testbed::{Testbed, ensure_running, name_node};
+use super::testbed::{Testbed, ensure_running};
 
 pub(super) const FILLER_NAMESPACE: &str = "filler";
 const FILLER_BYTES: usize = 1 << 20;
@@ -154,7 +155,10 @@ impl Nemesis {
         let deadline = Instant::now() + duration;
         // Damage that went unnoticed in the previous round would occupy the budget forever.
         for index in self.budget.list_latent_damage() {
-            self.log_event(format_args!("wiping {}, which has unread damage", name_node(index)));
+            self.log_event(format_args!(
+                "wiping {}, which has unread damage",
+                get_node_name(index)
+            ));
             self.wipe_node(index).await?;
         }
         while Instant::now() < deadline {
@@ -198,7 +202,7 @@ impl Nemesis {
     async fn inject(&mut self, fault: Fault) -> Result<bool> {
         let mut nodes = self.testbed.list_nodes();
         nodes.shuffle(&mut self.random);
-        let names: Vec<_> = nodes.iter().map(|index| name_node(*index)).collect();
+        let names: Vec<_> = nodes.iter().map(|index| get_node_name(*index)).collect();
         self.log_event(format_args!("{fault:?}, with nodes in the order {names:?}"));
         let cluster = &mut self.testbed.cluster;
         match fault {
@@ -253,7 +257,7 @@ impl Nemesis {
                 self.recover().await?;
                 self.testbed.add_node().await?;
                 self.recover().await?;
-                let request = DrainRequest { name: name_node(nodes[0]) };
+                let request = DrainRequest { name: get_node_name(nodes[0]) };
                 return Ok(self.client.drain(request).await.is_ok());
             }
             Fault::PlannedRestart => {
@@ -300,7 +304,7 @@ impl Nemesis {
     async fn kill_control_replicas(&mut self, nodes: &[usize]) -> Result<bool> {
         let Ok(status) = self.testbed.cluster.get_status().await else { return Ok(false) };
         let find_member = |index: &usize| {
-            let node = status.nodes.iter().find(|node| node.name == name_node(*index))?;
+            let node = status.nodes.iter().find(|node| node.name == get_node_name(*index))?;
             let replica = node.replicas.iter().find(|replica| replica.shard_id == 0)?;
             Some((replica.leader_id != node.node_id, *index))
         };
@@ -315,11 +319,11 @@ impl Nemesis {
     async fn claim_machine(&mut self, candidates: &[usize]) -> Result<usize> {
         loop {
             if let Some(index) = self.budget.claim_machine(candidates) {
-                self.log_event(format_args!("{} may lose data", name_node(index)));
+                self.log_event(format_args!("{} may lose data", get_node_name(index)));
                 return Ok(index);
             }
             for index in self.budget.list_latent_damage() {
-                self.log_event(format_args!("wiping {} to renew the budget", name_node(index)));
+                self.log_event(format_args!("wiping {} to renew the budget", get_node_name(index)));
                 self.wipe_node(index).await?;
             }
             self.recover().await?;
@@ -328,7 +332,7 @@ impl Nemesis {
 
     async fn wipe_node(&mut self, index: usize) -> Result<()> {
         self.check_processes()?;
-        self.damaged_metadata.remove(&name_node(index));
+        self.damaged_metadata.remove(&get_node_name(index));
         let node = self.testbed.cluster.node_mut(index);
         node.erase()?;
         Ok(node.restart().await?)
@@ -346,7 +350,7 @@ impl Nemesis {
         self.testbed.freeze_node(index).await?;
         let source = self.testbed.cluster.node(index).data_directory();
         copy_directory(source, &self.get_image_path(name)).context("copy the data directory")?;
-        self.log_event(format_args!("captured the image {name:?} of {}", name_node(index)));
+        self.log_event(format_args!("captured the image {name:?} of {}", get_node_name(index)));
         ensure_running(self.testbed.cluster.node_mut(index)).await?;
         Ok(index)
     }
@@ -354,7 +358,7 @@ impl Nemesis {
     /// Leaves the node stopped.
     fn restore_image(&mut self, index: usize, name: &str) -> Result<()> {
         self.check_processes()?;
-        self.log_event(format_args!("restoring the image {name:?} of {}", name_node(index)));
+        self.log_event(format_args!("restoring the image {name:?} of {}", get_node_name(index)));
         let image_path = self.get_image_path(name);
         let node = self.testbed.cluster.node_mut(index);
         node.erase()?;
@@ -417,7 +421,7 @@ impl Nemesis {
                 file.path
             ));
             self.budget.add_damaged_file(index, file);
-            self.damaged_metadata.extend(is_metadata.then(|| name_node(index)));
+            self.damaged_metadata.extend(is_metadata.then(|| get_node_name(index)));
         }
         if restarts {
             self.testbed.cluster.node_mut(index).restart().await?;

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use tiermem_launcher::LaunchError;
+use tiermem_launcher::{LaunchError, get_node_name};
 use tiermem_proto::api::{ClusterStatus, DeclareLostRequest};
 
 use super::nemesis::{FILLER_NAMESPACE, Nemesis};
-use super::testbed::name_node;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a shard must wait for a destroyed node before that node is declared lost.
@@ -72,7 +71,8 @@ impl Nemesis {
 
     /// Follows the advice of `status`, as far as it concerns destroyed nodes.
     async fn declare_destroyed_nodes_lost(&mut self, status: &ClusterStatus) -> Result<()> {
-        let mut names: Vec<String> = self.testbed.destroyed.iter().map(|i| name_node(*i)).collect();
+        let mut names: Vec<String> =
+            self.testbed.destroyed.iter().map(|i| get_node_name(*i)).collect();
         names.retain(|name| {
             let advice = format!("declare-lost {name}`");
             status.problems.iter().any(|problem| problem.contains(&advice))

@@ -6,8 +6,10 @@ use std::io::{Read, Seek, SeekFrom};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tiermem_archive::Faults;
-use tiermem_launcher::{ClusterOptions, LocalCluster, MIN_NODE_COUNT, NodeOptions, Process};
+use tiermem_archive::{FAULTS_PATH, Faults};
+use tiermem_launcher::{
+    ClusterOptions, LocalCluster, MIN_NODE_COUNT, NodeOptions, Process, get_node_name,
+};
 
 use super::proxy::{Cuts, Links, Network, Proxy};
 
@@ -24,10 +26,6 @@ pub(super) struct Testbed {
     log_offsets: BTreeMap<String, u64>,
 }
 
-pub(super) fn name_node(index: usize) -> String {
-    format!("node-{}", index + 1)
-}
-
 fn create_node_options(proxy: &Proxy) -> NodeOptions {
     NodeOptions { advertise_peer_address: Some(proxy.address.clone()), ..NodeOptions::default() }
 }
@@ -37,7 +35,7 @@ impl Testbed {
     pub async fn start(mut options: ClusterOptions) -> Result<Self> {
         let (mut network, mut proxies) = (Network::default(), Vec::new());
         for index in 0..options.node_count.unwrap_or(MIN_NODE_COUNT) {
-            proxies.push(network.add_proxy(name_node(index)).await?);
+            proxies.push(network.add_proxy(get_node_name(index)).await?);
             options.nodes.insert(index, create_node_options(&proxies[index]));
         }
         let mut cluster = LocalCluster::prepare(options)?;
@@ -73,7 +71,7 @@ impl Testbed {
 
     /// Starts a new node, which joins the cluster.
     pub async fn add_node(&mut self) -> Result<()> {
-        let proxy = self.network.add_proxy(name_node(self.cluster.nodes().len())).await?;
+        let proxy = self.network.add_proxy(get_node_name(self.cluster.nodes().len())).await?;
         let new_index = self.cluster.add_node(create_node_options(&proxy)).await?;
         proxy.target.get_or_init(|| self.cluster.node(new_index).peer_address());
         Ok(())
@@ -97,7 +95,9 @@ impl Testbed {
     pub fn list_crossing_links(&self, side: &[usize]) -> (Links, Links) {
         let others = self.list_nodes().into_iter().filter(|index| !side.contains(index));
         others
-            .flat_map(|other| side.iter().map(move |index| (name_node(*index), name_node(other))))
+            .flat_map(|other| {
+                side.iter().map(move |index| (get_node_name(*index), get_node_name(other)))
+            })
             .map(|(inside, outside)| ((inside.clone(), outside.clone()), (outside, inside)))
             .unzip()
     }
@@ -116,7 +116,7 @@ impl Testbed {
     /// Starts the archive service if it is stopped, and replaces its faults.
     pub async fn set_archive_faults(&mut self, faults: &Faults) -> Result<()> {
         ensure_running(self.get_archive()).await?;
-        let url = format!("http://{}/_tiermem/faults", self.get_archive().endpoint());
+        let url = format!("http://{}{FAULTS_PATH}", self.get_archive().endpoint());
         let response = self.http_client.put(url).body(serde_json::to_vec(faults)?).send().await;
         response.and_then(reqwest::Response::error_for_status).context("set the archive faults")?;
         Ok(())

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use anyhow::{Result, ensure};
 use tiermem_verify::chaos::{FailoverOptions, LeaderFault, measure_failover};
 
-use super::chaos::{BinaryArgument, run_until_signal};
+use super::common::{BinaryArgument, run_until_signal};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use tiermem_security::CredentialArguments;
 use tiermem_verify::chaos::{RecordOptions, run_recording};
 
-use super::chaos::{print_verdict, run_until_signal};
+use super::common::{print_verdict, run_until_signal};
 
 #[derive(clap::Args)]
 pub struct Arguments {
