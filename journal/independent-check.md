@@ -56,7 +56,7 @@ commit 7e8d8ea, and the others that of c323e5c.
 The records hold 92,523 acknowledged commits, 12,790 refused ones, 14,406 that were resolved by
 request ID, 6,282 repeated ones and 11,278 moves. One more run never started, because a port was taken.
 
-After each passing run, the checker must reject 14 doctored copies of the record, such as a missing
+After each passing run, the checker must reject 14 mutated copies of the record, such as a missing
 object, a stale read, a reordered trace and an applied commit marked as refused. It rejected all of
 them in all 27 passing runs.
 
@@ -127,7 +127,7 @@ wrong answer or a lost write. The reading found three gaps in erasure, and a run
 ### Runs
 
 Dev profile, on a shared 32-core machine with a load average from 20 to 160. Each run rejected all 14
-doctored records.
+mutated records.
 
 | Server | Scenario | Seed | Faults | Calls checked | Violations |
 |---|---|---|---|---|---|

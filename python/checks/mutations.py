@@ -1,4 +1,4 @@
-"""Shows that the checker can fail: it must reject each doctored copy of a valid record."""
+"""Shows that the checker can fail: it must reject each mutated copy of a valid record."""
 
 import copy
 from collections.abc import Callable
@@ -121,7 +121,7 @@ def create_refusal_mutation(error: str, events: list[Event]) -> Mutation:
 
 
 def check_mutations(all_events: list[Event]) -> tuple[int, list[str]]:
-    """Return the count of doctored records and a message for each that was not rejected."""
+    """Return the count of mutated records and a message for each that was not rejected."""
     events = [event for event in all_events if event.namespace == "user-0"]
     events.sort(key=lambda event: event.start_time)
     errors = ("ConflictError", "TierFullError", "UnavailableError")
@@ -129,8 +129,8 @@ def check_mutations(all_events: list[Event]) -> tuple[int, list[str]]:
     failures = []
     for mutation in mutations:
         for index, event in enumerate(events):
-            if not event.error and mutation(doctored := copy.deepcopy(event)):
-                record = [*events[:index], doctored, *events[index + 1 :]]
+            if not event.error and mutation(mutated := copy.deepcopy(event)):
+                record = [*events[:index], mutated, *events[index + 1 :]]
                 if not check_history([item for item in record if item.group in ("", event.group)]):
                     failures.append(f"the checker accepted {mutation.__name__}")
                 break

@@ -126,7 +126,7 @@ def run_scenario(arguments: argparse.Namespace, scenario: str) -> bool:
         if not violations:
             mutation_count, violations = check_mutations(events)
             print(
-                f"{mutation_count - len(violations)} of {mutation_count} doctored records rejected"
+                f"{mutation_count - len(violations)} of {mutation_count} mutated records rejected"
             )
     for violation in violations[:20]:
         print(f"VIOLATION {violation}")

@@ -18,7 +18,7 @@ from ._types import KINDS, TIERS, NameRange, ObjectRead, Put, RangeRead, Readabl
 
 _Item = TypeVar("_Item")
 
-_MAX_INTEGER = 2**64 - 1
+MAX_INTEGER = 2**64 - 1
 _MAX_PAGE_LENGTH = 10_000
 _MAX_TIMEOUT = timedelta(days=365)
 
@@ -41,8 +41,8 @@ def check_string(parameter: str, value: object) -> str:
 def check_integer(parameter: str, value: Any) -> int:
     if isinstance(value, bool) or not hasattr(value, "__index__"):
         raise create_type_error(parameter, "int", value)
-    if not 0 <= value <= _MAX_INTEGER:
-        raise InvalidArgumentError(f"{parameter} is {value}, but must be from 0 to {_MAX_INTEGER}")
+    if not 0 <= value <= MAX_INTEGER:
+        raise InvalidArgumentError(f"{parameter} is {value}, but must be from 0 to {MAX_INTEGER}")
     return operator.index(value)
 
 
@@ -184,7 +184,7 @@ def convert_microseconds(parameter: str, value: object, time_type: type) -> int 
         seconds = value.timestamp()
     elif isinstance(value, timedelta):
         seconds = value.total_seconds()
-    if not 0 <= seconds < _MAX_INTEGER // 10**6:
+    if not 0 <= seconds < MAX_INTEGER // 10**6:
         raise InvalidArgumentError(f"{parameter} is {value!r}, which is negative or too large")
     return int(seconds * 10**6 + 0.5)
 

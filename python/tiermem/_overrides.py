@@ -6,12 +6,12 @@ import math
 from datetime import timedelta
 
 from . import _native
-from ._arguments import convert_microseconds, convert_tier
+from ._arguments import MAX_INTEGER, convert_microseconds, convert_tier
 from ._errors import InvalidArgumentError
 from ._operation import Operation, run_call
 from ._types import TIERS, Overrides, Tier
 
-_NEVER_US = 2**64 - 1
+_NEVER_US = MAX_INTEGER
 
 
 def _convert_positive_duration(parameter: str, value: object) -> int:
