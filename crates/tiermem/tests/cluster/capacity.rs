@@ -1,10 +1,9 @@
 //! Full tiers and the reclamation of space.
 
-use std::path::Path;
-
 use bytesize::{ByteSize, MIB};
 use tiermem_client::{ErrorKind, Group, Tier};
 
+use crate::support::files::measure_directory;
 use crate::support::{TestCluster, assert_contains, generate_data, wait_until};
 
 const VALUE_BYTES: usize = 512 << 10;
@@ -21,15 +20,6 @@ async fn write_group(cluster: &TestCluster, index: u64) -> tiermem_client::Resul
 async fn verify_group(cluster: &TestCluster, index: u64) {
     let snapshot = get_group(cluster, index).read().object("value").no_touch().await.unwrap();
     assert!(snapshot.data("value") == Some(&generate_data(index, VALUE_BYTES)), "group {index}");
-}
-
-/// Sums the files under `path`. Files that are deleted during the walk count as empty.
-fn measure_directory(path: &Path) -> u64 {
-    let measure_entry = |entry: std::fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
-        metadata => metadata.map_or(0, |metadata| metadata.len()),
-    };
-    path.read_dir().into_iter().flatten().flatten().map(measure_entry).sum()
 }
 
 /// Returns the reported NVMe bytes, the reported archive bytes and the archive's file sizes.

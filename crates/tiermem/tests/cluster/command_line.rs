@@ -8,8 +8,8 @@ use crate::support::{TIMEOUT, TestCluster, assert_contains, generate_data, wait_
 
 async fn start_cluster() -> (TestCluster, CommandLine) {
     let cluster = TestCluster::start().await;
-    let endpoints = cluster.endpoints().join(",");
-    (cluster, CommandLine { endpoints })
+    let command_line = cluster.create_command_line();
+    (cluster, command_line)
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use tiermem_client::{Bytes, CommitBuilder, Group, NameRange, Put, Tier};
 
-use crate::support::command::{CommandLine, expect_failure};
+use crate::support::command::expect_failure;
 use crate::support::files::find_files;
 use crate::support::{TIMEOUT, TestCluster, generate_data, wait_until};
 
@@ -152,7 +152,7 @@ async fn verify_survivors(cluster: &mut TestCluster) {
 #[tokio::test]
 async fn erase_removes_all_markers_and_keeps_other_data() {
     let mut cluster = start_cluster(Duration::from_secs(86_400)).await;
-    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let command_line = cluster.create_command_line();
     write_data(&cluster).await;
     assert_markers_are_found(&cluster, true).await;
     // This moves the rows to the compressed level of the index, where the search must see them.
@@ -170,7 +170,7 @@ async fn erase_removes_all_markers_and_keeps_other_data() {
 #[tokio::test]
 async fn erase_removes_deleted_objects_and_rewrites_only_their_packs() {
     let cluster = start_cluster(Duration::from_secs(86_400)).await;
-    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let command_line = cluster.create_command_line();
     let (group, data) = create_survivor(&cluster, 0);
     let upload = async || group.move_to(Tier::Archive).await.unwrap();
     put_marked(&group, create_value(OVERWRITTEN_PAYLOAD, 1)).await;
@@ -208,7 +208,7 @@ async fn erase_removes_deleted_objects_and_rewrites_only_their_packs() {
 #[tokio::test]
 async fn erase_leaves_no_name_in_the_boundaries_of_shards() {
     let cluster = start_cluster(Duration::from_secs(86_400)).await;
-    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let command_line = cluster.create_command_line();
     for name in [GROUP, OBJECT] {
         put_marked(&cluster.client.group(NAMESPACE, name), create_value(PAYLOAD, 1)).await;
     }
@@ -224,7 +224,7 @@ async fn erase_leaves_no_name_in_the_boundaries_of_shards() {
 #[tokio::test]
 async fn erase_warns_of_an_absent_address() {
     let cluster = TestCluster::start().await;
-    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let command_line = cluster.create_command_line();
     cluster.client.group("alice", "chat").commit().put("state", "value").await.unwrap();
     for (address, is_absent) in [
         ("alcie", true),
@@ -258,7 +258,7 @@ async fn erase_names_what_is_down_and_survives_restarts() {
     }
     marked[1].commit().put("state", "successor").await.unwrap();
 
-    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let command_line = cluster.create_command_line();
     let output = command_line.run(&["erase", NAMESPACE, "-r", "--max-wait=20s"], b"").await;
     let unreachable = format!("node {} is unreachable", cluster.node(1).name());
     expect_failure(output, &["not complete", &unreachable, "packs in the archive"]);

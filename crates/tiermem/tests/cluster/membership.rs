@@ -3,7 +3,6 @@
 use tiermem_client::api::{ClusterStatus, NodeStatus};
 use tiermem_launcher::NodeOptions;
 
-use crate::support::command::CommandLine;
 use crate::support::workload::{
     commit_turns, create_agents, run_under_load, verify_all, wait_for_progress,
 };
@@ -17,7 +16,7 @@ async fn drained_node_holds_nothing_and_can_be_erased() {
     let cluster_id = cluster.wait_until_healthy().await.unwrap().cluster_id;
     assert_eq!(cluster.get_node_status(index).await.unwrap().cluster_id, cluster_id);
 
-    let cli = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let cli = cluster.create_command_line();
     run_under_load(&agents[..3], async {
         assert_contains(&cli.get_text(&["node", "drain", "node-1"]).await, &["is drained"]);
     })
@@ -38,7 +37,7 @@ async fn drained_node_holds_nothing_and_can_be_erased() {
 async fn declare_lost_resumes_shards_that_wait_for_lost_nodes() {
     let mut cluster = TestCluster::start_uncached().await;
     let agents = create_agents(&cluster.client, 24).await;
-    let cli = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let cli = cluster.create_command_line();
     cluster.node_mut(0).erase().unwrap();
     cluster.node_mut(1).erase().unwrap();
     cluster.node_mut(2).restart().await.unwrap();

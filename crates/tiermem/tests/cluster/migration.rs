@@ -3,7 +3,6 @@
 use futures::future::join_all;
 use tiermem_client::{Kind, Put, REPLAY_LIMIT_BYTES, Tier};
 
-use crate::support::command::CommandLine;
 use crate::support::workload::{Agent, commit_turns, run_under_load, verify_all};
 use crate::support::{TestCluster, generate_data};
 
@@ -76,7 +75,7 @@ async fn large_streamed_value_round_trips_on_nvme_and_archive() {
     let data = generate_data(1, 80_000_001);
     let path = cluster.data_directory().join("clip");
     std::fs::write(&path, &data).unwrap();
-    let cli = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let cli = cluster.create_command_line();
     cli.get_text(&["put", "bela/video/clip", path.to_str().unwrap()]).await;
     // Within the replay limit, a source that can be read only once must succeed too.
     let prefix = data[..REPLAY_LIMIT_BYTES - 1_000_001].to_vec();

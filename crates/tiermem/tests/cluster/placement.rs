@@ -9,6 +9,7 @@ use futures::stream::{self, StreamExt};
 use tiermem_client::{ErrorKind, Group, Kind, Put, Tier};
 use tiermem_proto::api::ClusterStatus;
 
+use crate::support::files::{list_files, measure_file};
 use crate::support::{TestCluster, generate_data, wait_until};
 
 const VALUE_BYTES: u64 = 128 << 10;
@@ -69,13 +70,9 @@ async fn count_gets(cluster: &TestCluster) -> u64 {
     cluster.get_status().await.unwrap().archive_traffic.unwrap().get_requests
 }
 
-fn list_large_files(path: &Path) -> Vec<PathBuf> {
-    let list_entry = |entry: std::fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => list_large_files(&entry.path()),
-        Ok(metadata) if metadata.len() >= VALUE_BYTES => vec![entry.path()],
-        _ => Vec::new(),
-    };
-    path.read_dir().unwrap().flatten().flat_map(list_entry).collect()
+fn list_large_files(directory: &Path) -> Vec<PathBuf> {
+    assert!(directory.is_dir(), "{directory:?} is not a directory");
+    list_files(directory).into_iter().filter(|path| measure_file(path) >= VALUE_BYTES).collect()
 }
 
 #[tokio::test]
@@ -221,7 +218,7 @@ async fn sparse_packs_are_compacted() {
     let archive_directory = cluster.archive().unwrap().data_directory();
     let measure_packs = async || -> u64 {
         let packs = list_large_files(archive_directory);
-        packs.iter().map(|pack| pack.metadata().map_or(0, |metadata| metadata.len())).sum()
+        packs.iter().map(|pack| measure_file(pack)).sum()
     };
     wait_until("the packs are dense", measure_packs, |bytes| {
         bytes * 100 <= 200 * VALUE_BYTES * 115

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tiermem_client::Tier;
 
-use crate::support::command::CommandLine;
 use crate::support::files::{find_files, list_files};
 use crate::support::{TestCluster, assert_contains, generate_data, wait_until};
 
@@ -88,7 +87,7 @@ async fn damaged_pack_is_rebuilt_or_reported() {
             assert_eq!(group.get("state").await.unwrap(), Some(data));
         }
     }
-    let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let command_line = cluster.create_command_line();
     let text = command_line.get_text(&["status"]).await;
     assert_contains(&text, &["not healthy", ".pack is damaged or missing", "3 damaged"]);
     cluster.client.group("user", "cold").delete().await.unwrap();

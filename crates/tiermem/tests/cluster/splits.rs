@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_client::api::SplitShardRequest;
 use tiermem_client::{Client, CommitBuilder};
 
-use crate::support::command::{CommandLine, expect_failure};
+use crate::support::command::expect_failure;
 use crate::support::workload::{Agent, commit_turns, create_agents, run_under_load, verify_all};
 use crate::support::{TestCluster, assert_contains, wait_until};
 
@@ -30,7 +30,7 @@ async fn busy_namespace_spreads_over_several_nodes_without_a_client_error() {
         .map(|(index, name)| Agent::new(cluster.client.group("busy", name), index))
         .collect();
     commit_turns(&agents, 1).await;
-    let cli = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let cli = cluster.create_command_line();
     run_under_load(&agents, async {
         let list_leaders = async || {
             assert_eq!(list_groups(&cluster.client, "busy").await, names);
@@ -62,7 +62,7 @@ async fn busy_namespace_spreads_over_several_nodes_without_a_client_error() {
 async fn operator_splits_shards_with_groups_in_every_tier() {
     let cluster = TestCluster::start_uncached().await;
     let agents = create_agents(&cluster.client, 24).await;
-    let cli = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let cli = cluster.create_command_line();
     run_under_load(&agents[..6], async {
         assert_eq!(cli.get_text(&["shard", "split", "1"]).await, "11\n");
         for _ in 0..2 {

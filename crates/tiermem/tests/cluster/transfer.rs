@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +17,7 @@ use tiermem_client::{Bytes, Client, Group, Kind, Object, Put, RangeRead, Target,
 use crate::support::command::{
     CommandLine, expect_failure, expect_success, run_command, stop_child,
 };
+use crate::support::files::measure_directory;
 use crate::support::{TestCluster, assert_contains, generate_data, wait_until};
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -30,7 +31,7 @@ struct Fixture {
 impl Fixture {
     async fn start() -> Self {
         let cluster = TestCluster::start().await;
-        let command_line = CommandLine { endpoints: cluster.endpoints().join(",") };
+        let command_line = cluster.create_command_line();
         Self { cluster, command_line, directory: tempfile::tempdir().unwrap() }
     }
 
@@ -103,11 +104,6 @@ async fn append_records(group: &Group, batch_count: usize) {
         let records = (0..5000).map(|index| format!("{batch}-{index}"));
         group.commit().append("trace", records).await.unwrap();
     }
-}
-
-fn measure_directory(path: &Path) -> u64 {
-    let entries = fs::read_dir(path).into_iter().flatten().flatten();
-    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
 #[tokio::test]

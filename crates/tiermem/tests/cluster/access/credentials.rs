@@ -9,9 +9,8 @@ use tiermem_launcher::NodeOptions;
 use tiermem_security::Secret;
 
 use super::SecureCluster;
-use crate::support::command::{
-    CommandLine, create_command, expect_failure, expect_success, run_command,
-};
+use crate::support::command::{create_command, expect_failure, expect_success, run_command};
+use crate::support::files::list_files;
 use crate::support::{TestCluster, assert_contains};
 
 fn get_mode(path: &Path) -> u32 {
@@ -59,7 +58,7 @@ fn token_is_not_sent_beyond_loopback_without_tls() {
 #[tokio::test]
 async fn commands_manage_tenants_on_a_loopback_cluster() {
     let cluster = TestCluster::start().await;
-    let admin = CommandLine { endpoints: cluster.endpoints().join(",") };
+    let admin = cluster.create_command_line();
     admin.get_text(&["tenant", "create", "acme", "--max-bytes=1KiB"]).await;
     admin.get_text(&["tenant", "set", "acme", "--max-requests-per-second=500"]).await;
     let tenant = &admin.get_json(&["tenant", "list"]).await[0];
@@ -102,23 +101,13 @@ async fn commands_manage_tenants_on_a_loopback_cluster() {
     assert_eq!(admin.get_text(&["ls", "--tenant=acme"]).await, "");
 }
 
-/// Appends the content of each file below `directory`.
-fn read_files(directory: &Path, contents: &mut Vec<(String, Vec<u8>)>) {
-    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
-        match path.is_dir() {
-            true => read_files(&path, contents),
-            false => contents.push((path.display().to_string(), fs::read(&path).unwrap())),
-        }
-    }
-}
-
 #[tokio::test]
 async fn secrets_appear_in_no_log_file_error_or_command_line() {
     let mut secure = SecureCluster::start_with(|options| {
         options.environment.push(("RUST_LOG".into(), "trace".into()));
     })
     .await;
-    let command_line = CommandLine { endpoints: secure.cluster.endpoints().join(",") };
+    let command_line = secure.cluster.create_command_line();
     let (directory, mut texts) = (secure.get_directory().to_owned(), Vec::new());
     let mut run = async |arguments: &[&str], expects_success: bool| {
         let mut command = command_line.create_command(arguments);
@@ -156,7 +145,9 @@ async fn secrets_appear_in_no_log_file_error_or_command_line() {
         texts.push((path.clone(), fs::read(path).unwrap()));
     }
     secure.cluster.stop().await;
-    read_files(secure.cluster.data_directory(), &mut texts);
+    for path in list_files(secure.cluster.data_directory()) {
+        texts.push((path.display().to_string(), fs::read(path).unwrap()));
+    }
     assert!(texts.iter().any(|(name, _)| name.ends_with("cluster.json")));
 
     let credentials = &secure.credentials;

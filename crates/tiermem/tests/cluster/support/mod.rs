@@ -17,6 +17,8 @@ use tiermem_config::Config;
 use tiermem_launcher::{ClusterOptions, LocalCluster};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use self::command::CommandLine;
+
 /// The binary under test.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tiermem");
 /// Turns a hang into a failure. No test depends on being faster than this.
@@ -68,6 +70,10 @@ impl TestCluster {
         let mut cluster = Self { cluster, client, _permit: permit };
         cluster.launch_healthy().await;
         cluster
+    }
+
+    pub fn create_command_line(&self) -> CommandLine {
+        CommandLine { endpoints: self.endpoints().join(",") }
     }
 
     /// Starts every stopped process and waits until the cluster is healthy.
