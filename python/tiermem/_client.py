@@ -10,7 +10,13 @@ from datetime import timedelta
 from typing import TypeAlias, TypeVar
 
 from . import _native, _overrides
-from ._arguments import check_list, check_optional_integer, check_string, convert_timeout
+from ._arguments import (
+    check_list,
+    check_optional_integer,
+    check_string,
+    convert_timeout,
+    create_type_error,
+)
 from ._group import AsyncGroup, Group
 from ._operation import Operation, make_async, make_blocking, run_async, run_call
 from ._types import Overrides, Tier
@@ -45,7 +51,7 @@ class ClientBase:
                 `TIERMEM_CA_CERTIFICATE`.
         """
         if token is not None and not isinstance(token, str):
-            raise TypeError(f"token must be a str, not {type(token).__name__}")
+            raise create_type_error("token", "a str", token)
         path = None if ca_certificate is None else os.path.abspath(ca_certificate)
         self._credentials = token, path
         if endpoints is None:

@@ -11,8 +11,8 @@ use crate::{Client, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Client {
-    /// Erases every group and namespace that was deleted before the call from all files and from
-    /// DRAM, and waits for that. It needs the admin role.
+    /// Erases every object, group and namespace that was deleted before the call from all files
+    /// and from DRAM, and waits for that. It needs the admin role.
     ///
     /// Each poll that is not the last passes what remains to `report_progress`. The timeout of the
     /// client applies to one poll, so the wait has no limit while a node or the archive is down.

@@ -286,40 +286,25 @@ impl Memory for MockNode {
         Err(Status::unimplemented("Stat"))
     }
 
-    async fn explain(
-        &self,
-        _: Request<tiermem_client::api::ExplainRequest>,
-    ) -> Reply<tiermem_client::api::ExplainResponse> {
+    async fn explain(&self, _: Request<ExplainRequest>) -> Reply<ExplainResponse> {
         Err(Status::unimplemented("Explain"))
     }
 
-    type ExportGroupStream = BoxStream<'static, Result<tiermem_client::api::ExportPart, Status>>;
+    type ExportGroupStream = BoxStream<'static, Result<ExportPart, Status>>;
 
-    async fn export_group(
-        &self,
-        _: Request<tiermem_client::api::ExportGroupRequest>,
-    ) -> Reply<Self::ExportGroupStream> {
+    async fn export_group(&self, _: Request<ExportGroupRequest>) -> Reply<Self::ExportGroupStream> {
         Err(Status::unimplemented("ExportGroup"))
     }
 
-    async fn prefetch(
-        &self,
-        _: Request<tiermem_client::api::PrefetchRequest>,
-    ) -> Reply<tiermem_client::api::PrefetchResponse> {
+    async fn prefetch(&self, _: Request<PrefetchRequest>) -> Reply<PrefetchResponse> {
         Err(Status::unimplemented("Prefetch"))
     }
 
-    async fn set_overrides(
-        &self,
-        _: Request<tiermem_client::api::SetOverridesRequest>,
-    ) -> Reply<tiermem_client::api::SetOverridesResponse> {
+    async fn set_overrides(&self, _: Request<SetOverridesRequest>) -> Reply<SetOverridesResponse> {
         Err(Status::unimplemented("SetOverrides"))
     }
 
-    async fn get_overrides(
-        &self,
-        _: Request<tiermem_client::api::GetOverridesRequest>,
-    ) -> Reply<tiermem_client::api::Overrides> {
+    async fn get_overrides(&self, _: Request<GetOverridesRequest>) -> Reply<Overrides> {
         Err(Status::unimplemented("GetOverrides"))
     }
 

@@ -131,7 +131,8 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
 }
 
 impl Cluster {
-    /// Ends all faults and waits for full redundancy. As an operator would, it declares destroyed machines lost if the cluster waits for them.
+    /// Ends all faults and waits for full redundancy. As an operator would, it declares destroyed
+    /// machines lost if the cluster waits for them.
     pub async fn recover(self: &Arc<Self>) -> Result<()> {
         let start = self.get_elapsed_time();
         loop {
