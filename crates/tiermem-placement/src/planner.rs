@@ -199,9 +199,3 @@ pub fn plan_removals(
     }
     removed
 }
-
-/// Adds copies as the shard does: each replaces the one on its node, or in the archive.
-pub fn merge_locations(locations: &mut Vec<Location>, added: &[Location]) {
-    locations.retain(|old| added.iter().all(|new| new.holder() != old.holder()));
-    locations.extend(added);
-}

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tiermem_placement::dram::{compute_residency, select_payloads};
-use tiermem_placement::planner::{Goal, Topology, merge_locations, plan_additions, plan_removals};
+use tiermem_placement::planner::{Goal, Topology, plan_additions, plan_removals};
 use tiermem_proto::{
     AgingTime, BootId, Epoch, FileId, GroupKey, Location, NodeId, PackId, PayloadId, SegmentId,
     ShardId,
 };
-use tiermem_shard::{DurableTier, ObjectKind, PayloadRecord, Slot};
+use tiermem_shard::{DurableTier, ObjectKind, PayloadRecord, Slot, merge_locations};
 
 /// The holder number that stands for the archive.
 const PACK: u32 = 0;

@@ -26,6 +26,16 @@ pub(crate) fn measure_redundancy<'a>(locations: impl IntoIterator<Item = &'a Loc
     weights.sum::<usize>().min(LOCAL_COPY_COUNT)
 }
 
+/// Adds copies. Each replaces the one on its node, or in the archive.
+pub fn merge_locations(locations: &mut Vec<Location>, added: &[Location]) {
+    for added in added {
+        match locations.iter_mut().find(|location| location.holder() == added.holder()) {
+            Some(location) => *location = *added,
+            None => locations.push(*added),
+        }
+    }
+}
+
 /// Whether `location` is in the archive or on a member.
 pub(crate) fn is_reachable(location: &Location, membership: &Membership) -> bool {
     location.holder().is_none_or(|node| membership.members.contains_key(&node))

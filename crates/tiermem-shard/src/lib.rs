@@ -41,7 +41,7 @@ mod verify;
 mod writer;
 
 pub use command::*;
-pub use copies::LOCAL_COPY_COUNT;
+pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use dram_entries::DramEntries;
 pub use files::is_pack_released;
 pub use range_deletion::RangeDeletion;

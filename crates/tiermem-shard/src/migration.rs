@@ -6,7 +6,9 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{AgingTime, Epoch, FileId, GroupKey, Location};
 use tiermem_storage::Result;
 
-use crate::copies::{LOCAL_COPY_COUNT, is_confirmed, is_reachable, measure_redundancy};
+use crate::copies::{
+    LOCAL_COPY_COUNT, is_confirmed, is_reachable, measure_redundancy, merge_locations,
+};
 use crate::counter::Counter;
 use crate::writer::Writer;
 use crate::{
@@ -197,12 +199,7 @@ impl Writer<'_> {
 
 fn change_locations(locations: &mut Vec<Location>, change: &LocationChange) {
     locations.retain(|location| !change.removed.contains(location));
-    for added in &change.added {
-        match locations.iter_mut().find(|location| location.holder() == added.holder()) {
-            Some(location) => *location = *added,
-            None => locations.push(*added),
-        }
-    }
+    merge_locations(locations, &change.added);
 }
 
 /// The elements of `locations` that are not in `others`.

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use tiermem_proto::{Epoch, Location, PayloadId};
 use tiermem_shard::{
     Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, ObjectKind, PayloadRecord,
-    RelocateError, Slot, query,
+    RelocateError, Slot, merge_locations, query,
 };
 use tiermem_storage::{Result, index::IndexRead};
 
 use super::{CopyTask, GROUP_CHANGE_COUNT, JobOutcome, PACK_BYTES};
 use crate::evaluation::{Unsettled, build_schedule, get_upload_cutoff};
-use crate::planner::{merge_locations, plan_additions, plan_removals};
+use crate::planner::{plan_additions, plan_removals};
 use crate::{Context, DemotionCause, History, Job, Purpose};
 
 /// The initial copy and the catch-up rounds.
