@@ -106,6 +106,24 @@ pub enum FileId {
     Pack(PackId),
 }
 
+impl FileId {
+    /// The ID of a segment.
+    pub fn segment(self) -> Option<SegmentId> {
+        match self {
+            Self::Segment(segment) => Some(segment),
+            Self::Pack(_) => None,
+        }
+    }
+
+    /// The ID of a pack.
+    pub fn pack(self) -> Option<PackId> {
+        match self {
+            Self::Segment(_) => None,
+            Self::Pack(pack) => Some(pack),
+        }
+    }
+}
+
 /// One durable copy of a payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Location {
@@ -118,18 +136,12 @@ pub struct Location {
 impl Location {
     /// The segment of a local copy.
     pub fn segment(&self) -> Option<SegmentId> {
-        match self.file {
-            FileId::Segment(segment) => Some(segment),
-            FileId::Pack(_) => None,
-        }
+        self.file.segment()
     }
 
     /// The pack of an archive copy.
     pub fn pack(&self) -> Option<PackId> {
-        match self.file {
-            FileId::Segment(_) => None,
-            FileId::Pack(pack) => Some(pack),
-        }
+        self.file.pack()
     }
 
     /// The node of a local copy.

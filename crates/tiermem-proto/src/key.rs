@@ -20,6 +20,9 @@ pub(crate) const HASH_LENGTH: usize = 4;
 pub struct GroupKey(Bytes);
 
 impl GroupKey {
+    /// The length of the namespace hash at the start of a key.
+    pub const HASH_LENGTH: usize = HASH_LENGTH;
+
     /// Encodes the key of a group.
     pub fn new(tenant: &str, namespace: &str, group: &str) -> Self {
         let mut key = Self::encode_prefix(tenant, namespace, group);

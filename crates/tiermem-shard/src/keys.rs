@@ -37,8 +37,6 @@ use tiermem_storage::{Result, StorageError};
 use crate::rows::TraceId;
 use crate::{RequestKey, Slot};
 
-/// The length of the hash at the start of a [`GroupKey`].
-const HASH_LENGTH: usize = 4;
 /// Well above three names of `MAX_NAME_BYTES`, and well below the key limit of the index.
 const MAX_GROUP_KEY_BYTES: usize = 16 << 10;
 /// The span of issue times whose results share a row. At most 2^16.
@@ -162,7 +160,7 @@ impl RowRange {
 
 /// Whether `group` is an encoding of three names. A decoded command may hold any bytes.
 pub(crate) fn is_well_formed(group: &GroupKey) -> bool {
-    let names = group.as_bytes().get(HASH_LENGTH..).unwrap_or_default();
+    let names = group.as_bytes().get(GroupKey::HASH_LENGTH..).unwrap_or_default();
     names.len() <= MAX_GROUP_KEY_BYTES
         && names.last() == Some(&0)
         && names.iter().filter(|byte| **byte == 0).count() == 3
@@ -229,6 +227,16 @@ pub(crate) fn encode_file(file: FileId) -> Key {
     }
 }
 
+/// The file rows of the segments on `node`.
+pub(crate) fn select_segments(node: NodeId) -> RowRange {
+    Key::new(Table::Files).with_integer(0).with_integer(node.0.into()).into_prefix_range()
+}
+
+/// The file rows of all packs.
+pub(crate) fn select_packs() -> RowRange {
+    Key::new(Table::Files).with_integer(1).into_prefix_range()
+}
+
 pub(crate) fn encode_fence(node: NodeId, boot: BootId) -> Key {
     Key::new(Table::Fences).with_integer(node.0.into()).with_bytes(&boot.0)
 }
@@ -250,14 +258,14 @@ pub(crate) fn encode_request(request: RequestKey) -> Key {
 
 /// The namespace row of a group key, or of a result of `GroupKey::encode_prefix`.
 pub(crate) fn encode_namespace(group_key: &[u8]) -> Key {
-    let names = group_key.get(HASH_LENGTH..).unwrap_or_default();
+    let names = group_key.get(GroupKey::HASH_LENGTH..).unwrap_or_default();
     let names = names.split_inclusive(|byte| *byte == 0).take(2);
     names.fold(Key::new(Table::Namespaces), Key::with_bytes)
 }
 
 /// Decodes the tenant and the name in the key of a namespace row.
 pub(crate) fn decode_namespace(key: &[u8]) -> Option<[String; 2]> {
-    let group = Bytes::from([&[0; HASH_LENGTH], key.get(1..)?, &[0]].concat());
+    let group = Bytes::from([&[0; GroupKey::HASH_LENGTH], key.get(1..)?, &[0]].concat());
     let [tenant, namespace, _] = GroupKey::split_from(&group)?.0.decode_names();
     Some([tenant, namespace])
 }

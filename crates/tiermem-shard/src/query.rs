@@ -1,6 +1,6 @@
 //! Reads of one snapshot of a shard. An error means that the index is damaged.
 
-use tiermem_proto::{AgingTime, BootId, FileId, GroupKey, NodeId, api, codec};
+use tiermem_proto::{AgingTime, BootId, FileId, GroupKey, NodeId, PackId, SegmentId, api, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Rows};
 
@@ -223,11 +223,38 @@ pub fn list_files(
     limit: usize,
 ) -> Result<Vec<(FileId, FileRecord)>> {
     let range = RowRange::of_table(Table::Files).starting_after(after.map(keys::encode_file));
-    let files = range.scan(index).take(limit).map(|row| {
+    scan_files(index, &range, Some).take(limit).collect()
+}
+
+/// Reads up to `limit` rows of packs above `after`, in the order of `PackId`.
+pub fn list_packs(
+    index: &dyn IndexRead,
+    after: Option<PackId>,
+    limit: usize,
+) -> Result<Vec<(PackId, FileRecord)>> {
+    let after = after.map(|pack| keys::encode_file(FileId::Pack(pack)));
+    let range = keys::select_packs().starting_after(after);
+    scan_files(index, &range, FileId::pack).take(limit).collect()
+}
+
+/// Reads the rows of all segments on `node`, in the order of `SegmentId`.
+pub fn list_segments(index: &dyn IndexRead, node: NodeId) -> Result<Vec<(SegmentId, FileRecord)>> {
+    let range = keys::select_segments(node);
+    scan_files(index, &range, FileId::segment).collect()
+}
+
+/// Reads the file rows in `range` for which `convert_id` returns an ID.
+fn scan_files<'a, Id>(
+    index: &'a dyn IndexRead,
+    range: &RowRange,
+    convert_id: fn(FileId) -> Option<Id>,
+) -> impl Iterator<Item = Result<(Id, FileRecord)>> + use<'a, Id> {
+    let files = range.scan(index).map(move |row| {
         let (key, value) = row?;
-        Ok((KeyReader::new(&key).read_file()?, codec::decode(&value)?))
+        let record = codec::decode(&value)?;
+        Ok(convert_id(KeyReader::new(&key).read_file()?).map(|id| (id, record)))
     });
-    files.collect()
+    files.filter_map(Result::transpose)
 }
 
 /// Whether `CollectGarbage` with `request_floor_us` would remove a row.

@@ -7,6 +7,8 @@ use tiermem_shard::{DurableTier, GroupRecord, query};
 
 use crate::node::Node;
 
+const DEFAULT_PREFETCH_BYTES: u64 = 64 << 20;
+
 pub(super) fn get_serving_tier(node: &Node, group: &GroupKey, record: &GroupRecord) -> Tier {
     match record.placement.tier {
         _ if node.dram.is_resident(group) => Tier::Dram,
@@ -88,9 +90,8 @@ pub(crate) async fn prefetch(
         record.ok_or_else(|| create_absent_group_error(&group))?;
     }
     drop(rows);
-    let max_bytes =
-        request.max_bytes.unwrap_or(crate::migration::Leadership::DEFAULT_PREFETCH_BYTES);
-    let mut response = shard.get_leadership()?.prefetch_groups(&prefix, Some(max_bytes)).await?;
+    let max_bytes = request.max_bytes.unwrap_or(DEFAULT_PREFETCH_BYTES);
+    let mut response = shard.get_leadership()?.prefetch_groups(&prefix, max_bytes).await?;
     node.prefetch_from_later_shards(&shard, &prefix, max_bytes, &mut response).await?;
     Ok(response)
 }

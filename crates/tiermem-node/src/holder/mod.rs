@@ -10,15 +10,13 @@ use std::sync::Arc;
 
 pub(crate) use scrub::{MAX_START_DELAY, get_scrub_status};
 use tiermem_consensus::Standing;
-use tiermem_proto::{BootId, FileId, NodeId, Result, SegmentId, ShardId};
+use tiermem_proto::{Result, SegmentId, ShardId};
 use tiermem_shard::{Command, FileRecord, Outcome, query};
 use tokio::sync::Notify;
 
 use crate::node::Node;
 use crate::peer::MemberRequest;
 use crate::raft_host::{Shard, ShardSnapshot};
-
-const FILE_PAGE_LENGTH: usize = 256;
 
 /// What the maintenance tasks share with the rest of the node.
 #[derive(Default)]
@@ -54,23 +52,7 @@ pub(crate) fn list_data_shards(node: &Node) -> Vec<Arc<Shard>> {
 
 /// Lists the segments of this node to which `snapshot` refers.
 fn list_references(node: &Node, snapshot: &ShardSnapshot) -> Result<Vec<(SegmentId, FileRecord)>> {
-    let (boot, sequence) = (BootId([u8::MAX; 16]), u64::MAX);
-    let mut cursor = FileId::Segment(SegmentId { node: NodeId(node.id.0 - 1), boot, sequence });
-    let mut references = Vec::new();
-    loop {
-        let page = query::list_files(&snapshot.rows, Some(cursor), FILE_PAGE_LENGTH);
-        let page = node.check_index(page)?;
-        let Some((last_file, _)) = page.last() else { return Ok(references) };
-        cursor = *last_file;
-        for (file, record) in page {
-            match file {
-                FileId::Segment(segment) if segment.node == node.id => {
-                    references.push((segment, record));
-                }
-                _ => return Ok(references),
-            }
-        }
-    }
+    node.check_index(query::list_segments(&snapshot.rows, node.id))
 }
 
 pub(crate) async fn propose(node: &Arc<Node>, shard: ShardId, command: Command) -> Result<Outcome> {

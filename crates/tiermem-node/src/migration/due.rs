@@ -101,7 +101,7 @@ impl Engine {
     /// After a change of the policy, lowers each due time that is now too late.
     async fn recompute_due_times(&self) -> Result<()> {
         let fingerprint = self.policy.lock().compute_fingerprint();
-        let shard = self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))?;
+        let shard = self.get_shard_record()?;
         if shard.policy_fingerprint == fingerprint {
             return Ok(());
         }

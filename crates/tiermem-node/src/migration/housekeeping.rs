@@ -30,6 +30,10 @@ fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
 }
 
 impl Engine {
+    pub(super) fn get_shard_record(&self) -> Result<ShardRecord> {
+        self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))
+    }
+
     pub(super) async fn run_housekeeping(self: Arc<Self>) {
         let (mut latency_filter, mut ownerless) =
             (ArchiveLatencyFilter::new(&self.policy.lock()), BTreeSet::new());
@@ -45,7 +49,7 @@ impl Engine {
 
     /// Returns whether garbage remains.
     async fn update_shard(&self, ownerless: &mut BTreeSet<Epoch>) -> Result<bool> {
-        let shard = self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))?;
+        let shard = self.get_shard_record()?;
         self.close_attempts(&shard, ownerless).await?;
         let map = self.node.get_map();
         let draining = map.nodes.iter().filter(|(_, node)| node.state == NodeState::Draining);

@@ -12,7 +12,7 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
-use tiermem_shard::{Command, ShardRecord, query};
+use tiermem_shard::{Command, query};
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::{Instant, sleep};
 
@@ -47,10 +47,6 @@ impl Engine {
 
     fn report_activity(&self, activity: String) {
         self.node.holder.erasure.set_archive_activity(self.shard.id, activity);
-    }
-
-    fn get_shard_record(&self) -> Result<ShardRecord> {
-        self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))
     }
 
     async fn propose_erasure_step(&self, step: ErasureStep) -> Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::api::ScrubCounters;
-use tiermem_proto::{FileId, NodeId, PackId, Result};
+use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::{Command, FileRecord, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::format_pack_path;
@@ -19,7 +19,6 @@ use tokio::time::sleep;
 use super::Leadership;
 use super::copy::split_by_size;
 use super::engine::{Engine, PAGE_LENGTH};
-use super::repair::get_last_segment;
 use crate::erasure::measure_age;
 use crate::holder::MAX_START_DELAY;
 use crate::node_rows::{PACK_SCRUB_PREFIX, encode_row, encode_shard_key, load_row};
@@ -78,14 +77,8 @@ impl Engine {
     /// Reads the next page of packs above `cursor` and advances it. It is `None` after the last.
     /// Packs without live payloads or with known damage are left out.
     fn read_pack_page(&self, cursor: &mut Option<PackId>) -> Result<Vec<(PackId, FileRecord)>> {
-        let after = cursor.map_or(get_last_segment(NodeId(u32::MAX)), FileId::Pack);
-        let page = query::list_files(&self.shard.take_snapshot().rows, Some(after), PAGE_LENGTH);
-        let packs =
-            self.node.check_index(page)?.into_iter().filter_map(|(file, record)| match file {
-                FileId::Pack(pack) => Some((pack, record)),
-                FileId::Segment(_) => None,
-            });
-        let mut packs: Vec<_> = packs.collect();
+        let page = query::list_packs(&self.shard.take_snapshot().rows, *cursor, PAGE_LENGTH);
+        let mut packs = self.node.check_index(page)?;
         *cursor = packs.get(PAGE_LENGTH - 1).map(|(pack, _)| *pack);
         packs.retain(|(_, record)| record.live_bytes > 0 && !record.is_damaged);
         Ok(packs)

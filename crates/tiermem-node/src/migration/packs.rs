@@ -12,7 +12,7 @@ use futures::stream::{self, StreamExt};
 use tiermem_placement::packs::{count_excess_bytes, count_garbage_bytes, does_compaction_pay};
 use tiermem_placement::{PACK_BYTES, Purpose};
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{FileId, GroupKey, NodeId, PackId, Result};
+use tiermem_proto::{FileId, GroupKey, PackId, Result};
 use tiermem_shard::uploads::needs_tombstone;
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
@@ -20,7 +20,6 @@ use tiermem_storage::pack::PROBE_INTERVAL;
 use tokio::time::Instant;
 
 use super::engine::{Engine, PAGE_LENGTH};
-use super::repair::get_last_segment;
 
 /// The time from a failed upload or a change of leader to the next sweep.
 pub(super) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
@@ -72,11 +71,9 @@ impl Engine {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             // Each probe takes the next pack, so that the archive does not answer from a cache.
-            let start = after.take().unwrap_or(get_last_segment(NodeId(u32::MAX)));
-            let page = query::list_files(&self.shard.take_snapshot().rows, Some(start), 2);
-            if let Ok([(FileId::Pack(pack), _), rest @ ..]) = self.node.check_index(page).as_deref()
-            {
-                after = (!rest.is_empty()).then_some(FileId::Pack(*pack));
+            let page = query::list_packs(&self.shard.take_snapshot().rows, after.take(), 2);
+            if let Ok([(pack, _), rest @ ..]) = self.node.check_index(page).as_deref() {
+                after = (!rest.is_empty()).then_some(*pack);
                 self.node.packs.probe_latency(*pack).await;
             }
         }
@@ -84,20 +81,18 @@ impl Engine {
 
     /// Scans the pack rows if the garbage has changed. Returns whether nothing is left to do.
     async fn process_packs(&self, state: &mut PackState) -> Result<bool> {
-        let get_shard = |rows: &_| self.node.check_index(query::get_shard(rows));
-        let garbage_bytes = count_garbage_bytes(&get_shard(&self.shard.take_snapshot().rows)?);
+        let garbage_bytes = count_garbage_bytes(&self.get_shard_record()?);
         if garbage_bytes == state.settled_garbage_bytes {
             return Ok(true);
         }
         let (mut released, mut sparse, mut is_settled) = (Vec::new(), Vec::new(), true);
-        let mut after = get_last_segment(NodeId(u32::MAX));
+        let mut after = None;
         loop {
             let rows = self.shard.take_snapshot().rows;
-            let shard = get_shard(&rows)?;
-            let page = self.node.check_index(query::list_files(&rows, Some(after), PAGE_LENGTH))?;
+            let shard = self.node.check_index(query::get_shard(&rows))?;
+            let page = self.node.check_index(query::list_packs(&rows, after, PAGE_LENGTH))?;
             drop(rows);
-            for (file, record) in &page {
-                let FileId::Pack(pack) = *file else { continue };
+            for &(pack, ref record) in &page {
                 let payload_bytes = *state.payload_bytes.get(&pack).unwrap_or(&record.length);
                 if is_pack_released(&shard, pack, Some(record))
                     && !self.node.pack_pins.is_pinned(pack)
@@ -115,8 +110,8 @@ impl Engine {
                     sparse.push((pack, *record));
                 }
             }
-            let Some((last_file, _)) = page.get(PAGE_LENGTH - 1) else { break };
-            after = *last_file;
+            let Some((last_pack, _)) = page.get(PAGE_LENGTH - 1) else { break };
+            after = Some(*last_pack);
             tokio::time::sleep(PAGE_DELAY).await;
         }
         for packs in released.chunks(PAGE_LENGTH) {
@@ -129,7 +124,7 @@ impl Engine {
                 state.payload_bytes.remove(pack);
             }
         }
-        let shard = get_shard(&self.shard.take_snapshot().rows)?;
+        let shard = self.get_shard_record()?;
         let excess_bytes = count_excess_bytes(&shard, &self.node.config.prices);
         if excess_bytes > 0 && !sparse.is_empty() {
             return self.compact_packs(sparse, excess_bytes, state).await;

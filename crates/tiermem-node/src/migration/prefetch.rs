@@ -11,15 +11,12 @@ use super::Leadership;
 const MAX_GROUP_COUNT: usize = 1000;
 
 impl Leadership {
-    pub const DEFAULT_PREFETCH_BYTES: u64 = 64 << 20;
-
     /// Touches the most recently used groups whose key starts with `prefix`, within `max_bytes`.
     pub async fn prefetch_groups(
         &self,
         prefix: &[u8],
-        max_bytes: Option<u64>,
+        max_bytes: u64,
     ) -> Result<api::PrefetchResponse> {
-        let max_bytes = max_bytes.unwrap_or(Self::DEFAULT_PREFETCH_BYTES);
         let mut candidates = BTreeMap::new();
         let visit = self.engine.visit_groups(prefix, |group, record| {
             if record.logical_bytes <= max_bytes

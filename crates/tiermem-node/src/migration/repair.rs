@@ -15,7 +15,7 @@ use super::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 use crate::raft_host::ShardSnapshot;
 
 /// The highest ID of a segment on `node`.
-pub(super) fn get_last_segment(node: NodeId) -> FileId {
+fn get_last_segment(node: NodeId) -> FileId {
     FileId::Segment(SegmentId { node, boot: BootId([u8::MAX; 16]), sequence: u64::MAX })
 }
 

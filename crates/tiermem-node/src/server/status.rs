@@ -10,6 +10,7 @@ use tiermem_proto::api::{
     ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
     TierStatus,
 };
+use tiermem_shard::LOCAL_COPY_COUNT;
 
 const BYTES_PER_GB: f64 = 1e9;
 /// A problem names at most this many of its shards.
@@ -72,7 +73,8 @@ pub(super) fn summarize_cluster(
         dram: Some(price_tier(nodes.iter().map(|node| node.dram_bytes).sum(), prices.dram)),
         nvme: Some(price_tier(nodes.iter().map(|node| node.nvme_bytes).sum(), prices.nvme)),
         archive: Some(price_tier(pack_bytes, prices.archive)),
-        three_copy_monthly_cost: price_tier(3 * live_bytes, prices.nvme).monthly_cost,
+        three_copy_monthly_cost: price_tier(LOCAL_COPY_COUNT as u64 * live_bytes, prices.nvme)
+            .monthly_cost,
         migrations: Some(sum_migrations(&nodes)),
         archive_traffic: Some(sum_archive_traffic(&nodes)),
         nodes,

@@ -9,11 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::{compute_namespace_end, resolve_in_namespace};
-use tiermem_proto::{Epoch, Error, ErrorKind, FileId, KeyRange, PackId, Result, api};
+use tiermem_proto::{Epoch, Error, ErrorKind, FileId, GroupKey, KeyRange, PackId, Result, api};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
-use tiermem_shard::{
-    Command, Outcome, OverrideAddress, ShardRecord, WriteOutcome, is_pack_released, query,
-};
+use tiermem_shard::{Command, Outcome, ShardRecord, WriteOutcome, is_pack_released, query};
 use tokio::time::Instant;
 
 use crate::node::{CALL_TIMEOUT, Node};
@@ -88,7 +86,7 @@ impl Node {
             SplitCall::Prefetch { prefix, max_bytes } => {
                 let leadership = shard.get_leadership()?;
                 let api::PrefetchResponse { groups, logical_bytes } =
-                    leadership.prefetch_groups(&prefix, Some(max_bytes)).await?;
+                    leadership.prefetch_groups(&prefix, max_bytes).await?;
                 SplitResult::Prefetched { groups, logical_bytes }
             }
             SplitCall::SelectKey => {
@@ -125,8 +123,7 @@ impl Node {
             Outcome::Write(WriteOutcome::Applied { .. }),
         ) = (command, &outcome)
         {
-            let (tenant, namespace) = (tenant.clone(), namespace.clone());
-            self.evict_namespace(&OverrideAddress::Namespace { tenant, namespace }.encode_prefix());
+            self.evict_namespace(&GroupKey::encode_prefix(tenant, namespace, ""));
         }
         match outcome {
             Outcome::Write(outcome) => Ok(outcome),

@@ -150,6 +150,13 @@ impl Simulation {
         let (boot, sequence) = self.holders[&node];
         let files = query::list_files(&*self.shard.snapshot(), None, usize::MAX).unwrap();
         assert!(files.is_sorted_by_key(|(file, _)| *file));
+        let snapshot = self.shard.snapshot();
+        let segments =
+            (1..=5).flat_map(|node| query::list_segments(&*snapshot, NodeId(node)).unwrap());
+        let segments = segments.map(|(id, record)| (FileId::Segment(id), record));
+        let packs = query::list_packs(&*snapshot, None, usize::MAX).unwrap().into_iter();
+        let packs = packs.map(|(id, record)| (FileId::Pack(id), record));
+        assert_eq!(segments.chain(packs).collect::<Vec<_>>(), files);
         match self.random.random_range(0..40) {
             0 => {
                 let namespace = self.choose_name(&NAMESPACES);
@@ -164,8 +171,7 @@ impl Simulation {
                 Command::CloseAttempts(self.shard.get_record().open_attempts.into_iter().collect())
             }
             9 => {
-                let packs =
-                    files.iter().filter_map(|&(file, _)| Location { file, offset: 0 }.pack());
+                let packs = files.iter().filter_map(|(file, _)| file.pack());
                 Command::ForgetPacks(packs.collect())
             }
             10 => Command::MarkDamaged(
