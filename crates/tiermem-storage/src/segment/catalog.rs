@@ -4,6 +4,7 @@
 //! upper bound of its size, and a segment is charged for its directory before that is written.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use tiermem_proto::SegmentId;
@@ -38,6 +39,8 @@ pub(super) struct Catalog {
     spares: VecDeque<Spare>,
     /// The bytes of files that are being deleted in steps. They are part of `used_bytes`.
     disposed_bytes: u64,
+    /// The bytes that deletions in steps have freed since the start.
+    freed_bytes: u64,
     last_sequence: u64,
     used_bytes: u64,
     /// The space of admitted writes that are not yet part of a segment.
@@ -53,6 +56,7 @@ impl Catalog {
             segments: BTreeMap::new(),
             spares: VecDeque::new(),
             disposed_bytes: 0,
+            freed_bytes: 0,
             last_sequence: 0,
             used_bytes: 0,
             reserved_bytes: 0,
@@ -110,7 +114,13 @@ impl Catalog {
 
     pub fn remove_disposed_bytes(&mut self, bytes: u64) {
         self.disposed_bytes -= bytes;
+        self.freed_bytes += bytes;
         self.used_bytes -= bytes;
+    }
+
+    /// The pending bytes of deletions in steps, as a range of all their bytes since the start.
+    pub fn get_pending_disposal(&self) -> Range<u64> {
+        self.freed_bytes..self.freed_bytes + self.disposed_bytes
     }
 
     /// Replaces a segment by a spare.

@@ -79,8 +79,11 @@ impl SegmentFiles {
                 }
                 Ok(()) => {
                     let result = self.disk.sync_directory().await;
+                    // An erasure that no longer finds the segment must find its disposal.
+                    let result =
+                        result.map(|()| self.dispose_spare(id, disposal_bytes.unwrap_or(0)));
                     self.catalog.lock().remove_segment(id);
-                    return result.map(|()| self.dispose_spare(id, disposal_bytes.unwrap_or(0)));
+                    return result;
                 }
                 Err(StorageError::Full(_) | StorageError::NotFound(_)) => {}
                 Err(error) => return Err(error),

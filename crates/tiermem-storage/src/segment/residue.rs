@@ -1,6 +1,8 @@
 //! Bytes that no directory lists: those of deleted segments, in spare files and in the unwritten
 //! part of reused ones, and those of torn writes.
 
+use std::time::Duration;
+
 use tiermem_proto::SegmentId;
 
 use super::SegmentStore;
@@ -8,6 +10,8 @@ use super::catalog::Catalog;
 use super::scan::Scanner;
 use crate::scheduler::Priority;
 use crate::{DirectoryEntry, Result};
+
+const DISPOSAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl SegmentStore {
     /// As [`Self::read_directory`], but `None` unless the entries account for the whole file.
@@ -27,6 +31,17 @@ impl SegmentStore {
     pub async fn erase_deleted_segments(&self) -> Result<()> {
         self.files.stop_if_fatal(self.files.reclaim_spares(Catalog::take_spare).await)?;
         self.seal_open_segments().await?;
+        self.wait_for_disposals().await;
         self.files.stop_if_fatal(self.files.disk.sync_directory().await)
+    }
+
+    /// Waits for the deletions in steps that have started. They run in order, so later ones neither
+    /// delay the call nor end it early.
+    async fn wait_for_disposals(&self) {
+        let get_pending = || self.files.catalog.lock().get_pending_disposal();
+        let end = get_pending().end;
+        while get_pending().start < end {
+            tokio::time::sleep(DISPOSAL_POLL_INTERVAL).await;
+        }
     }
 }

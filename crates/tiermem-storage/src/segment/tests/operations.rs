@@ -221,6 +221,18 @@ async fn large_file_shrinks_in_paced_steps_and_counts_as_used() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn erase_deleted_segments_waits_for_files_that_shrink_in_steps() {
+    let (disk, node) = start_memory_node(4096 * MIB).await;
+    for sequence in 0..20 {
+        node.write_one(sequence, 1 << 20).await.unwrap();
+    }
+    node.delete_all_segments().await;
+    node.store.erase_deleted_segments().await.unwrap();
+    assert_eq!(disk.list_files().await.unwrap(), []);
+    assert_eq!(disk.copy_durable_state(1).list_files().await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slowly_growing_segment_is_closed() {
     let (_, node) = start_memory_node(4096 * MIB).await;
     for sequence in 0..200 {
