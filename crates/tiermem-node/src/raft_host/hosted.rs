@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tiermem_consensus::{AppliedState, CommittedCommand, Replica, ReplicaOptions};
+use tiermem_consensus::{AppliedState, CommittedCommand, Replica, ReplicaOptions, TICK_INTERVAL};
 use tiermem_control::ClusterMap;
 use tiermem_proto::{Error, ShardId, codec};
 use tiermem_shard::{Command, Outcome, query};
@@ -14,6 +14,7 @@ use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::log::StoredLog;
 use tiermem_storage::{Result, StorageError};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::layers::Layers;
 use super::layout::{MAP_KEY, ReplicaRow};
@@ -51,8 +52,8 @@ pub(super) struct HostedReplica {
     pub inherits_leadership: bool,
     /// Committed commands of a follower, which are applied together.
     deferred_commands: Vec<CommittedCommand>,
-    /// The tick in which commands were last applied.
-    applied_tick: u64,
+    /// Until then a follower defers its commands.
+    next_apply_time: Instant,
     queued_proposals: Vec<(Bytes, Reply<Outcome>)>,
     proposals: VecDeque<Waiter<Outcome>>,
     /// The outcomes of applied commands whose state has not been published yet.
@@ -87,7 +88,7 @@ impl HostedReplica {
             tick_count: 0,
             inherits_leadership: false,
             deferred_commands: Vec::new(),
-            applied_tick: 0,
+            next_apply_time: Instant::now(),
             queued_proposals: Vec::new(),
             proposals: VecDeque::new(),
             replies: Vec::new(),
@@ -214,11 +215,12 @@ impl HostedReplica {
     }
 
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
-    /// they are applied together. A change of the members, a split or a tick ends the wait.
+    /// they are applied together. A change of the members or a split ends the wait. Each replica has
+    /// its own deadline, because all batches together would stall the reads of the node.
     fn can_defer_commands(&self, node: &Node) -> bool {
         !self.replica.is_leader()
             && self.led_term.is_none()
-            && self.applied_tick == self.tick_count
+            && Instant::now() < self.next_apply_time
             && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
             && self.replica.applied().membership == self.row.applied.membership
             && !node.get_map().split_requests.contains_key(&self.shard.id)
@@ -234,7 +236,7 @@ impl HostedReplica {
         self.deferred_commands.extend(commands);
         if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands(node)
         {
-            self.applied_tick = self.tick_count;
+            self.next_apply_time = Instant::now() + TICK_INTERVAL;
             let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &node.environment.index;
             let rows = self.row.layers.open(index.snapshot());
