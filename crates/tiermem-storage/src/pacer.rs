@@ -8,13 +8,13 @@ use tokio::time::Instant;
 
 /// The period over which the rate is measured.
 const WINDOW: Duration = Duration::from_millis(50);
-/// The interval between two batches for each write in a window: 1 ms at 2,000 writes a second.
-const INTERVAL_PER_WRITE: Duration = Duration::from_micros(10);
+/// The interval between two batches for each write in a window: 1 ms at 700 writes a second.
+const INTERVAL_PER_WRITE: Duration = Duration::from_micros(30);
 /// The resolution of the timer. A shorter interval is not waited for.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(3);
 
-/// Decides when the next batch starts. Below 2,000 writes a second, no batch waits.
+/// Decides when the next batch starts. Below 700 writes a second, no batch waits.
 #[derive(Debug)]
 pub struct BatchPacer {
     window_start: Instant,
@@ -61,7 +61,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn interval_follows_the_rate() {
         let mut pacer = BatchPacer::default();
-        let cases = [(99, 0), (200, 2), (10_000, 3), (1, 0)];
+        let cases = [(33, 0), (66, 2), (10_000, 3), (1, 0)];
         for (write_count, expected_ms) in cases {
             pacer.record_batch(write_count);
             tokio::time::sleep_until(pacer.window_start + WINDOW).await;

@@ -178,7 +178,7 @@ impl Writer {
         if requests.is_empty() {
             return;
         }
-        self.pacer.record_batch(requests.iter().map(|request| request.part.payloads.len()).sum());
+        self.pacer.record_batch(requests.iter().map(|request| request.part.group_count).sum());
         if self.segment.is_none() {
             match self.files.create_segment().await {
                 Ok(id) => self.segment = Some(OpenSegment::new(id)),
