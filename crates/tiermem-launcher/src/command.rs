@@ -62,7 +62,7 @@ impl CommandBuilder<'_> {
             count => count,
         };
         let share = cpu_count.div_ceil(self.layout.node_ports.len()).clamp(2, MAX_WORKER_THREADS);
-        self.options.worker_threads.unwrap_or(share)
+        self.options.worker_threads.unwrap_or(std::env::var("WORKERS").map_or(share, |v| v.parse().unwrap()))
     }
 
     fn build_server(&self, subcommand: &str, name: String, port: u16) -> Specification {

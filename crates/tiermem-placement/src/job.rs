@@ -227,7 +227,8 @@ impl Job {
         is_affected: impl Fn(&Self, &PayloadRecord) -> bool,
     ) -> Result<Option<Self>> {
         let start = Slot { version: *self.versions.start(), ordinal: 0 };
-        let rows = list_rows(index, &self.group, start, *self.versions.end(), SAMPLE_ROW_COUNT)?;
+        let end_version = *self.versions.end();
+        let rows = query::list_payloads_through(index, &self.group, start, end_version, SAMPLE_ROW_COUNT)?;
         let affected = rows.iter().filter(|(_, payload)| is_affected(&self, payload));
         self.estimated_bytes = affected.map(|(_, payload)| u64::from(payload.size)).sum();
         Ok((self.estimated_bytes > 0 || rows.len() == SAMPLE_ROW_COUNT).then_some(self))
@@ -258,27 +259,6 @@ impl Job {
             evacuated: &self.evacuated,
         }
     }
-}
-
-/// Reads up to `limit` rows of the version log from `start` to `end_version`. The pages grow, so a
-/// short range of a long log is cheap.
-pub(crate) fn list_rows(
-    index: &dyn IndexRead,
-    group: &GroupKey,
-    mut start: Slot,
-    end_version: u64,
-    limit: usize,
-) -> Result<Vec<(Slot, PayloadRecord)>> {
-    let mut rows = Vec::new();
-    while start.version <= end_version && rows.len() < limit {
-        let page_length = (rows.len() * 3).max(16).min(limit - rows.len());
-        let page = query::list_payloads(index, group, start, page_length)?;
-        let last_slot = page.get(page_length - 1).map(|(slot, _)| *slot);
-        rows.extend(page.into_iter().filter(|(slot, _)| slot.version <= end_version));
-        let Some(slot) = last_slot else { break };
-        start = Slot { ordinal: slot.ordinal + 1, ..slot };
-    }
-    Ok(rows)
 }
 
 /// Splits `jobs`, in order, into the batches of attempts. A batch copies at most one pack of bytes

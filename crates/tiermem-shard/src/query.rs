@@ -53,7 +53,18 @@ pub fn list_payloads(
     start: Slot,
     limit: usize,
 ) -> Result<Vec<(Slot, PayloadRecord)>> {
-    let range = keys::encode_group(Table::Payloads, group).into_prefix_range();
+    list_payloads_through(index, group, start, u64::MAX, limit)
+}
+
+/// As [`list_payloads`], without the rows above `end_version`.
+pub fn list_payloads_through(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    start: Slot,
+    end_version: u64,
+    limit: usize,
+) -> Result<Vec<(Slot, PayloadRecord)>> {
+    let range = keys::select_versions(Table::Payloads, group, start.version, end_version);
     decode_payloads(range.starting_at(keys::encode_payload(group, start)).scan(index), limit)
 }
 

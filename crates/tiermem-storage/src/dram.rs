@@ -36,6 +36,10 @@ const GROUP_SHARE_DIVISOR: u64 = 4;
 const HISTORY_SHARE_DIVISOR: u64 = 32;
 /// Groups on probation are evicted first while they exceed the capacity divided by this.
 const PROBATION_SHARE_DIVISOR: u64 = 4;
+/// Growing groups are swept while less than the capacity divided by this is free.
+const SWEEP_HEADROOM_DIVISOR: u64 = 8;
+/// A sweep keeps a copy that is idle for less than the oldest protected group, divided by this.
+const SWEEP_AGE_DIVISOR: u64 = 4;
 /// Uses within this aging time of the entry belong to the same burst, and do not end the probation.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
@@ -115,7 +119,9 @@ impl DramTier {
     }
 
     /// Adds copies and makes the group the most recently used. It evicts other groups as needed.
-    /// A group that exceeds its share of the budget loses its own least recently used copies.
+    /// A group that exceeds its share of the budget loses its own least recently used copies. In a
+    /// nearly full tier, a growing group loses those that it no longer uses, such as old trace
+    /// records, which would otherwise evict whole groups. See `journal/turn-throughput.md`.
     pub fn insert(&self, group: &GroupKey, mut payloads: Vec<(PayloadId, Bytes)>, now: AgingTime) {
         let share_bytes = self.capacity_bytes / GROUP_SHARE_DIVISOR;
         payloads.retain(|(_, data)| Group::can_hold(group, data, share_bytes));
@@ -123,6 +129,9 @@ impl DramTier {
             *data = Bytes::copy_from_slice(data);
         }
         self.update_group(group, now, |entry| {
+            if entry.is_sweep_due() && self.is_nearly_full() && crate::exp("sweep") {
+                entry.sweep_copies(self.compute_min_use(entry.recency.1));
+            }
             payloads.into_iter().for_each(|(id, data)| entry.insert_copy(id, data));
             entry.trim_copies(share_bytes);
         });
@@ -266,23 +275,33 @@ impl DramTier {
         if group.is_unused() { self.remove_group(state, key) } else { None }
     }
 
+    fn is_nearly_full(&self) -> bool {
+        self.used_bytes() > self.capacity_bytes - self.capacity_bytes / SWEEP_HEADROOM_DIVISOR
+    }
+
+    /// The use counter from which a sweep at `current_use` keeps copies.
+    fn compute_min_use(&self, current_use: u64) -> u64 {
+        let Some(([_, oldest_use], ..)) = self.find_oldest(Queue::Protected) else { return 0 };
+        current_use - current_use.saturating_sub(oldest_use) / SWEEP_AGE_DIVISOR
+    }
+
+    /// The oldest `Recency` in `queue`, and its partition.
+    fn find_oldest(&self, queue: Queue) -> Option<([u64; 2], &Partition, Queue)> {
+        let candidates = self.partitions.iter().filter_map(|partition| {
+            let oldest = partition.oldest[queue as usize].each_ref().map(|f| f.load(Relaxed));
+            (oldest != [0; 2]).then_some((oldest, partition, queue))
+        });
+        candidates.min_by_key(|(oldest, ..)| *oldest)
+    }
+
     /// The queue whose oldest group is evicted next.
     fn select_victim(&self) -> Option<(&Partition, Queue)> {
-        let find_oldest = |queue: Queue| {
-            let candidates = self.partitions.iter().filter_map(|partition| {
-                let oldest = partition.oldest[queue as usize].each_ref().map(|f| f.load(Relaxed));
-                (oldest != [0; 2]).then_some((oldest, partition))
-            });
-            candidates
-                .min_by_key(|(oldest, _)| *oldest)
-                .map(|(oldest, partition)| (oldest, partition, queue))
-        };
         let probation_bytes: u64 =
             self.partitions.iter().map(|partition| partition.probation_bytes.load(Relaxed)).sum();
         let is_probation_full = probation_bytes > self.capacity_bytes / PROBATION_SHARE_DIVISOR;
-        let candidates = match find_oldest(Queue::Probation) {
+        let candidates = match self.find_oldest(Queue::Probation) {
             Some(oldest) if is_probation_full => [Some(oldest), None],
-            oldest => [oldest, find_oldest(Queue::Protected)],
+            oldest => [oldest, self.find_oldest(Queue::Protected)],
         };
         let victim = candidates.into_iter().flatten().min_by_key(|(oldest, ..)| *oldest);
         victim.map(|(_, partition, queue)| (partition, queue))

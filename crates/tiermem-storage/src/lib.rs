@@ -26,3 +26,22 @@ pub use failure::is_recovering_metadata;
 pub use pacer::BatchPacer;
 pub use payload::{DirectoryEntry, Extent, Payload};
 pub use tasks::Tasks;
+
+/// Whether the experiment `name` is on. `TIERMEM_OFF` lists those that are off.
+pub fn exp(name: &str) -> bool {
+    static OFF: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
+        std::env::var("TIERMEM_OFF").unwrap_or_default().split(',').map(String::from).collect()
+    });
+    !OFF.iter().any(|off| off == name)
+}
+
+/// The value of the environment variable `$name`, or `$default`.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |value| value.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

@@ -38,7 +38,7 @@ impl BatchPacer {
         if elapsed >= WINDOW {
             let writes_per_window =
                 self.window_write_count as f64 * WINDOW.div_duration_f64(elapsed);
-            let interval = INTERVAL_PER_WRITE.mul_f64(writes_per_window).min(MAX_INTERVAL);
+            let interval = INTERVAL_PER_WRITE.mul_f64(writes_per_window * crate::knob!("PACE", 1) as f64).min(MAX_INTERVAL / 3 * crate::knob!("PACEMAX", 3) as u32);
             self.interval = if interval < MIN_INTERVAL { Duration::ZERO } else { interval };
             (self.window_start, self.window_write_count) = (now, 0);
         }

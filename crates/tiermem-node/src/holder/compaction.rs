@@ -105,7 +105,9 @@ impl Compactor {
                 continue;
             }
             self.request_times.insert(id, Instant::now());
-            let groups: BTreeSet<GroupKey> = entries.into_iter().map(|entry| entry.group).collect();
+            let is_dropped = |id| tiermem_storage::exp("hint") && node.holder.dropped_payloads.contains(id);
+            let live_entries = entries.into_iter().filter(|entry| !is_dropped(entry.id));
+            let groups: BTreeSet<GroupKey> = live_entries.map(|entry| entry.group).collect();
             for shard in references[&id].keys().filter_map(|shard| node.get_shard(*shard)) {
                 let groups = groups.iter().filter(|group| shard.owns(group.as_bytes()));
                 let (shard, file, groups) =

@@ -2,6 +2,7 @@
 
 mod check;
 mod compaction;
+mod dropped;
 mod reclaim;
 mod scrub;
 
@@ -25,6 +26,7 @@ pub(crate) struct State {
     pub scrub: scrub::ScrubState,
     pub erasure: crate::erasure::ErasureState,
     pub unreadable_payloads: crate::migration::UnreadablePayloads,
+    pub dropped_payloads: dropped::DroppedPayloads,
     check_request: Notify,
 }
 

@@ -53,6 +53,7 @@ pub(super) struct HostedReplica {
     deferred_commands: Vec<CommittedCommand>,
     /// The tick in which commands were last applied.
     applied_tick: u64,
+    apply_time: tokio::time::Instant,
     queued_proposals: Vec<(Bytes, Reply<Outcome>)>,
     proposals: VecDeque<Waiter<Outcome>>,
     /// The outcomes of applied commands whose state has not been published yet.
@@ -88,6 +89,7 @@ impl HostedReplica {
             inherits_leadership: false,
             deferred_commands: Vec::new(),
             applied_tick: 0,
+ apply_time: tokio::time::Instant::now(),
             queued_proposals: Vec::new(),
             proposals: VecDeque::new(),
             replies: Vec::new(),
@@ -218,8 +220,8 @@ impl HostedReplica {
     fn can_defer_commands(&self, node: &Node) -> bool {
         !self.replica.is_leader()
             && self.led_term.is_none()
-            && self.applied_tick == self.tick_count
-            && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
+            && (if tiermem_storage::knob!("STAGGER", 0) == 1 { self.apply_time.elapsed() < tiermem_consensus::TICK_INTERVAL } else { self.applied_tick == self.tick_count })
+            && self.deferred_commands.len() < tiermem_storage::knob!("DEFER", MAX_DEFERRED_COMMANDS as u64) as usize
             && self.replica.applied().membership == self.row.applied.membership
             && !node.get_map().split_requests.contains_key(&self.shard.id)
     }
@@ -235,6 +237,7 @@ impl HostedReplica {
         if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands(node)
         {
             self.applied_tick = self.tick_count;
+ self.apply_time = tokio::time::Instant::now();
             let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &node.environment.index;
             let rows = self.row.layers.open(index.snapshot());
@@ -377,8 +380,10 @@ fn apply_commands(
         Ok(decoded) => Some(Ok((&*command.membership, decoded))),
         Err(error) => Some(Err(error.into())),
     });
-    let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?.into_iter();
-    Ok((outcomes.chain(split.as_ref().map(|_| Outcome::Done)).map(Ok).collect(), split))
+    let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?;
+    node.holder.dropped_payloads.record_outcomes(&outcomes);
+    let outcomes = outcomes.into_iter().chain(split.as_ref().map(|_| Outcome::Done));
+    Ok((outcomes.map(Ok).collect(), split))
 }
 
 fn apply_control(

@@ -14,6 +14,10 @@ use super::Input;
 use crate::node::Node;
 
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+/// Every few flushes cause a rewrite of the first level, however few rows they have. An index
+/// from `LARGE_INDEX_BYTES` is therefore flushed less often; see `journal/turn-throughput.md`.
+const LARGE_INDEX_FLUSH_INTERVAL: Duration = Duration::from_secs(15);
+const LARGE_INDEX_BYTES: u64 = 16 << 20;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Log writes of any replicas, in order.
@@ -95,7 +99,8 @@ pub(super) async fn run_index_flusher(node: Arc<Node>) -> Result<()> {
     node.environment.tasks.spawn(async move { index.run_pacer(&scheduler).await });
     let mut flushed_indexes = Vec::new();
     loop {
-        tokio::time::sleep(FLUSH_INTERVAL).await;
+        let is_large = node.environment.index.disk_bytes() >= LARGE_INDEX_BYTES && tiermem_storage::exp("flush");
+        tokio::time::sleep(if is_large { LARGE_INDEX_FLUSH_INTERVAL } else { FLUSH_INTERVAL }).await;
         let applied_indexes: Vec<(ShardId, u64)> = (node.list_shards().iter())
             .map(|shard| (shard.id, shard.get_view().applied.index))
             .collect();

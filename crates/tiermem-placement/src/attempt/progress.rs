@@ -11,7 +11,6 @@ use tiermem_storage::{Result, index::IndexRead};
 
 use super::{CopyTask, GROUP_CHANGE_COUNT, JobOutcome, PACK_BYTES};
 use crate::evaluation::{Unsettled, build_schedule, get_upload_cutoff};
-use crate::job::list_rows;
 use crate::planner::{merge_locations, plan_additions, plan_removals};
 use crate::{Context, DemotionCause, History, Job, Purpose};
 
@@ -47,7 +46,8 @@ impl Scan {
         index: &dyn IndexRead,
         job: &Job,
     ) -> Result<(Vec<(Slot, PayloadRecord)>, bool)> {
-        let rows = list_rows(index, &job.group, self.next, self.end_version, GROUP_CHANGE_COUNT)?;
+        let Self { next, end_version } = *self;
+        let rows = query::list_payloads_through(index, &job.group, next, end_version, GROUP_CHANGE_COUNT)?;
         let is_last = rows.len() < GROUP_CHANGE_COUNT;
         Ok((rows, is_last))
     }

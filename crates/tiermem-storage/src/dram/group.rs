@@ -36,6 +36,10 @@ pub(super) struct Group {
     pub retention_time: AgingTime,
     /// Positive while the group is pinned. The time of its `recency` is then `AgingTime::NEVER`.
     pub reserved_bytes: u64,
+    /// The use counter at the previous sweep.
+    sweep_use: u64,
+    /// The charge at which the next sweep is due.
+    sweep_bytes: u64,
 }
 
 impl Group {
@@ -51,6 +55,8 @@ impl Group {
             queue: Queue::Probation,
             retention_time: AgingTime::default(),
             reserved_bytes: 0,
+            sweep_use: 0,
+            sweep_bytes: 0,
         }
     }
 
@@ -83,6 +89,22 @@ impl Group {
             self.charged_bytes -= compute_copy_charge(&data);
             self.payload_bytes -= data.len() as u64;
         }
+    }
+
+    /// Whether the group has grown by a quarter since its previous sweep. A pinned one is not swept.
+    pub fn is_sweep_due(&self) -> bool {
+        self.charged_bytes >= self.sweep_bytes && self.reserved_bytes == 0
+    }
+
+    /// Drops the copies whose last use precedes both the previous sweep and `min_use`.
+    pub fn sweep_copies(&mut self, min_use: u64) {
+        let min_use = min_use.min(self.sweep_use);
+        for (_, (data, _)) in self.copies.extract_if(.., |_, (_, last_use)| *last_use < min_use) {
+            self.charged_bytes -= compute_copy_charge(&data);
+            self.payload_bytes -= data.len() as u64;
+        }
+        self.sweep_use = self.recency.1;
+        self.sweep_bytes = self.charged_bytes + self.charged_bytes / 4;
     }
 
     /// Trims an oversized group to 7/8 of its share, which amortizes the sort over many inserts.

@@ -331,7 +331,7 @@ impl Shared {
     fn compact_once(&self) -> lsm_tree::Result<bool> {
         let previous_version = self.tree.current_version().id();
         self.tree.compact(
-            Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES)),
+            Arc::new(match crate::exp("l0") { true => Leveled::default().with_table_target_size(TABLE_BYTES / 2).with_l0_threshold(8), false => Leveled::default().with_table_target_size(TABLE_BYTES) }),
             SeqNo::MAX,
         )?;
         let _publication = self.publication.lock();
