@@ -29,7 +29,7 @@ pub use cluster::LocalCluster;
 pub use command::get_node_name;
 pub use error::LaunchError;
 pub use options::{ClusterOptions, NodeOptions};
-pub use process::{Process, SUPERVISED_VARIABLE};
+pub use process::{Process, SUPERVISED_VARIABLE, raise_file_limit};
 
 /// The fewest nodes that form a cluster.
 pub const MIN_NODE_COUNT: usize = 5;

@@ -245,3 +245,10 @@ impl Drop for Process {
         self.kill();
     }
 }
+
+/// Raises the soft limit of open files to the hard limit, for this process and its later children.
+pub fn raise_file_limit() -> std::io::Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}

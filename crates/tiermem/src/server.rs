@@ -7,7 +7,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tiermem_archive::{ArchiveOptions, ArchiveServer, DEFAULT_BUCKET};
 use tiermem_config::{ArchiveConfig, Config};
 use tiermem_launcher::SUPERVISED_VARIABLE;
@@ -57,7 +56,10 @@ impl ServerArguments {
         let credentials = self.credentials.as_deref().map(Credentials::load).transpose()?;
         check_listen_address(listen_address, credentials.as_ref())?;
         let config = self.config.as_ref().map(Config::load).transpose()?.unwrap_or_default();
-        raise_file_limit();
+        // Segments, index tables and connections can exceed the usual soft limit of 1,024.
+        if let Err(error) = tiermem_launcher::raise_file_limit() {
+            tracing::warn!(%error, "cannot raise the limit of open files");
+        }
         exit_on_panic();
         if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
             exit_with_launcher()?;
@@ -186,14 +188,6 @@ fn announce_readiness(address: SocketAddr) -> Result<impl Future<Output = ()> + 
     // A server keeps running without a reader of its standard output.
     let _ = print_line(format_args!("listening on {address}"));
     Ok(async { tracing::info!("stopping: {}", interrupted.await) })
-}
-
-/// Segments, index tables and connections can exceed the usual soft limit of 1,024 descriptors.
-fn raise_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, ?maximum, "cannot raise the limit of open files");
-    }
 }
 
 /// A panic is a violated invariant. The cluster tolerates a crashed server, but not one that

@@ -36,7 +36,7 @@ pub(crate) use workload::{Turn, Workload, ZIPF_EXPONENT};
 #[command(mut_arg("timeout", |timeout| timeout.default_value("10s")))]
 pub struct TurnArguments {
     /// Closed loop: the number of clients that each run one turn at a time
-    #[arg(long, value_name = "COUNT", default_value = "512")]
+    #[arg(long, value_name = "COUNT", default_value = "1024")]
     concurrency: NonZeroUsize,
     /// Open loop: the mean number of turns that start each second
     #[arg(long, conflicts_with = "concurrency", value_parser = parse_rate)]
@@ -56,6 +56,13 @@ pub struct TurnArguments {
     cluster: ClusterArguments,
     #[command(flatten)]
     peers: PeerArguments,
+}
+
+/// The options that differ between the measured systems.
+#[derive(Clone, Copy)]
+struct LoadOptions {
+    concurrency: NonZeroUsize,
+    duration: Duration,
 }
 
 pub(crate) fn parse_rate(text: &str) -> Result<f64> {
@@ -79,15 +86,11 @@ pub fn run_benchmark(arguments: &TurnArguments, output: &mut dyn Write) -> Resul
                 let mut tracker = None;
                 let read_usage = async || usage::read_cluster_usage(cluster, &mut tracker).await;
                 let hardware = cluster.hardware.clone();
-                measure_workload(
-                    arguments,
-                    seed,
-                    arguments.concurrency,
-                    &workload,
-                    hardware,
-                    read_usage,
-                )
-                .await
+                let options = LoadOptions {
+                    concurrency: arguments.concurrency,
+                    duration: arguments.duration,
+                };
+                measure_workload(arguments, seed, options, &workload, hardware, read_usage).await
             })
             .await;
             if cluster.local.is_none()
@@ -119,12 +122,12 @@ async fn preload_workload(
 async fn measure_workload(
     arguments: &TurnArguments,
     seed: u64,
-    concurrency: NonZeroUsize,
+    LoadOptions { concurrency, duration }: LoadOptions,
     workload: &Arc<Workload<impl Store>>,
     hardware: Hardware,
     read_usage: impl AsyncFnMut() -> Usage,
 ) -> Result<(TurnReport, Result<()>)> {
-    let TurnArguments { groups, warmup, duration, .. } = *arguments;
+    let TurnArguments { groups, warmup, .. } = *arguments;
     let load = match arguments.rate {
         Some(rate) => Load::OpenLoop { rate },
         None => Load::ClosedLoop { concurrency: concurrency.get() },

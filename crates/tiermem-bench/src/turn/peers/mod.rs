@@ -12,13 +12,14 @@ mod timeout_store;
 mod valkey;
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use super::store::Store;
-use super::{TurnArguments, Workload, measure_workload, preload_workload};
+use super::{LoadOptions, TurnArguments, Workload, measure_workload, preload_workload};
 use crate::affinity::CpuAssignment;
-use crate::cluster::{create_generator_runtime, run_until_signal};
+use crate::cluster::{create_generator_runtime, parse_positive_duration, run_until_signal};
 use crate::host::Hardware;
 pub use comparison::Comparison;
 use comparison::PeerReport;
@@ -44,11 +45,14 @@ pub struct PeerArguments {
     #[arg(long, value_name = "COUNT", default_value = "16", requires = "peers")]
     postgresql_clients: NonZeroUsize,
     /// The connections to each Valkey shard, and its clients in a closed loop
-    #[arg(long, value_name = "COUNT", default_value = "128", requires = "peers")]
+    #[arg(long, value_name = "COUNT", default_value = "1024", requires = "peers")]
     valkey_clients: NonZeroUsize,
     /// The number of Valkey shards, each a primary with two replicas
-    #[arg(long, value_name = "COUNT", default_value = "4", requires = "peers")]
+    #[arg(long, value_name = "COUNT", default_value = "8", requires = "peers")]
     valkey_shards: NonZeroUsize,
+    /// The length of the measurement of Valkey, whose logs keep every write [default: --duration]
+    #[arg(long, value_name = "DURATION", requires = "peers", value_parser = parse_positive_duration)]
+    valkey_duration: Option<Duration>,
     /// Ignore the servers on PATH and use the conda-forge builds
     #[arg(long, requires = "peers")]
     install_peers: bool,
@@ -94,6 +98,8 @@ pub fn measure_peers(
     if peers.is_empty() {
         return Ok(());
     }
+    // Valkey takes a connection for each client and shard.
+    tiermem_launcher::raise_file_limit().context("cannot raise the limit of open files")?;
     create_generator_runtime(cpus)?.block_on(run_until_signal(async {
         for (peer, installation) in peers {
             let name = peer.get_name();
@@ -125,20 +131,19 @@ impl PeerRun<'_> {
                 let client_count = arguments.peers.postgresql_clients;
                 let store =
                     PostgresqlStore::start(&mut servers, installation, client_count).await?;
-                self.measure_store(
-                    &mut servers,
-                    store,
-                    client_count,
-                    PostgresqlStore::finish_preload,
-                )
-                .await
+                let options =
+                    LoadOptions { concurrency: client_count, duration: arguments.duration };
+                self.measure_store(&mut servers, store, options, PostgresqlStore::finish_preload)
+                    .await
             }
             Peer::Valkey => {
                 let PeerArguments { valkey_shards, valkey_clients, .. } = arguments.peers;
                 let store =
                     ValkeyStore::start(&mut servers, installation, valkey_shards, valkey_clients)
                         .await?;
-                self.measure_store(&mut servers, store, valkey_clients, async |_| Ok(())).await
+                let duration = arguments.peers.valkey_duration.unwrap_or(arguments.duration);
+                let options = LoadOptions { concurrency: valkey_clients, duration };
+                self.measure_store(&mut servers, store, options, async |_| Ok(())).await
             }
         }
     }
@@ -147,7 +152,7 @@ impl PeerRun<'_> {
         &self,
         servers: &mut ServerSet,
         store: S,
-        client_count: NonZeroUsize,
+        options: LoadOptions,
         finish_preload: impl AsyncFnOnce(&S) -> Result<()>,
     ) -> Result<(PeerReport, Result<()>)> {
         let Self { arguments, seed, cpus, installation } = *self;
@@ -158,7 +163,7 @@ impl PeerRun<'_> {
             finish_preload(&workload.get_store().inner).await?;
             let hardware = Hardware::detect(cpus, Some(servers.get_directory()));
             let read_usage = async || servers.read_usage();
-            measure_workload(arguments, seed, client_count, &workload, hardware, read_usage).await
+            measure_workload(arguments, seed, options, &workload, hardware, read_usage).await
         }
         .await;
         // The log of a server that exited explains a failure better than the client's error.
