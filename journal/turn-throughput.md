@@ -172,3 +172,67 @@ I suspected DRAM misses for the gap between 3,000 and 20,000 groups. One run eac
 mostly not: 16,072 turns/s (446 us, commit p99 82 ms) on 3,000 groups, 9,041 (567 us, 346 ms) on 20,000, and 9,817
 (498 us, 242 ms) on 20,000 with 2 GiB of DRAM. The next thing to look at is what the disk does after the preload of
 9 GB: the compaction and deletion of its segments, and the host's own write-back.
+
+## Third pass: what a long run adds
+
+The suspicion about the disk was wrong. A 130 s run with the device's counters beside it showed the cause of the decay: disk
+reads rose from 1,100 to 17,000 a second while the turns fell by 30%, and a profile at 30 s and one at 120 s had little
+in common. Three costs grow with time, and a 4 s run has none of them.
+
+1. **Old trace records filled DRAM.** Commits write through, and a group lost its own copies only beyond a quarter of the
+   tier. After a minute the busy groups held tens of megabytes that nobody read, and evicted whole groups that were in
+   use. Each miss cost seven reads and a promotion: about 25% of the CPU time at 120 s. My earlier test with 2 GiB of DRAM
+   missed this because it lasted 15 s.
+2. **Segment compaction scanned dead payloads.** The directory of a segment of state pages names about 3,000 groups, 95% of
+   whose payloads are overwritten (computed), and the leader scanned the version log of each. That was 8% of the CPU time,
+   with more scans a second than turns.
+3. **Every fourth index flush rewrote the first level**, up to 128 MiB, however few rows had changed: 6% of the CPU time
+   in one 5 s sample and 20% in another, since the five nodes compact in step.
+
+One binary with switches (2cbe7ff), 1,024 clients, the window from 40 to 70 s, on an idle 32-vCPU VM; one run each:
+
+| Change | Turns/s | CPU us | Kept |
+|---|---|---|---|
+| None | 10,523 | 687 | |
+| A growing group drops its unused copies | 12,545 | 574 | Yes |
+| Compaction skips the payloads that recent commits dropped | 10,781 | 639 | Yes |
+| A flush every 15 s, and eight tables in level 0 | 10,319 | 710 | Yes |
+| All three | 13,726 | 508 | |
+
+The third shows no gain by itself in this window, which holds only one or two compactions. I kept it on the profiles (flush
+and compaction took 10% and 23% before, and 7% after) and on arithmetic: an index with a trickle of writes now rewrites its
+first level every 120 s instead of every 20 s. It costs up to four more runs in a scan, and a longer replay at a restart.
+
+For the first I considered a flag for trace records, and a plain LRU over copies. The flag misses write-only blobs. With
+plain LRU the tier settles where the rarest groups still miss. The sweep drops a copy that went unused while its group grew by
+a quarter, if it is also older than a quarter of the age of the oldest group. My first version began at 7/8 of the
+capacity; its unit test showed that groups outgrow that headroom between two sweeps, so it begins at 3/4.
+
+Huge pages were another wrong guess: mimalloc already asks for them, and forcing them for the large blocks too gave 8,717
+against 8,792 turns/s.
+
+### Latency at 2,000 turns/s
+
+This is the load of `wave`. It took 5.2 of 8 vCPUs, with 50 context switches a turn and 7,000 device flushes a second;
+fsyncs and their wake-ups were over 40% of the profile. Same binary, `--rate 2000 --groups 3000`, two runs of 8 s:
+
+| Change | CPU us | Recall p99 ms | Commit p50, p99 ms | Kept |
+|---|---|---|---|---|
+| None | 2,730, 2,692 | 4.0, 3.8 | 5.8, 11.0; 6.0, 11.7 | |
+| Pacing three times as steep | 2,351, 2,274 | 3.2, 3.0 | 8.3, 11.7; 8.2, 11.8 | Yes |
+| Each follower applies at its own deadline, not all at the tick | 2,598, 2,772 | 2.8, 3.4 | 5.2, 8.7; 5.8, 10.4 | Yes |
+| One worker thread | 2,172, 2,196 | 3.5, 3.4 | 5.6, 10.5; 5.7, 10.6 | No: it halves the peak of a node |
+
+The steeper pacing trades 2.4 ms of median commit time for recall p99. On main it counts commits, not payloads, so that a lone
+agent with many small values does not wait.
+
+At saturation, follower batches of 256 gave 10,631 turns/s, three workers 9,018 and pacing up to 6 ms 8,552, against 14,384
+just before. They are inconclusive: in the last two the CPUs were half idle and the median commit took over 100 ms, after the
+VM had written about 300 GB. None is kept.
+
+### What is left
+
+At 14,000 turns/s and 500 us: apply 27% (five replicas, bound by cache misses), HTTP/2 and protobuf 11%, peer sockets and frames
+12%, disk threads and wake-ups 14%, index flush and compaction 7%, segment compaction 6%. Allocation, inside all of these, is 14%.
+No small change is worth more than 3%. Twice Valkey needs 270 us, which is less than Valkey takes with three replicas and no
+index. The change with the most to gain is to let two of the five voters keep only the log.
