@@ -8,7 +8,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +26,19 @@ class Cluster:
     dashboard_urls: list[str]
     archive_endpoint: str
     directory: Path
+
+
+def wait_until(condition: Callable[[], object], timeout_seconds: float = 120) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        assert time.monotonic() < deadline, f"condition is false after {timeout_seconds} s"
+        time.sleep(0.1)
+
+
+def run_command(*arguments: object) -> str:
+    """Run `tiermem`, which must succeed, and return its standard output."""
+    command = [os.environ["TIERMEM_BINARY"], *map(str, arguments)]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
 
 
 def find_base_port() -> int:

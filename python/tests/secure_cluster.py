@@ -1,9 +1,9 @@
 """The operator commands and the clients of a cluster with credentials."""
 
-import os
-import subprocess
 from dataclasses import dataclass
 from pathlib import Path
+
+from cluster import run_command
 
 import tiermem
 
@@ -14,9 +14,8 @@ class SecureCluster:
     directory: Path
 
     def run_command(self, *arguments: str) -> str:
-        command = [os.environ["TIERMEM_BINARY"], *arguments, "--credentials", str(self.directory)]
-        command += ["--endpoints", self.endpoints, "--timeout", "60"]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
+        connection = ["--credentials", self.directory, "--endpoints", self.endpoints]
+        return run_command(*arguments, *connection, "--timeout", 60)
 
     def create_tenant(self, name: str, *options: str) -> str:
         self.run_command("tenant", "create", name, *options)

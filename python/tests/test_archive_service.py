@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 from botocore.exceptions import SSLError
+from cluster import run_command
 from s3_contract import Bucket, S3Contract, create_client, expect_error
 
 
@@ -40,7 +41,7 @@ def plain_options(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str
 def tls_options(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, Any]]:
     directory = tmp_path_factory.mktemp("tls")
     credentials = directory / "credentials"
-    subprocess.run([os.environ["TIERMEM_BINARY"], "init", "--credentials", credentials], check=True)
+    run_command("init", "--credentials", credentials)
     keys = configparser.ConfigParser()
     keys.read(credentials / "archive.credentials")
     with run_archive(directory, "--credentials", credentials) as address:

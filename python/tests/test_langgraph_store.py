@@ -3,12 +3,12 @@
 import asyncio
 import functools
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
+from cluster import wait_until
 from langgraph.store.base import GetOp, PutOp
 from langgraph.store.memory import InMemoryStore
 
@@ -138,10 +138,7 @@ def test_ttl_expires_refreshes_and_sweeps(
     clock.minutes = 20
     assert [item.namespace for item in store.search(())] == [("endless",)]
     store.start_ttl_sweeper(0.001)
-    deadline = time.monotonic() + 60
-    while list(client.list_groups(namespace)) != ["endless."]:
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
+    wait_until(lambda: list(client.list_groups(namespace)) == ["endless."], 60)
     store.stop_ttl_sweeper()
 
 

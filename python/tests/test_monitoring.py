@@ -7,8 +7,7 @@ import signal
 import ssl
 import subprocess
 import threading
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -16,7 +15,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
-from cluster import Cluster, find_base_port, run_cluster
+from cluster import Cluster, find_base_port, run_cluster, run_command, wait_until
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -34,13 +33,6 @@ CHROMIUM_ARGUMENTS = [
     "--disable-component-update",
     "--disable-sync",
 ]
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline, f"no success within {TIMEOUT_SECONDS} s"
-        time.sleep(0.2)
 
 
 def send_request(
@@ -71,11 +63,6 @@ def sum_metric(cluster: Cluster, name: str, /, **labels: str) -> float:
         for sample in family.samples
         if sample.name == f"tiermem_{name}" and labels.items() <= sample.labels.items()
     )
-
-
-def run_command(*arguments: object) -> str:
-    command = [os.environ["TIERMEM_BINARY"], *map(str, arguments)]
-    return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
 
 
 def explain_group(page: Page, namespace: str, group: str) -> None:

@@ -2,11 +2,10 @@
 
 import asyncio
 import math
-import time
 from datetime import timedelta
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, wait_until
 
 import tiermem
 
@@ -72,7 +71,4 @@ def test_ttl(client: tiermem.Client, group: tiermem.Group) -> None:
     with pytest.raises(tiermem.InvalidArgumentError):
         group.set_ttl(0)
     group.set_ttl(None)
-    deadline = time.monotonic() + 60
-    while group.stat().version != 0:
-        assert time.monotonic() < deadline, "the group did not expire"
-        time.sleep(0.05)
+    wait_until(lambda: group.stat().version == 0, 60)

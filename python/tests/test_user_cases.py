@@ -12,7 +12,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from cluster import run_cluster
+from cluster import run_cluster, wait_until
 
 import tiermem
 from tiermem import Client, Group
@@ -160,12 +160,12 @@ def test_appends_apply_once_while_each_node_is_paused_and_two_are_killed() -> No
 
 def wait_until_healthy(endpoints: str) -> None:
     command = [os.environ["TIERMEM_BINARY"], "status", "--json", "--endpoints", endpoints]
-    deadline = time.monotonic() + 120
-    while not json.loads(subprocess.run(command, capture_output=True).stdout or "{}").get(
-        "healthy"
-    ):
-        assert time.monotonic() < deadline, "the cluster did not become healthy"
-        time.sleep(0.1)
+
+    def is_healthy() -> object:
+        output = subprocess.run(command, capture_output=True).stdout
+        return json.loads(output or "{}").get("healthy")
+
+    wait_until(is_healthy)
 
 
 def test_retry_applies_once_and_idle_client_reconnects_after_each_node_is_killed() -> None:
