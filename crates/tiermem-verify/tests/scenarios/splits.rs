@@ -502,11 +502,11 @@ fn listings_and_namespace_writes_cover_all_shards() -> Result<()> {
 fn namespace_deletion_races_with_splits_and_applies_once() -> Result<()> {
     for delay_ms in (0..500).step_by(50) {
         run_script(async |scenario| {
-            scenario.create_groups("doomed", 300).await?;
-            scenario.split(&build_split_after("doomed", "g099")).await?;
+            scenario.create_groups("target", 300).await?;
+            scenario.split(&build_split_after("target", "g099")).await?;
             let issue_time_us = scenario.cluster.get_unix_time_us();
             let request_id = Some(api::RequestId { issue_time_us, nonce_high: 1, nonce_low: 1 });
-            let request = api::DeleteNamespaceRequest { namespace: "doomed".into(), request_id };
+            let request = api::DeleteNamespaceRequest { namespace: "target".into(), request_id };
             let delete = async || {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
                 scenario
@@ -515,14 +515,14 @@ fn namespace_deletion_races_with_splits_and_applies_once() -> Result<()> {
                     })
                     .await
             };
-            let splits = ["g049", "g199"].map(|group| build_split_after("doomed", group));
+            let splits = ["g049", "g199"].map(|group| build_split_after("target", group));
             tokio::try_join!(delete(), scenario.split(&splits[0]), scenario.split(&splits[1]))?;
-            ensure!(scenario.list_groups("doomed", "", 0).await?.is_empty());
+            ensure!(scenario.list_groups("target", "", 0).await?.is_empty());
             ensure!(scenario.list_namespaces().await?.is_empty());
 
-            let expected = scenario.create_groups("doomed", 300).await?;
+            let expected = scenario.create_groups("target", 300).await?;
             delete().await?;
-            ensure!(scenario.list_groups("doomed", "", 0).await? == expected, "the retry deleted");
+            ensure!(scenario.list_groups("target", "", 0).await? == expected, "the retry deleted");
             Ok(())
         })
         .with_context(|| format!("delay {delay_ms} ms"))?;
