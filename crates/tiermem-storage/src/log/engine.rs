@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::{Mutex, RwLock};
-use raft_engine::Engine;
 use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
 
+use super::engine_files::Engine;
 use super::engine_scrub::{FileLengths, is_in_use, verify_file};
 use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs};
 use super::{LogStore, LogWrite, StoredLog};

@@ -2,15 +2,16 @@
 //!
 //! The engine keeps purged files for reuse, and a reused file keeps its old bytes beyond the
 //! written part until it is closed. So the files that await reuse are deleted before each rotation.
-//! The engine creates a new file if one that it wants to reuse is absent.
+//! The engine still lists them, and gets new files in their place from `LogFileSystem`.
 
 use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use raft_engine::Error;
 use raft_engine::internals::parse_reserved_file_name;
-use raft_engine::{Engine, Error};
 
+use super::engine_files::Engine;
 use super::engine_scrub::{is_in_use, parse_append_file_name};
 use super::engine_store::read_logs;
 

@@ -12,9 +12,9 @@ use std::path::Path;
 
 use bytes::Buf;
 use parking_lot::Mutex;
-use raft_engine::Engine;
 use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt, LogQueue};
 
+use super::engine_files::Engine;
 use crate::blocking::run_blocking;
 use crate::scheduler::Scheduler;
 use crate::scrub::read_file;

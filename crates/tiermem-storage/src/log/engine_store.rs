@@ -20,9 +20,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use raft::eraftpb::{Entry, HardState};
-use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
+use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize};
 use tiermem_proto::{ShardId, codec};
 
+use super::engine_files::{Engine, LogFileSystem};
 use super::engine_scrub::FileLengths;
 use super::{LogWrite, StoredLog};
 use crate::failure::classify_io_error;
@@ -71,7 +72,7 @@ pub(super) fn open_engine(
         purge_threshold: ReadableSize(8 * file_bytes),
         ..Config::default()
     };
-    let engine = Engine::open_with_listeners(config, vec![lengths.clone()])?;
+    let engine = Engine::open_with(config, Arc::new(LogFileSystem), vec![lengths.clone()])?;
     lengths.measure_files(Path::new(directory))?;
     Ok(engine)
 }

@@ -1,6 +1,7 @@
 //! The write-ahead log that all Raft groups of a node share.
 
 mod engine;
+mod engine_files;
 mod engine_purge;
 mod engine_scrub;
 mod engine_store;
