@@ -3,11 +3,18 @@
 use tiermem_verify::simulation::run_seed;
 
 fn run_seeds(seeds: std::ops::Range<u64>) {
+    let mut summaries = Vec::new();
     for seed in seeds {
         let summary = run_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         assert!(summary.commit_count >= 200, "seed {seed}: {summary:?}");
         assert!(summary.move_count > 0 && summary.fault_count > 0, "seed {seed}: {summary:?}");
+        summaries.push(summary);
     }
+    assert!(summaries.iter().any(|summary| summary.join_count > 0), "no node joined");
+    assert!(summaries.iter().any(|summary| summary.drain_count > 0), "no drain completed");
+    assert!(summaries.iter().any(|summary| summary.split_count > 0), "no shard split");
+    let has_control_failure = summaries.iter().any(|summary| summary.control_failure_count > 0);
+    assert!(has_control_failure, "no control leader lost power");
 }
 
 #[test]

@@ -59,12 +59,16 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let sum = |get: fn(&RunSummary) -> u64| summaries.iter().map(get).sum::<u64>();
     let failure_count = arguments.count - summaries.len() as u64;
     println!(
-        "{} commits, {} reads, {} moves, {} splits and {} faults in {} simulated seconds; history hash {:016x}",
+        "{} commits, {} reads, {} moves, {} splits, {} joins, {} drains and {} faults ({} of the \
+         control leader) in {} simulated seconds; history hash {:016x}",
         sum(|summary| summary.commit_count),
         sum(|summary| summary.read_count),
         sum(|summary| summary.move_count),
         sum(|summary| summary.split_count),
+        sum(|summary| summary.join_count),
+        sum(|summary| summary.drain_count),
         sum(|summary| summary.fault_count),
+        sum(|summary| summary.control_failure_count),
         sum(|summary| summary.duration.as_secs()),
         summaries.iter().fold(0, |hash, summary| hash ^ summary.history_hash),
     );

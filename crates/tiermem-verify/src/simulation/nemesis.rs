@@ -86,6 +86,8 @@ pub(super) struct Nemesis {
     images: BTreeMap<usize, DiskImage>,
     damaged: BTreeSet<usize>,
     pub fault_count: u64,
+    /// How often a [`Fault::ControlPowerLoss`] has hit the control leader.
+    pub control_failure_count: u64,
 }
 
 impl Nemesis {
@@ -100,6 +102,7 @@ impl Nemesis {
             images: BTreeMap::new(),
             damaged: BTreeSet::new(),
             fault_count: 0,
+            control_failure_count: 0,
         }
     }
 
@@ -241,6 +244,7 @@ impl Nemesis {
                     replicas.is_some_and(|replicas| replicas.iter().any(|r| r.shard_id == 0))
                 });
                 let leader = cluster.find_leader(0);
+                self.control_failure_count += u64::from(leader.is_some());
                 members.sort_by_key(|index| Some(*index) != leader);
                 let count = self.random.random_range(1..=3);
                 members.into_iter().take(count).for_each(|index| cluster.power_off(index));

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use tiermem_control::NodeState;
 use tiermem_proto::{Tier, api};
 
 use super::nemesis::Nemesis;
@@ -38,6 +39,12 @@ pub struct RunSummary {
     pub fault_count: u64,
     /// Completed splits.
     pub split_count: u64,
+    /// Nodes that have joined after `init`.
+    pub join_count: u64,
+    /// Completed drains.
+    pub drain_count: u64,
+    /// Power losses that were aimed at the control leader.
+    pub control_failure_count: u64,
     /// The simulated duration.
     pub duration: Duration,
     /// A hash of the history, which is equal whenever the seed is.
@@ -117,7 +124,12 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     cluster.audit_replicas()?;
     let mut hasher = DefaultHasher::new();
     format!("{events:?}").hash(&mut hasher);
+    let maps = cluster.list_machines().into_iter().filter_map(|m| m.get_service()?.get_map().ok());
+    let nodes = maps.max_by_key(|map| map.version).context("no node has a map")?.nodes;
     Ok(RunSummary {
+        join_count: (nodes.len() - cluster.options.node_count) as u64,
+        drain_count: nodes.values().filter(|node| node.state == NodeState::Drained).count() as u64,
+        control_failure_count: nemesis.control_failure_count,
         commit_count: counts.commits.load(Ordering::Relaxed),
         read_count: counts.reads.load(Ordering::Relaxed),
         move_count: counts.moves.load(Ordering::Relaxed),
