@@ -58,7 +58,7 @@ impl History {
             None => Ok(Self::default()),
             Some((&FORMAT_VERSION, encoded)) => match codec::decode(encoded)? {
                 Self { reversal_count, .. } if reversal_count > MAX_DOUBLING_COUNT + 1 => {
-                    Err(StorageError::Corrupt(format!(
+                    Err(StorageError::undecodable(format!(
                         "placement history has reversal_count={reversal_count}, expected at most {}",
                         MAX_DOUBLING_COUNT + 1
                     )))

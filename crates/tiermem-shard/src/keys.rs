@@ -295,7 +295,9 @@ impl<'a> KeyReader<'a> {
 
     fn create_error(&self) -> StorageError {
         let Self { key, position } = self;
-        StorageError::Corrupt(format!("cannot decode the shard key {key:?} at position {position}"))
+        StorageError::undecodable(format!(
+            "the shard key {key:?} is invalid at position {position}"
+        ))
     }
 
     fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {

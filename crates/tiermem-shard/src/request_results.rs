@@ -31,7 +31,9 @@ fn split_entry<'a>(
     let entry = entry.and_then(|([id @ .., length], rest)| {
         rest.split_at_checked((*length).into()).map(|(result, rest)| (id, result, rest))
     });
-    entry.ok_or_else(|| StorageError::Corrupt(format!("the request bucket {key:?} is truncated")))
+    entry.ok_or_else(|| {
+        StorageError::undecodable(format!("the request bucket {key:?} is truncated"))
+    })
 }
 
 /// Returns a row of results with its error messages blanked. Its length stays the same, so a full

@@ -157,7 +157,7 @@ impl Writer<'_> {
     /// Removes the namespace row `key` if all groups of the namespace belong to other shards.
     pub fn trim_namespace(&mut self, key: &[u8]) -> Result<()> {
         let [tenant, namespace] = keys::decode_namespace(key).ok_or_else(|| {
-            StorageError::Corrupt(format!("cannot decode the namespace key {key:?}"))
+            StorageError::undecodable(format!("the namespace key {key:?} is invalid"))
         })?;
         if !self.shard.range.overlaps_prefix(&GroupKey::encode_prefix(&tenant, &namespace, "")) {
             self.delete(key);

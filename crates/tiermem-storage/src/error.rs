@@ -21,14 +21,26 @@ pub enum StorageError {
     /// The archive or a peer did not answer. Retry, or use another copy.
     #[error("{0}")]
     Unavailable(String),
-    /// The device failed, or the data has an unknown format version. The node must stop.
+    /// The device failed, or the data has an unknown format. The node must stop.
     #[error("{0}")]
     Fatal(String),
 }
 
+impl StorageError {
+    /// The error for a record that has passed its checksum, but does not decode because of `cause`.
+    ///
+    /// It is not `Corrupt`: every replica would find the same record, and discard its metadata.
+    pub fn undecodable(cause: impl std::fmt::Display) -> Self {
+        Self::Fatal(format!(
+            "cannot decode a stored record with a valid checksum: {cause}. Another version of \
+             tiermem may have written it; start that version. No file was discarded"
+        ))
+    }
+}
+
 impl From<DecodeError> for StorageError {
     fn from(error: DecodeError) -> Self {
-        Self::Corrupt(format!("cannot decode a stored record: {error}"))
+        Self::undecodable(error)
     }
 }
 

@@ -81,7 +81,7 @@ impl ReplicaRow {
 
 fn decode_number(key: &[u8], offset: usize) -> Result<u32> {
     let bytes = key.get(offset..).and_then(|rest| rest.first_chunk());
-    let error = || StorageError::Corrupt(format!("the index key {key:?} is too short"));
+    let error = || StorageError::undecodable(format!("the index key {key:?} is too short"));
     bytes.map(|bytes| u32::from_be_bytes(*bytes)).ok_or_else(error)
 }
 

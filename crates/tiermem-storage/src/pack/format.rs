@@ -145,7 +145,12 @@ impl Footer {
             let message = format!("the directory of pack {path} fails its checksum");
             return Err(StorageError::Corrupt(message));
         }
-        let (stored_pack, runs): (PackId, Vec<GroupRun>) = codec::decode(encoded)?;
+        let (stored_pack, runs): (PackId, Vec<GroupRun>) =
+            codec::decode(encoded).map_err(|error| {
+                StorageError::Corrupt(format!(
+                    "cannot decode the directory of pack {path}: {error}"
+                ))
+            })?;
         if stored_pack != pack {
             return Err(StorageError::Corrupt(format!("object {path} holds {stored_pack:?}")));
         }
