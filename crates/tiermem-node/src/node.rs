@@ -178,8 +178,8 @@ impl Node {
         self.get_led_shard(self.get_map().find_shard(key))
     }
 
-    /// Passes on the result of an index read. An error stops the node, which then discards its
-    /// metadata and catches up from its peers.
+    /// Passes on the result of an index read. An error stops the node. After `Corrupt`, it
+    /// discards its metadata and catches up from its peers.
     pub fn check_index<T>(&self, result: Result<T, StorageError>) -> Result<T> {
         result.map_err(|error| {
             self.tasks.fail(error.clone());
@@ -219,10 +219,11 @@ impl Node {
                 return self.handle_member_request(request).await;
             }
             let map = self.get_map();
-            let peer = map.nodes.get(&to);
-            let peer = peer.ok_or_else(|| Error::unavailable(format!("node {to} is unknown")))?;
+            let address = self.cluster.addresses.resolve_address(&map, to);
+            let address =
+                address.ok_or_else(|| Error::unavailable(format!("node {to} is unknown")))?;
             let request = PeerRequest(Request::Member { cluster_id: map.cluster_id, to, request });
-            Ok(self.environment.network.call(&peer.info.peer_address, request).await?.0)
+            Ok(self.environment.network.call(&address, request).await?.0)
         };
         let response = tokio::time::timeout(timeout, call).await.map_err(|_| {
             Error::unavailable(format!("node {to} did not answer within {timeout:?}"))

@@ -54,6 +54,8 @@ pub(crate) enum Request {
     Join(NodeInfo),
     /// Refused unless the recipient is the node `to` of this cluster.
     Member { cluster_id: BootId, to: NodeId, request: MemberRequest },
+    /// Yields `Addresses`.
+    ExchangeAddresses(crate::cluster::AddressReport),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +106,7 @@ pub(crate) enum Response {
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),
     SnapshotChunk(SnapshotChunk),
+    Addresses(crate::cluster::AddressReport),
 }
 
 /// The first state of a cluster.
@@ -165,5 +168,6 @@ define_conversions!(
     Owner(crate::split::SplitReply),
     Locations(Vec<Location>),
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),
-    SnapshotChunk(SnapshotChunk)
+    SnapshotChunk(SnapshotChunk),
+    Addresses(crate::cluster::AddressReport)
 );

@@ -249,6 +249,9 @@ impl NodeService {
                 let command = tiermem_control::Command::Register(info);
                 Response::Map(cluster::submit(self.get_node()?, command).await?)
             }
+            Request::ExchangeAddresses(report) => {
+                Response::Addresses(cluster::answer_address_exchange(self.get_node()?, report)?)
+            }
             Request::Member { cluster_id, to, request } => {
                 if let (None, MemberRequest::Heartbeat { info, .. }) = (self.node.get(), &request) {
                     *self.heartbeat_sender.lock() = Some(info.peer_address.clone());

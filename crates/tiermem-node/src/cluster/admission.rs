@@ -14,6 +14,7 @@ use tiermem_storage::StorageError;
 use tiermem_storage::index::WriteBatch;
 
 use super::ClusterRecord;
+use super::addresses::run_address_exchanges;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::peer::{Description, Genesis, PeerRequest, Request, Response};
 use crate::{NodeService, raft_host};
@@ -48,6 +49,7 @@ impl NodeService {
     async fn start_member(&self, record: ClusterRecord) -> Result<(), StorageError> {
         tracing::info!(node = %record.node_id, cluster = %record.map.cluster_id, "starting");
         let node = Node::start(self.options.clone(), self.environment.clone(), record).await?;
+        node.tasks.spawn(run_address_exchanges(node.clone(), self.options.seed_addresses.clone()));
         assert!(self.node.set(node).is_ok(), "the node became a member twice");
         Ok(())
     }

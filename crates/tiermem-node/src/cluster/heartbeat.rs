@@ -72,6 +72,9 @@ pub(super) async fn send_heartbeat(
     if reply.lost.iter().any(|(id, accepted)| known.get(id) < Some(accepted)) {
         node.cluster.add_lost_nodes(reply.lost).await?;
     }
+    if reply.control_leader == Some(to) {
+        node.cluster.addresses.record_leader_contact();
+    }
     Ok(reply.control_leader)
 }
 

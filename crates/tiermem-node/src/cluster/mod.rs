@@ -1,6 +1,7 @@
 //! Membership of this node in its cluster.
 
 mod activity;
+mod addresses;
 mod admin;
 mod admission;
 mod control_leader;
@@ -9,6 +10,7 @@ mod shutdown;
 mod view;
 
 pub(crate) use activity::Activity;
+pub(crate) use addresses::{AddressReport, answer_address_exchange};
 pub(crate) use admin::{declare_lost, drain, set_time_scale, submit, submit_and_broadcast};
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use heartbeat::{answer_heartbeat, start};

@@ -11,6 +11,7 @@ use tiermem_proto::{BootId, NodeId};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
 
+use super::addresses::AddressBook;
 use crate::node_rows::{CLUSTER_KEY, encode_row, load_row};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,13 +51,19 @@ impl ClusterRecord {
 
 pub(crate) struct ClusterView {
     pub cluster_id: BootId,
+    pub addresses: AddressBook,
     record: RwLock<ClusterRecord>,
     index: Arc<dyn Index>,
 }
 
 impl ClusterView {
     pub fn new(record: ClusterRecord, index: Arc<dyn Index>) -> Self {
-        Self { cluster_id: record.map.cluster_id, record: RwLock::new(record), index }
+        Self {
+            cluster_id: record.map.cluster_id,
+            addresses: AddressBook::default(),
+            record: RwLock::new(record),
+            index,
+        }
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {

@@ -316,9 +316,9 @@ impl EventLoop {
         let (node, map) = (&self.node, self.node.get_map());
         let (cluster_id, available_bytes) = (map.cluster_id, node.segments.available_bytes());
         for (to, messages) in std::mem::take(&mut self.outgoing) {
-            if let Some(peer) = map.nodes.get(&to) {
+            if let Some(address) = node.cluster.addresses.resolve_address(&map, to) {
                 let batch = RaftBatch { cluster_id, from: node.id, to, available_bytes, messages };
-                node.environment.network.send_raft(&peer.info.peer_address, batch);
+                node.environment.network.send_raft(&address, batch);
             }
         }
     }

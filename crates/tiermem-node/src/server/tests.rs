@@ -200,6 +200,53 @@ async fn node_with_corrupt_metadata_catches_up_without_seeds() {
     assert_eq!(snapshot.data("object").unwrap(), "data");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_with_an_undecodable_row_stops_and_keeps_its_metadata() {
+    use tiermem_storage::index::{Index, LsmIndex};
+    let root = tempfile::tempdir().unwrap();
+    let options = start_nodes(root.path(), 1).await.remove(0).stop().await;
+    let (directory, key) = (options.data_directory.clone(), crate::node_rows::CLUSTER_KEY);
+    let open_index = || LsmIndex::open(directory.join("index"), &Default::default()).unwrap();
+    let index = open_index();
+    index.write(vec![(key.into(), Some("\x01".into()))]);
+    index.flush().await.unwrap();
+    index.close();
+
+    let error = TestNode::start(options).await.err().unwrap().to_string();
+    assert!(error.contains("cannot decode a stored record with a valid checksum"), "{error}");
+    assert!(!directory.join("quarantine").exists());
+    assert_eq!(open_index().snapshot().get(key).unwrap().unwrap(), "\x01");
+}
+
+/// Each node gets the address of another one, and knows only one seed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_resumes_after_all_addresses_have_changed() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    client.commit(create_commit("namespace", Bytes::from("data"))).await.unwrap();
+    let stopped = futures::future::join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let get_address = |index: usize| stopped[index % stopped.len()].listen_address;
+    let mut nodes = Vec::new();
+    for (index, mut options) in stopped.iter().cloned().enumerate() {
+        let _ = std::fs::remove_file(options.data_directory.join("peers"));
+        options.listen_address = get_address(index + 1);
+        options.seed_endpoints = vec![get_address(index + 2).to_string()];
+        nodes.push(TestNode::start(options).await.unwrap());
+    }
+    let has_address = |(status, node): (&api::NodeStatus, &TestNode)| {
+        let map = node.gateway.get_service().unwrap().get_map().unwrap();
+        let registered = map.nodes.into_values().map(|record| record.info.endpoint);
+        status.endpoint == node.get_endpoint()
+            && registered.eq(nodes.iter().map(TestNode::get_endpoint))
+    };
+    wait_for_status(&client, |status| {
+        status.healthy && status.nodes.iter().zip(&nodes).all(has_address)
+    })
+    .await;
+    let snapshot = client.group("namespace", "group").read().object("object").await.unwrap();
+    assert_eq!(snapshot.data("object").unwrap(), "data");
+}
+
 #[tokio::test]
 async fn status_prefers_a_member_to_a_node_without_a_cluster() {
     let (root, other_root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());

@@ -1,7 +1,7 @@
-//! Runs a stored cluster on free ports.
+//! The addresses of a fixture.
 //!
-//! The cluster map holds the peer addresses, and only a quorum can change them. The nodes of a
-//! fixture therefore advertise [`ADVERTISED_HOST`], on which proxies forward to their real ports.
+//! A stored cluster first calls the peer addresses in its map. Its nodes therefore advertise
+//! [`ADVERTISED_HOST`] while it is generated, on which nothing listens when it is restored.
 
 use std::path::Path;
 
@@ -9,65 +9,57 @@ use tiermem_launcher::{ClusterOptions, MIN_NODE_COUNT, NodeOptions};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
-use crate::support::{PortRange, wait_until};
+use crate::support::PortRange;
 
-/// A loopback address that only fixtures use, so that their stored ports are free on it.
+/// A loopback address that only the generation of a fixture uses.
 const ADVERTISED_HOST: &str = "127.84.77.1";
 const PORTS_PER_NODE: u16 = 4;
-const NODE_COUNT: u16 = MIN_NODE_COUNT as u16;
+const FIXTURE_SIZE: u16 = MIN_NODE_COUNT as u16;
 
-/// The ports of the nodes, and the proxies on their advertised addresses.
+/// The free ports of the nodes.
 pub struct Addresses {
-    /// The base port from which the advertised peer addresses derive.
-    pub peer_base_port: u16,
     ports: PortRange,
-    _proxies: JoinSet<()>,
-}
-
-fn list_grpc_ports(base_port: u16) -> impl Iterator<Item = u16> {
-    (0..NODE_COUNT).map(move |index| base_port + PORTS_PER_NODE * index)
-}
-
-fn list_peer_ports(base_port: u16) -> impl Iterator<Item = u16> {
-    list_grpc_ports(base_port + 1)
+    /// They forward the advertised addresses of a new fixture to those ports.
+    proxies: JoinSet<()>,
 }
 
 impl Addresses {
-    /// Waits while another process runs the same fixture. A new cluster has no `peer_base_port`.
-    pub async fn bind(peer_base_port: Option<u16>) -> Self {
-        let ports = PortRange::reserve(NODE_COUNT);
-        let peer_base_port = peer_base_port.unwrap_or(ports.base_port);
-        let peer_routes = list_peer_ports(peer_base_port).zip(list_peer_ports(ports.base_port));
-        let grpc_routes = list_grpc_ports(ports.base_port).map(|port| (port, port));
-        let mut proxies = JoinSet::new();
-        for (advertised_port, target_port) in peer_routes.chain(grpc_routes) {
-            let bind = async || TcpListener::bind((ADVERTISED_HOST, advertised_port)).await;
-            let condition = format!("{ADVERTISED_HOST}:{advertised_port} is free");
-            let listener = wait_until(&condition, bind, Result::is_ok).await.unwrap();
-            proxies.spawn(run_proxy(listener, target_port));
+    fn reserve_ports() -> Self {
+        Self { ports: PortRange::reserve(FIXTURE_SIZE), proxies: JoinSet::new() }
+    }
+
+    /// Reserves the addresses of a new fixture.
+    pub async fn bind_proxies() -> Self {
+        let mut addresses = Self::reserve_ports();
+        for port in addresses.list_grpc_ports().into_iter().flat_map(|port| [port, port + 1]) {
+            let listener = TcpListener::bind((ADVERTISED_HOST, port)).await.unwrap();
+            addresses.proxies.spawn(run_proxy(listener, port));
         }
-        Self { peer_base_port, ports, _proxies: proxies }
+        addresses
+    }
+
+    /// Replaces the listen ports that the launcher has stored in `directory` with free ones.
+    pub fn rewrite_layout(directory: &Path) -> Self {
+        let (addresses, path) = (Self::reserve_ports(), directory.join("layout.json"));
+        let mut layout: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        layout["base_port"] = addresses.ports.base_port.into();
+        layout["node_ports"] = addresses.list_grpc_ports().into();
+        std::fs::write(path, layout.to_string()).unwrap();
+        addresses
     }
 
     pub fn configure(&self, options: &mut ClusterOptions) {
         options.base_port = Some(self.ports.base_port);
-        let create_options = |port| NodeOptions {
-            arguments: vec![format!("--advertise-host={ADVERTISED_HOST}")],
-            advertise_peer_address: Some(format!("{ADVERTISED_HOST}:{port}")),
-            ..NodeOptions::default()
-        };
-        options.nodes =
-            list_peer_ports(self.peer_base_port).map(create_options).enumerate().collect();
+        if !self.proxies.is_empty() {
+            let arguments = vec![format!("--advertise-host={ADVERTISED_HOST}")];
+            let node = NodeOptions { arguments, ..NodeOptions::default() };
+            options.nodes = (0..MIN_NODE_COUNT).map(|index| (index, node.clone())).collect();
+        }
     }
 
-    /// Replaces the listen ports that the launcher has stored in `directory`.
-    pub fn rewrite_layout(&self, directory: &Path) {
-        let path = directory.join("layout.json");
-        let mut layout: serde_json::Value =
-            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        layout["base_port"] = self.ports.base_port.into();
-        layout["node_ports"] = list_grpc_ports(self.ports.base_port).collect();
-        std::fs::write(path, layout.to_string()).unwrap();
+    fn list_grpc_ports(&self) -> Vec<u16> {
+        (0..FIXTURE_SIZE).map(|index| self.ports.base_port + PORTS_PER_NODE * index).collect()
     }
 }
 

@@ -14,7 +14,6 @@ use tiermem_client::{
 
 #[derive(Serialize, Deserialize)]
 pub struct Expected {
-    pub peer_base_port: u16,
     pub cluster_id: String,
     pub shard_count: u32,
     pub default_tenant: ExpectedTenant,

@@ -127,7 +127,7 @@ async fn split_namespace(client: &Client, namespace: &str) {
 }
 
 /// Writes the state that a clean stop then flushes to the index.
-async fn write_first_part(cluster: &TestCluster, peer_base_port: u16) -> Expected {
+async fn write_first_part(cluster: &TestCluster) -> Expected {
     let client = &cluster.client;
     let mut default_tenant = ExpectedTenant::default();
     write_storage_states(client, "flushed", &mut default_tenant).await;
@@ -150,7 +150,6 @@ async fn write_first_part(cluster: &TestCluster, peer_base_port: u16) -> Expecte
 
     let status = client.get_status().await.unwrap();
     Expected {
-        peer_base_port,
         cluster_id: status.cluster_id,
         shard_count: status.shard_count,
         default_tenant,
@@ -202,7 +201,7 @@ pub async fn generate_fixture(format_version: u32) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();
     Credentials::generate(&directory.join(CREDENTIALS_DIRECTORY)).unwrap();
-    let addresses = Addresses::bind(None).await;
+    let addresses = Addresses::bind_proxies().await;
     let mut cluster = start_cluster(directory, &addresses, |options| {
         options.shard_count = 2;
         let config = options.config.as_mut().unwrap();
@@ -210,7 +209,7 @@ pub async fn generate_fixture(format_version: u32) {
         config.cluster.deduplication_window = DAY * 365 * 500;
     })
     .await;
-    let mut expected = write_first_part(&cluster, addresses.peer_base_port).await;
+    let mut expected = write_first_part(&cluster).await;
     cluster.stop().await;
     cluster.launch_healthy().await;
     write_storage_states(&cluster.client, "unflushed", &mut expected.default_tenant).await;

@@ -111,8 +111,7 @@ async fn verify_fixture(format_version: u32) {
     run_tar(directory, &get_fixture_path(format_version), &["--extract"]);
     let expected_json = std::fs::read(directory.join(EXPECTED_FILE)).unwrap();
     let mut expected: Expected = serde_json::from_slice(&expected_json).unwrap();
-    let addresses = Addresses::bind(Some(expected.peer_base_port)).await;
-    addresses.rewrite_layout(directory);
+    let addresses = Addresses::rewrite_layout(directory);
     // Without a configuration, the launcher reads the stored one.
     let mut cluster = start_cluster(directory, &addresses, |options| options.config = None).await;
     assert_eq!(cluster.nodes().len(), MIN_NODE_COUNT);
