@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tiermem_control::NodeState;
 use tiermem_proto::{Tier, api};
 
 use super::nemesis::Nemesis;
@@ -124,11 +123,11 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     cluster.audit_replicas()?;
     let mut hasher = DefaultHasher::new();
     format!("{events:?}").hash(&mut hasher);
-    let maps = cluster.list_machines().into_iter().filter_map(|m| m.get_service()?.get_map().ok());
-    let nodes = maps.max_by_key(|map| map.version).context("no node has a map")?.nodes;
+    let statuses = cluster.collect_statuses();
+    let has_joined = |node: &&api::NodeStatus| node.node_id as usize > cluster.options.node_count;
     Ok(RunSummary {
-        join_count: (nodes.len() - cluster.options.node_count) as u64,
-        drain_count: nodes.values().filter(|node| node.state == NodeState::Drained).count() as u64,
+        join_count: statuses.iter().filter(has_joined).count() as u64,
+        drain_count: statuses.iter().filter(|node| node.state == "drained").count() as u64,
         control_failure_count: nemesis.control_failure_count,
         commit_count: counts.commits.load(Ordering::Relaxed),
         read_count: counts.reads.load(Ordering::Relaxed),
