@@ -17,6 +17,7 @@ import hashlib
 import secrets
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import chain, starmap
 from typing import Any, NamedTuple, TypeAlias
 
 import ormsgpack
@@ -106,7 +107,7 @@ class Channel(NamedTuple):
         return bool(self.inline or self.value_name or self.log_id)
 
     def list_indexes(self) -> list[int]:
-        return [index for start, end in self.runs for index in range(start, end)]
+        return list(chain.from_iterable(starmap(range, self.runs)))
 
 
 @dataclass(frozen=True, slots=True)

@@ -22,6 +22,8 @@ _MAX_RUN_COUNT = 64
 _MESSAGE_TYPES: dict[str, type[BaseMessage]] = {
     cls.__name__: cls for cls in (AIMessage, HumanMessage, SystemMessage, ToolMessage)
 }
+# Subclasses are excluded, because they may have state outside their fields.
+_MESSAGE_NAMES: dict[type, str] = {cls: name for name, cls in _MESSAGE_TYPES.items()}
 # With these options `packb` fails for every value that it would not represent exactly.
 _EXACT_TYPES_ONLY = (
     ormsgpack.OPT_PASSTHROUGH_DATACLASS
@@ -76,8 +78,10 @@ def is_item_list(value: object) -> bool:
     return type(value) is list and bool(value) and not isinstance(value[0], (int, float))
 
 
-def merge_indexes(indexes: Iterable[int]) -> list[list[int]]:
+def merge_indexes(indexes: list[int]) -> list[list[int]]:
     """Return the start and end of each run of consecutive indexes."""
+    if indexes and indexes == list(range(indexes[0], indexes[0] + len(indexes))):
+        return [[indexes[0], indexes[-1] + 1]]
     runs: list[list[int]] = []
     for index in indexes:
         if runs and runs[-1][1] == index:
@@ -87,21 +91,20 @@ def merge_indexes(indexes: Iterable[int]) -> list[list[int]]:
     return runs
 
 
-def _is_builtin_message(item: object) -> bool:
-    """Exclude subclasses, which may have state outside their fields."""
-    return _MESSAGE_TYPES.get(type(item).__name__) is type(item)
+def _compute_fingerprints(serde: SerializerProtocol, items: Iterable[Any]) -> list[_Fingerprint]:
+    """Return values that are equal only for equal items, if possible without the slower `serde`.
 
-
-def _compute_fingerprint(serde: SerializerProtocol, item: Any) -> _Fingerprint:
-    """Return a value that is equal only for equal items, if possible without the slower `serde`."""
-    if _is_builtin_message(item):
-        fields = [type(item).__name__, item.__dict__, item.__pydantic_extra__]
-    else:
-        fields = [item]
-    try:
-        return ormsgpack.packb(fields, option=_EXACT_TYPES_ONLY)
-    except ormsgpack.MsgpackEncodeError:
-        return serde.dumps_typed(item)
+    Every put runs this loop over the whole history, so it calls no Python function.
+    """
+    fingerprints: list[_Fingerprint] = []
+    for item in items:
+        name = _MESSAGE_NAMES.get(type(item))
+        fields = [name, item.__dict__, item.__pydantic_extra__] if name else [item]
+        try:
+            fingerprints.append(ormsgpack.packb(fields, option=_EXACT_TYPES_ONLY))
+        except ormsgpack.MsgpackEncodeError:
+            fingerprints.append(serde.dumps_typed(item))
+    return fingerprints
 
 
 def decode_list(serde: SerializerProtocol, log: Log, indexes: Sequence[int]) -> list[Any]:
@@ -112,8 +115,8 @@ def decode_list(serde: SerializerProtocol, log: Log, indexes: Sequence[int]) -> 
             items.append(_restore_message(log.fingerprints[index], field_names))
             continue
         item = serde.loads_typed(log.items[index])
-        fingerprint = log.fingerprints[index] = _compute_fingerprint(serde, item)
-        if _is_builtin_message(item) and isinstance(fingerprint, bytes):
+        fingerprint = log.fingerprints[index] = _compute_fingerprints(serde, [item])[0]
+        if type(item) in _MESSAGE_NAMES and isinstance(fingerprint, bytes):
             log.message_fields[index] = tuple(item.model_fields_set)
         items.append(item)
     return items
@@ -143,14 +146,15 @@ def encode_list(
     the cost of a read stays proportional to the list.
     """
     log = log or Log(create_random_id())
-    old_fingerprints = [log.fingerprints.get(index) for index in old_indexes]
+    old_fingerprints = list(map(log.fingerprints.get, old_indexes))
     old_positions: dict[_Fingerprint | None, int] | None = None
-    position = 0
-    indexes: list[int] = []
+    fingerprints = _compute_fingerprints(serde, items)
+    # Most lists only grow, which one comparison shows.
+    position = len(old_indexes) if fingerprints[: len(old_indexes)] == old_fingerprints else 0
+    indexes = list(old_indexes[:position])
     new_items: list[Serialized] = []
     new_fingerprints: dict[int, _Fingerprint] = {}
-    for item in items:
-        fingerprint = _compute_fingerprint(serde, item)
+    for item, fingerprint in zip(items[position:], fingerprints[position:], strict=True):
         if position < len(old_indexes) and old_fingerprints[position] != fingerprint:
             if old_positions is None:
                 old_positions = {old: i for i, old in reversed(list(enumerate(old_fingerprints)))}
@@ -165,6 +169,8 @@ def encode_list(
     log = log.add_items(new_items)
     log.fingerprints.update(new_fingerprints)
     runs = merge_indexes(indexes)
+    if runs == [[0, len(log.items)]]:
+        return EncodedList(log, runs, new_items)
     used_items = [log.items[index] for index in indexes]
     if len(runs) <= _MAX_RUN_COUNT and 2 * count_bytes(used_items) >= log.byte_count:
         return EncodedList(log, runs, new_items)

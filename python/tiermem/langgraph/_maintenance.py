@@ -161,7 +161,7 @@ def _move_logs(records: Sequence[Record], logs: Mapping[str, Log]) -> list[_Chan
         if channel.log_id not in moves:
             return channel
         new_id, new_indexes = moves[channel.log_id]
-        runs = merge_indexes(new_indexes[index] for index in channel.list_indexes())
+        runs = merge_indexes([new_indexes[index] for index in channel.list_indexes()])
         return channel._replace(log_id=new_id, runs=runs)
 
     for record in records:
