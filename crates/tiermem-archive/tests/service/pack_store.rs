@@ -153,6 +153,22 @@ async fn writes_complete_after_the_client_has_failed() {
 }
 
 #[tokio::test]
+async fn tombstones_refuse_uploads() {
+    let (_service, packs) = start_service().await;
+    let (stored, absent) = (TestPack::new(0, 1, 10), TestPack::new(1, 1, 10));
+    stored.upload(&packs).await.unwrap();
+    for pack in [&stored, &absent] {
+        packs.fence_upload(pack.id).await.unwrap();
+    }
+    stored.verify(&packs).await.unwrap();
+    packs.replace_with_tombstone(stored.id).await.unwrap();
+    for pack in [&stored, &absent] {
+        pack.upload(&packs).await.unwrap_err();
+    }
+    assert_eq!(packs.list_packs(SHARD).await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn full_archive_refuses_uploads_until_space_is_freed() {
     let set_capacity =
         |config: &mut tiermem_config::EmulatorConfig| config.capacity = ByteSize::mib(20);

@@ -116,20 +116,6 @@ async fn upload_is_idempotent_and_never_replaces_a_pack() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn tombstone_refuses_an_upload_and_is_not_listed() {
-    let (fixture, absent) = (Fixture::upload(&[10]).await, PackId { ordinal: 9, ..PACK });
-    for pack in [PACK, absent] {
-        fixture.packs.fence_upload(pack).await.unwrap();
-    }
-    assert_eq!(fixture.read_all().await.unwrap(), fixture.payloads);
-    fixture.packs.replace_with_tombstone(PACK).await.unwrap();
-    for pack in [PACK, absent] {
-        fixture.packs.upload(pack, build_pack(&[10]).0).await.unwrap_err();
-    }
-    assert_eq!(fixture.packs.list_packs(PACK.shard).await.unwrap(), []);
-}
-
-#[tokio::test(start_paused = true)]
 async fn listing_covers_one_shard_of_one_cluster() {
     let Fixture { objects, packs, .. } = &Fixture::upload(&[10]).await;
     packs.upload(PackId { shard: ShardId(10), ..PACK }, build_pack(&[1]).0).await.unwrap();
