@@ -77,6 +77,33 @@ default compression, pglz, is slow, so lz4 is measured too. Its bytes exclude in
 and WAL. Acknowledging a put before its commit would remove most of our remaining time, and was not
 considered, because it would break the equal durability.
 
+## A second profile (shared)
+
+The load average was 6 to 80, so only figures of one run compare. Before any change, 50 turns took 50.1 ms
+against 78.8 (pglz) and 66.5 (lz4), after the fsync pacing had stopped delaying a lone client.
+
+| Part of a turn at 50 turns | Wall, ms | CPU of the calling thread, ms |
+|---|---|---|
+| 1 `get_tuple`, with one read | 2.7 | 1.5 |
+| 5 `put`, in sequence, with one commit each | 4.9 each | 1.1 each |
+| 4 `put_writes`, concurrent with the puts | 4.7 each | 0.4 each |
+
+No call has a round trip to spare, and a blocking call has one thread hop in each direction. The 10th
+percentile of a bare call was 0.53 ms for a read, 1.08 ms for a commit without a payload and 2.36 ms for
+one with 1 KB. The fsync round of the payloads is therefore the largest single cost.
+
+| Change | Result | Verdict |
+|---|---|---|
+| Match the unchanged prefix with one list comparison, and call no Python function for each item | Encoding 800 messages: 0.91 to 0.48 ms. Median CPU of a put over 200 turns: 2.13 to 1.77 ms; no change at 50. | Kept. Its effect on the storage time is within the noise. |
+| Keep the text of a message out of its packed fingerprint, and compare it by identity | 0.66 ms and 1.85 ms | Slower: copying the fields costs more than packing the text. |
+| Zero a segment ahead of a lone writer | Three concurrent 4 KiB fsyncs: median 0.96 ms as appends, 0.68 ms in written blocks | Not built. It would save about 0.3 ms a commit. |
+
+Wrong guess: that the adapter was still the cost. With the change, one run gave 0.61 and 0.71 of pglz and
+lz4 at 50 turns, and 0.59 and 0.70 at 200; two runs at a lower load gave 0.58 and 0.67, and 0.46 and 0.60.
+Five commits against PostgreSQL's nine are 0.56 at equal latency, so a short conversation meets the target
+only with a commit that needs one round of fsyncs. In the turns 151 to 200, full garbage collections of
+Python took 9.6 ms a turn, and the restoring of messages triggered them.
+
 ## Delta channels
 
 Snapshots are plain values, not logs: the checkpoints between two snapshots refer to neither, so the
