@@ -92,7 +92,7 @@ Seeds 104 to 106 each ran for 60 minutes at commit c323e5c: 182 rounds and 1.9 m
 violation. Seeds 200 to 203 each ran for 16 minutes at 501355e, after the speed changes and the overrides:
 72 rounds and 633,000 commits, with no violation. The operator ran `declare-lost` 22 and 11 times.
 
-## With splits, joins and all scrubs: an open failure
+## With splits, joins and all scrubs: replicas that a moved shard leaves behind
 
 | Commit | Seeds | Result |
 |---|---|---|
@@ -106,9 +106,25 @@ a term of 71, 37 and 92. So 74c8636 was half of the fix. `is_stray` requires ter
 would forget its vote. A replica that has heard from a leader, but got no snapshot before its shard moved on, stays
 for ever. The history checks of the 71 completed rounds passed; those of the three failed rounds were not reached.
 
-Not fixed. The fix that I would try: drop such a replica from the event loop, but keep its hard state for
-`create_empty_replica`, as a restart already does for a log without a state. The check must stay as it is.
+The simulation had passed 130,000 seeds with this fault, because its definition of health looked only at leaders.
+Each seed and each scenario now also waits until every replica of every node that is not lost is active.
 
-The logs of those nodes also have "error while trying to reuse recycled file" from raft-engine every 40 s, which is
-the period of the erasure passes in these runs. I assume that the purge deletes files that the engine still lists;
-I saw no other effect.
+| Option | Decision |
+|---|---|
+| Ignore empty replicas in the launcher | No. A node with a wiped disk would look rejoined. |
+| Let the empty replica ask the voters of the map, and take a tombstone | No, by reasoning only. A tombstone deletes the vote, and an empty replica would accept one from any lagging member. |
+| Close it, and keep its term and vote for the next `create_empty_replica` | Chosen. It needs no peer and forgets nothing. A replica that hears from a leader stays open, and a restart opens none until a message arrives. |
+
+Reading the removal path showed a second fault, which no chaos run had reached. A replica *with* state learns of its
+removal only from the members that it knows. If those have all left too, it stays for ever, with its rows. It now also
+probes the voters of the cluster map; their answer is the same committed configuration as that of an old member.
+Both faults have a scenario in `membership.rs` that failed before the fix.
+
+"Error while trying to reuse recycled file" came from erasure: it deletes the files that raft-engine keeps for reuse,
+and the engine cannot be told. It logged two errors and created a new file. Turning reuse off would cost a change of
+file metadata in each fsync (not measured), so the engine got a file system whose `reuse` creates the file itself.
+
+After both fixes, seeds 7101, 7201, 7202, 8001 and 8002 each passed 15 minutes: 84 rounds and 470,000 commits, with a
+longest recovery of 45 s. Four of them shared one 8-vCPU VM, at a load average of 40 to 60. Each had 9 to 11 splits,
+11 or 12 kills of the control leader and as many replaced nodes, but only five joins and drains together: a drained
+node keeps running, and the run stops adding nodes at ten processes.

@@ -100,3 +100,11 @@ On five processes with 20 small groups, one node was killed four times and resta
 flipped in each log file (twice), each index table, or the manifest. The cluster was healthy
 0.7-0.9 s after each restart, and all groups read back. For the flip in the log, raft-engine itself
 only warned and truncated 19 synced batches; the marker file caught it.
+
+## A row that does not decode
+
+It used to count as corruption. But a row has passed the checksum of its block before it is decoded, so the cause is
+a program, not a disk, and all five replicas have the same row: a forgotten format version would have made every node
+set its index aside at once. It now stops the node and leaves the files. The price is that a memory error which
+precedes the checksum needs an operator. Rows that decode but contradict each other still count as corruption, and so
+does the directory of a pack, which must not stop a node.

@@ -53,6 +53,15 @@ the diff, and the tests that were added and then changed within it.
 | Elasticity counts all archive traffic with no DRAM; the scrub test deletes a pack under a running archive; the recall benchmark limits the GETs of all accesses | | Stricter. | None. |
 | Both nemeses have new faults, and health covers the shards that splits create | | Yes. No fault, audit or history check was removed. A seed now gives another run. | None. |
 
+## Second reader of commit 9b03da6
+
+The reader wrote neither the weakened tests nor their restoration, and compared each with its text before the change.
+
+| Test | Verdict |
+|---|---|
+| `deposed_leader_does_not_revive_three_empty_voters` | As strict, and it covers more: the original wiped three fixed followers, and now the new leader is wiped in one case and kept in the other. Every assertion and duration is unchanged. The second turn moved to group 1 while the old leader is asked for group 0, which loses nothing, because any answer fails the test. With `may_offer_snapshot` changed to always offer, both cases fail. |
+| `periodic_group_crosses_at_most_twice_a_day` | As strict in what it is for. All four original cases are back, with the limit of two moves a day, and the total gained an upper limit. One assertion differs: six minutes under pressure needed at least four moves, and now exactly one. That minimum only proved that the case oscillates at all, and the case of four minutes proves it now. |
+
 ## Still open
 
 Space relief counts garbage that is about to be collected, so after a burst it demotes more than it
