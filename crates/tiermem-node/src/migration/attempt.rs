@@ -120,7 +120,7 @@ impl Engine {
         claims.groups.extend(jobs.iter().map(|job| (job.group.clone(), (batch_id, job.purpose))));
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
         // A demotion without fresh payloads uploads too, if it finds an archive copy corrupt.
-        let is_demotion = |job: &Job| job.target == Some(tiermem_shard::DurableTier::Archive);
+        let is_demotion = |job: &Job| job.target == Some(DurableTier::Archive);
         let may_upload = jobs.iter().any(|job| job.needs_upload() || is_demotion(job));
         ClaimGuard { engine: self, batch_id, groups, epoch: None, completed_count: 0, may_upload }
     }
@@ -191,15 +191,19 @@ impl Engine {
                 _ => tracing::debug!(?group, ?purpose, ?outcome, "a migration did not complete"),
             }
         }
+        self.evict_archived_groups(&demoted_groups)?;
+        Ok(copier.finish())
+    }
+
+    /// Drops those of `groups` from DRAM whose serving tier is now the archive.
+    fn evict_archived_groups(&self, groups: &[GroupKey]) -> Result<()> {
         let rows = self.shard.take_snapshot().rows;
-        for group in demoted_groups.iter().filter(|group| self.node.dram.is_resident(group)) {
-            if self
-                .get_group(&rows, group)?
-                .is_some_and(|r| r.placement.tier == DurableTier::Archive)
-            {
+        for group in groups.iter().filter(|group| self.node.dram.is_resident(group)) {
+            let record = self.get_group(&rows, group)?;
+            if record.is_some_and(|record| record.placement.tier == DurableTier::Archive) {
                 self.node.dram.evict_group(group);
             }
         }
-        Ok(copier.finish())
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! The state that the loops of one leader share, and their view of the holders.
+//! The state and the helpers that the loops of one leader share.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,10 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tiermem_control::NodeState;
-use tiermem_placement::planner::Topology;
-use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
-use tiermem_placement::{Context, Policy, Purpose};
+use tiermem_placement::{Policy, Purpose};
 use tiermem_proto::{AgingTime, FileId, GroupKey, Result};
 use tiermem_shard::{FileRecord, GroupRecord, ShardRecord, query};
 use tiermem_storage::index::Keyspace;
@@ -21,6 +18,7 @@ use super::dram_targets::LoadedVersions;
 use super::queue::GroupQueue;
 use super::rebuild::SilenceTimes;
 use super::touches::Touches;
+use super::view::View;
 use crate::node::Node;
 use crate::raft_host::Shard;
 
@@ -38,28 +36,6 @@ const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
 /// It is lower, because compaction must keep up with the commits that overwrite small payloads.
 const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
 const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
-
-/// One snapshot, with everything that decisions about it need.
-pub(super) struct View {
-    pub rows: Keyspace,
-    pub policy: Policy,
-    pub topology: Topology,
-    pub utilization: f64,
-    /// The bytes of all local copies of the shard.
-    pub local_bytes: u64,
-    pub now: AgingTime,
-}
-
-impl View {
-    pub fn get_context(&self) -> Context<'_> {
-        let pressure = self.get_pressure();
-        Context { policy: &self.policy, topology: &self.topology, pressure, now: self.now }
-    }
-
-    pub fn get_pressure(&self) -> Pressure {
-        Pressure::classify(self.utilization)
-    }
-}
 
 /// Pauses automatic uploads after a failure, for twice as long after each further one.
 #[derive(Default)]
@@ -101,9 +77,9 @@ pub(super) struct Engine {
     pub dram_targets: tokio::sync::Mutex<LoadedVersions>,
     /// When the archive is listed next, to find packs without a row.
     pub sweep_time: Mutex<Instant>,
-    silence_times: SilenceTimes,
+    pub silence_times: SilenceTimes,
     /// The damaged files, and when they were listed.
-    damaged_files: Mutex<(BTreeSet<FileId>, Instant)>,
+    pub damaged_files: Mutex<(BTreeSet<FileId>, Instant)>,
 }
 
 impl Engine {
@@ -132,70 +108,13 @@ impl Engine {
         }
     }
 
+    pub fn get_shard_record(&self) -> Result<ShardRecord> {
+        self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))
+    }
+
     pub fn get_group(&self, rows: &Keyspace, group: &GroupKey) -> Result<Option<GroupRecord>> {
         let record = self.node.check_index(query::get_group(rows, group))?;
         Ok(record.filter(|_| self.shard.owns(group.as_bytes())))
-    }
-
-    pub fn take_view(&self) -> Result<View> {
-        let snapshot = self.shard.take_snapshot();
-        let shard = self.node.check_index(query::get_shard(&snapshot.rows))?;
-        let (node, map) = (&self.node, self.node.get_map());
-        let damaged = self.get_damaged_files(&snapshot.rows, &shard)?;
-        let mut topology = Topology { damaged, ..Topology::default() };
-        let (holders, lost_nodes) = (node.list_holders(&self.shard), node.cluster.get_lost_nodes());
-        let members = &snapshot.applied.membership.members;
-        // A peer reports only its free space, so its used space is taken to be like the leader's.
-        let local_bytes = count_local_bytes(shard.usage);
-        let shard_share_bytes = local_bytes / members.len().max(1) as u64;
-        let used_bytes = node.segments.used_bytes().max(shard_share_bytes).max(1) as f64;
-        let mut utilizations = Vec::new();
-        for id in members.keys().copied().filter(|id| !lost_nodes.contains_key(id)) {
-            let (health, state) = (node.get_peer_health(id), map.nodes.get(&id).map(|n| n.state));
-            if state == Some(NodeState::Draining) {
-                topology.draining.insert(id);
-            } else if holders.contains(&id) || matches!(state, Some(NodeState::Up) | None) {
-                topology.retained.insert(id);
-            }
-            if holders.contains(&id)
-                && health.is_responsive
-                && !shard.excluded_holders.contains(&id)
-            {
-                let utilization = used_bytes / (used_bytes + health.available_bytes as f64);
-                utilizations.push(utilization);
-                topology.eligible.insert(id);
-                if Pressure::classify(utilization) >= Pressure::High {
-                    topology.full.insert(id);
-                }
-            }
-        }
-        self.add_departures(&mut topology, &map, &snapshot);
-        let is_unresponsive = |id: &_| !node.get_peer_health(*id).is_responsive;
-        let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
-        topology.silent =
-            self.silence_times.update_nodes(unresponsive, node.config.cluster.failure_timeout);
-        Ok(View {
-            rows: snapshot.rows,
-            policy: self.policy.lock().clone(),
-            topology,
-            utilization: combine_utilizations(utilizations),
-            local_bytes,
-            now: node.get_aging_time(),
-        })
-    }
-
-    /// Scans the file table only while a file is damaged, and then about once a second.
-    fn get_damaged_files(&self, rows: &Keyspace, shard: &ShardRecord) -> Result<BTreeSet<FileId>> {
-        if shard.damaged_file_count == 0 {
-            return Ok(BTreeSet::new());
-        }
-        let mut cache = self.damaged_files.lock();
-        if cache.0.len() as u64 != shard.damaged_file_count || cache.1.elapsed() > RETRY_DELAY {
-            let files = self.list_files_while(rows, None, |_| true)?.into_iter();
-            let damaged = files.filter(|(_, record)| record.is_damaged && record.live_bytes > 0);
-            *cache = (damaged.map(|(file, _)| file).collect(), Instant::now());
-        }
-        Ok(cache.0.clone())
     }
 
     /// Reads the file table above `after`, up to the first file that is not `is_included`.

@@ -30,10 +30,6 @@ fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
 }
 
 impl Engine {
-    pub(super) fn get_shard_record(&self) -> Result<ShardRecord> {
-        self.node.check_index(query::get_shard(&self.shard.take_snapshot().rows))
-    }
-
     pub(super) async fn run_housekeeping(self: Arc<Self>) {
         let (mut latency_filter, mut ownerless) =
             (ArchiveLatencyFilter::new(&self.policy.lock()), BTreeSet::new());

@@ -55,6 +55,7 @@ mod resources;
 mod salvage;
 mod touches;
 mod upload;
+mod view;
 
 use std::sync::Arc;
 

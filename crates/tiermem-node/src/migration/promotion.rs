@@ -13,8 +13,9 @@ use tiermem_placement::{
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Command, DurableTier, GroupRecord};
 
-use super::engine::{Engine, PAGE_LENGTH, View};
+use super::engine::{Engine, PAGE_LENGTH};
 use super::queue::GroupQueue;
+use super::view::View;
 
 const TOUCHED_CONCURRENCY: usize = 16;
 const RESTORATION_CONCURRENCY: usize = 3;

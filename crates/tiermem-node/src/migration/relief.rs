@@ -9,8 +9,9 @@ use tiermem_proto::{Result, SegmentId};
 use tiermem_shard::query;
 use tokio::time::Instant;
 
-use super::engine::{Engine, TICK, View};
+use super::engine::{Engine, TICK};
 use super::job_limits::MAINTENANCE_CONCURRENCY;
+use super::view::View;
 use crate::holder::list_data_shards;
 
 /// Space relief takes the coldest groups of each sample of this size.

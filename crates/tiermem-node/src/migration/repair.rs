@@ -3,16 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tiermem_control::{ClusterMap, NodeState, ReplicaMove};
-use tiermem_placement::planner::Topology;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
 use tiermem_proto::{BootId, FileId, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, query};
 
-use super::engine::{Engine, View};
+use super::engine::Engine;
 use super::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
-use crate::raft_host::ShardSnapshot;
+use super::view::View;
 
 /// The highest ID of a segment on `node`.
 fn get_last_segment(node: NodeId) -> FileId {
@@ -20,35 +18,6 @@ fn get_last_segment(node: NodeId) -> FileId {
 }
 
 impl Engine {
-    /// Completes `topology` with the nodes that have left the shard or are about to.
-    pub(super) fn add_departures(
-        &self,
-        topology: &mut Topology,
-        map: &ClusterMap,
-        snapshot: &ShardSnapshot,
-    ) {
-        let (members, lost_nodes) =
-            (&snapshot.applied.membership.members, self.node.cluster.get_lost_nodes());
-        // A node that has left the shard serves its copies until it is down or lost.
-        let others = map.nodes.iter().filter(|(id, record)| {
-            matches!(record.state, NodeState::Up | NodeState::Draining)
-                && !members.contains_key(id)
-                && !lost_nodes.contains_key(id)
-        });
-        topology.draining.extend(others.map(|(id, _)| *id));
-        let moves = map.shards.get(&self.shard.id).into_iter().flat_map(|shard| &shard.moves);
-        for &ReplicaMove { source, target } in moves {
-            topology.successors.insert(source, target);
-            // The copies of a draining member are safe, so they can wait for its successor.
-            let is_waiting = members.contains_key(&source)
-                && map.is_up(target)
-                && !topology.eligible.contains(&target);
-            if is_waiting && topology.draining.remove(&source) {
-                topology.retained.insert(source);
-            }
-        }
-    }
-
     /// Lists the files whose copies must be replaced. It reads one row for each retained node.
     fn list_files_to_repair(&self, view: &View) -> Result<BTreeMap<FileId, FileRecord>> {
         let (mut files, mut after) = (BTreeMap::new(), None);

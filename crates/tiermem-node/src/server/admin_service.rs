@@ -12,9 +12,9 @@ use tiermem_proto::api::admin_server::Admin;
 use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
 use tiermem_proto::{Error, NodeId};
 use tokio::sync::Semaphore;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response};
 
-use super::grpc::{Effect, Gateway, run_until_stopped};
+use super::grpc::{Effect, Gateway, Reply, run_until_stopped};
 use super::options::derive_peer_address;
 use super::status::summarize_cluster;
 use crate::NodeService;
@@ -27,8 +27,6 @@ const EXTRA_STATUS_TIMEOUT_PER_NODE: Duration = Duration::from_millis(25);
 const MAX_NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// More handshakes at once could use up that timeout on this node's own CPU.
 const MAX_CONCURRENT_STATUS_CALLS: usize = 48;
-
-type Reply<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
 impl Admin for Gateway {
