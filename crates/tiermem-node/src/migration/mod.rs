@@ -22,6 +22,7 @@
 //! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
 //! | `upload` | An abandoned upload | Fences its PUT with a tombstone |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
+//! | `pack_erasure` | Deletions of groups | Empties the packs that name them |
 //! | `pack_scrub` | A timer | Finds missing and corrupt packs |
 //! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
 //!
