@@ -178,7 +178,7 @@ fn list_measured_tenants(node: &Node) -> Vec<Arc<str>> {
 
 async fn run_scans(node: Arc<Node>) {
     loop {
-        sleep(SCAN_INTERVAL).await;
+        node.activity.sleep_until_tick(SCAN_INTERVAL).await;
         let tenants = list_measured_tenants(&node);
         if tenants.is_empty() {
             *node.tenant_usage.state.lock() = UsageState::default();
@@ -249,7 +249,7 @@ async fn sum_tenant_bytes(
 
 async fn run_exchanges(node: Arc<Node>) {
     loop {
-        sleep(EXCHANGE_INTERVAL).await;
+        node.activity.sleep_until_tick(EXCHANGE_INTERVAL).await;
         if list_measured_tenants(&node).is_empty() {
             continue;
         }

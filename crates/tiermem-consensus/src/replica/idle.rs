@@ -25,6 +25,11 @@ pub(super) struct Idleness {
 }
 
 impl Replica {
+    /// Whether the replica performs only one tick in [`IDLE_TICK_DIVISOR`].
+    pub fn is_idle(&self) -> bool {
+        self.idleness.is_idle
+    }
+
     /// Returns the group to the normal speed, because a client or an operator needs it.
     pub fn wake_group(&mut self) {
         if self.wake_replica() && !self.is_leader() {

@@ -18,6 +18,7 @@ impl NodeService {
     pub async fn transfer_leaderships(&self) {
         let Some(node) = self.node.get() else { return };
         node.is_stopping.store(true, Ordering::Relaxed);
+        node.activity.record_demand();
         let count_led_shards =
             || node.list_shards().iter().filter(|s| s.get_leader() == Some(node.id)).count();
         if count_led_shards() == 0 {

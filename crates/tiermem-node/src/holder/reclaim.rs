@@ -24,7 +24,7 @@ use crate::node::Node;
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps the cost of the rounds constant as the number of segments grows.
-const ROUND_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(1);
+const SEGMENTS_PER_INTERVAL: usize = 500;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CANDIDATE_COUNT: usize = 1024;
 
@@ -68,8 +68,8 @@ pub(super) async fn run(node: Arc<Node>) {
         }
         candidates.extend(selected);
         compactor.run_round(&node, &segments, &references).await;
-        let interval = MIN_ROUND_INTERVAL + ROUND_INTERVAL_PER_SEGMENT * segments.len() as u32;
-        tokio::time::sleep(interval).await;
+        let interval = MIN_ROUND_INTERVAL * (1 + segments.len() / SEGMENTS_PER_INTERVAL) as u32;
+        node.activity.sleep_until_tick(interval).await;
     }
 }
 

@@ -79,7 +79,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     let (evictor, hot_window) = (node.clone(), Policy::new(&node.config).hot_window());
     node.tasks.spawn(async move {
         loop {
-            tokio::time::sleep(TICK).await;
+            evictor.activity.sleep_until_tick(TICK).await;
             evictor.dram.evict_idle(evictor.get_aging_time() - hot_window);
         }
     });

@@ -44,7 +44,7 @@ impl Engine {
     pub(super) async fn run_warm_rebuilds(self: Arc<Self>) {
         let mut rebuilt_nodes = BTreeSet::new();
         loop {
-            tokio::time::sleep(RETRY_DELAY).await;
+            self.node.activity.sleep_until_tick(RETRY_DELAY).await;
             let Ok(Topology { silent, .. }) = self.take_view().map(|view| view.topology) else {
                 continue;
             };

@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tiermem_consensus::{AppliedState, Envelope, TICK_INTERVAL, Tombstone};
+use tiermem_consensus::{AppliedState, Envelope, Tombstone};
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::MissedTickBehavior;
 
 use super::hosted::{HostedReplica, Reply};
 use super::layout::{self, KeyspaceId, ReplicaRow};
@@ -119,13 +118,13 @@ fn spawn_essential(node: &Node, task: impl Future<Output = Result<()>> + Send + 
 
 impl EventLoop {
     async fn run(mut self, mut receiver: UnboundedReceiver<Input>) -> Result<()> {
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let node = self.node.clone();
+        let mut ticker = node.activity.create_ticker();
         let mut inputs = Vec::new();
         loop {
             tokio::select! {
                 biased;
-                _ = ticks.tick() => self.tick(),
+                count = node.activity.wait_for_ticks(&mut ticker, self.is_idle()) => self.run_ticks(count),
                 _ = receiver.recv_many(&mut inputs, MAX_INPUTS_PER_ROUND) => {}
                 () = std::future::ready(()), if !self.changed.is_empty() => {}
             }
@@ -135,6 +134,20 @@ impl EventLoop {
             self.process_changed_replicas()?;
             // Lets the woken tasks run, so that the next round finds a larger batch.
             tokio::task::yield_now().await;
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.replicas.values().all(|hosted| hosted.replica.is_idle())
+    }
+
+    /// Drops the remaining ticks once a replica has woken, because it would count them in full.
+    fn run_ticks(&mut self, count: u32) {
+        for _ in 0..count {
+            self.tick();
+            if !self.is_idle() {
+                break;
+            }
         }
     }
 

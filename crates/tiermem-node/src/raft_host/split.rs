@@ -175,6 +175,6 @@ pub(super) async fn run_layer_merges(node: Arc<Node>) -> Result<()> {
                 tokio::time::sleep(MERGE_DELAY).await;
             }
         }
-        tokio::time::sleep(IDLE_DELAY).await;
+        node.activity.sleep_until_tick(IDLE_DELAY).await;
     }
 }

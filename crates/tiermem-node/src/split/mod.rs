@@ -46,7 +46,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 
 async fn run_requests(node: Arc<Node>) {
     loop {
-        tokio::time::sleep(ROUND_INTERVAL).await;
+        node.activity.sleep_until_tick(ROUND_INTERVAL).await;
         let map = node.get_map();
         let runs = map.split_requests.iter().map(|(id, request)| async {
             if let Ok(shard) = node.get_led_shard(*id)
@@ -82,7 +82,7 @@ async fn execute_request(node: &Arc<Node>, shard: &Shard, request: &SplitRequest
 async fn run_triggers(node: Arc<Node>) {
     let mut failure_times: BTreeMap<ShardId, Instant> = BTreeMap::new();
     loop {
-        tokio::time::sleep(EVALUATION_INTERVAL).await;
+        node.activity.sleep_until_tick(EVALUATION_INTERVAL).await;
         failure_times.retain(|_, time| time.elapsed() < SEARCH_BACKOFF);
         for shard in node.list_shards() {
             let busy_duration = shard.load.measure_busy_duration(node.config.split.request_rate);

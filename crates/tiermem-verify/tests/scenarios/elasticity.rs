@@ -9,7 +9,7 @@ use tiermem_storage::disk::{Disk, FileName};
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::fixture::{
-    GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+    DATA_SHARD, GROUP_COUNT, Scenario, run_script_with_options, sleep_seconds, wait_until,
 };
 
 const SHARD_COUNT: u32 = 12;
@@ -156,11 +156,26 @@ fn restarted_node_deletes_its_segments_without_unrelated_shards() -> Result<()> 
 
 #[test]
 fn idle_shard_fails_over_within_a_second_of_the_first_request() -> Result<()> {
-    run_script(async |scenario| {
+    check_idle_failover(ClusterOptions::new(0))
+}
+
+/// The control group never becomes idle, so only the nodes outside it do.
+#[test]
+fn idle_nodes_fail_over_within_a_second_of_the_first_request() -> Result<()> {
+    check_idle_failover(ClusterOptions { node_count: 12, ..ClusterOptions::new(0) })
+}
+
+fn check_idle_failover(options: ClusterOptions) -> Result<()> {
+    run_script_with_options(options, async |scenario| {
         for _ in 0..5 {
             scenario.write_turn(0).await?;
             let leader = scenario.find_leader()?;
-            let follower = scenario.connect_directly(scenario.list_followers()?[0])?;
+            let is_follower = |machine: &usize| {
+                *machine != leader && scenario.get_replica_status(*machine, DATA_SHARD).is_some()
+            };
+            let followers = (0..scenario.cluster.options.node_count).filter(is_follower);
+            let follower = followers.min_by_key(|m| scenario.get_replica_status(*m, 0).is_some());
+            let follower = scenario.connect_directly(follower.context("no follower")?)?;
             sleep_seconds(10).await;
             scenario.cluster.power_off(leader);
             // At the normal speed, the followers would have elected a leader in this time.
