@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tiermem_proto::{Error, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Several times the concurrency at which a node reaches its peak throughput.
 const SLOT_LIMIT: usize = 512;
@@ -16,10 +17,20 @@ const HARD_SLOT_LIMIT: usize = 4 * SLOT_LIMIT;
 /// A request takes one slot, and one more for each this many bytes that it holds in memory.
 const SLOT_BYTES: u64 = 1 << 20;
 const RETRY_AFTER_MS: u32 = 100;
+/// The memory that all streamed reads share for their large windows.
+const STREAM_BYTES: usize = 128 << 20;
 
 /// The slots of one node.
-#[derive(Default)]
-pub(crate) struct LoadLimiter(Arc<Mutex<Load>>);
+pub(crate) struct LoadLimiter {
+    load: Arc<Mutex<Load>>,
+    stream_bytes: Arc<Semaphore>,
+}
+
+impl Default for LoadLimiter {
+    fn default() -> Self {
+        Self { load: Arc::default(), stream_bytes: Arc::new(Semaphore::new(STREAM_BYTES)) }
+    }
+}
 
 #[derive(Default)]
 struct Load {
@@ -36,9 +47,15 @@ pub(super) struct LoadPermit {
 }
 
 impl LoadLimiter {
+    /// Reserves memory for a window of a streamed read. It never waits, because the client of
+    /// another stream may have stalled.
+    pub(super) fn reserve_stream_bytes(&self, bytes: u32) -> Option<OwnedSemaphorePermit> {
+        self.stream_bytes.clone().try_acquire_many_owned(bytes).ok()
+    }
+
     /// Admits a request of `tenant`, or fails with a retryable error.
     pub(super) fn admit(&self, tenant: &str) -> Result<LoadPermit> {
-        let mut load = self.0.lock();
+        let mut load = self.load.lock();
         let known = load.tenant_slot_counts.get_key_value(tenant);
         let (tenant, own_count) =
             known.map_or_else(|| (tenant.into(), 0), |(k, v)| (k.clone(), *v));
@@ -54,7 +71,7 @@ impl LoadLimiter {
             return Err(error);
         }
         load.add_slots(&tenant, 1);
-        Ok(LoadPermit { load: self.0.clone(), tenant, slot_count: 1 })
+        Ok(LoadPermit { load: self.load.clone(), tenant, slot_count: 1 })
     }
 }
 
@@ -111,7 +128,7 @@ mod tests {
         busy.truncate(SLOT_LIMIT / 2 - 1);
         assert_eq!(admit_all(&limiter, "busy").len(), 1);
         drop((busy, quiet));
-        assert!(limiter.0.lock().tenant_slot_counts.is_empty());
+        assert!(limiter.load.lock().tenant_slot_counts.is_empty());
     }
 
     #[test]

@@ -26,6 +26,8 @@ const INLINE_BYTES: u64 = 4 << 20;
 const SMALL_READ_BYTES: u64 = 1 << 20;
 /// A streamed read fetches this many bytes at a time, so that a cold group takes few GETs.
 const WINDOW_BYTES: u64 = 16 << 20;
+/// It fetches this many while other streams have reserved the memory for larger windows.
+const MIN_WINDOW_BYTES: u64 = limits::MAX_PAYLOAD_BYTES as u64;
 const WINDOWS_IN_FLIGHT: usize = 3;
 const MAX_RESTARTS: usize = 8;
 
@@ -196,15 +198,27 @@ impl Reader {
 
     fn stream(self, slices: Vec<Slice>, record: GroupRecord) -> DataStream {
         let pin = Pin::new(&self.node, slices.iter().flat_map(|slice| &slice.payload.locations));
-        let windows = split_windows(slices, WINDOW_BYTES);
+        let node = self.node.clone();
+        let windows = split_windows(slices, WINDOW_BYTES).into_iter().flat_map(move |window| {
+            let bytes = window.iter().map(|slice| slice.payload.size).sum();
+            match node.load_limiter.reserve_stream_bytes(bytes) {
+                Some(reservation) => vec![(window, Some(reservation))],
+                None => {
+                    split_windows(window, MIN_WINDOW_BYTES).into_iter().map(|w| (w, None)).collect()
+                }
+            }
+        });
         let state = Arc::new((self, record, pin));
-        let fetch_window = move |window| {
+        let fetch_window = move |(window, reservation)| {
             let state = state.clone();
             async move {
                 let (reader, record, _) = &*state;
                 let parts = reader.fetch(window).await?.ok_or_else(create_overwritten_error)?;
                 reader.record_touch(record);
-                Ok::<_, Error>(stream::iter(merge_small_parts(parts)).map(Ok))
+                Ok::<_, Error>(stream::iter(merge_small_parts(parts)).map(move |part| {
+                    let _held_until_the_last_part = &reservation;
+                    Ok(part)
+                }))
             }
         };
         stream::iter(windows).map(fetch_window).buffered(WINDOWS_IN_FLIGHT).try_flatten().boxed()

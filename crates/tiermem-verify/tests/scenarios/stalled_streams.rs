@@ -20,6 +20,15 @@ fn build_commit(group: &str, data: Bytes) -> api::CommitRequest {
     }
 }
 
+fn build_read(commit: &api::CommitRequest) -> api::ReadRequest {
+    api::ReadRequest {
+        namespace: commit.namespace.clone(),
+        group: commit.group.clone(),
+        objects: vec![api::ObjectRead { name: "value".into(), ..Default::default() }],
+        ..Default::default()
+    }
+}
+
 fn create_value() -> Bytes {
     vec![7; VALUE_BYTES].into()
 }
@@ -38,13 +47,7 @@ fn stalled_read_releases_the_segments_of_a_deleted_group() -> Result<()> {
         let service = scenario.get_service(scenario.find_leader()?)?;
         let commit = build_commit("read", create_value());
         service.commit(DEFAULT_TENANT, &commit).await?;
-        let read = api::ReadRequest {
-            namespace: commit.namespace.clone(),
-            group: commit.group.clone(),
-            objects: vec![api::ObjectRead { name: "value".into(), ..Default::default() }],
-            ..Default::default()
-        };
-        let (_, data) = service.read_stream(DEFAULT_TENANT, &read).await?;
+        let (_, data) = service.read_stream(DEFAULT_TENANT, &build_read(&commit)).await?;
         let data = data.context("the read is not streamed")?;
         let deletion = api::CommitRequest { puts: Vec::new(), delete_group: true, ..commit };
         service.commit(DEFAULT_TENANT, &deletion).await?;
@@ -52,6 +55,25 @@ fn stalled_read_releases_the_segments_of_a_deleted_group() -> Result<()> {
         wait_for_reclamation(scenario, 90).await?;
         let error = data.try_collect::<Vec<_>>().await.err().context("the stream has no error")?;
         ensure!(error.kind() == ErrorKind::Unavailable, "error: {error}");
+        Ok(())
+    })
+}
+
+#[test]
+fn read_completes_while_stalled_reads_hold_the_memory_for_streams() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let commit = build_commit("read", create_value());
+        service.commit(DEFAULT_TENANT, &commit).await?;
+        // Together they exceed the 128 MiB that streams share.
+        let mut streams = Vec::new();
+        for _ in 0..24 {
+            streams.extend(service.read_stream(DEFAULT_TENANT, &build_read(&commit)).await?.1);
+            sleep_seconds(1).await;
+        }
+        let last_stream = streams.pop().context("the read is not streamed")?;
+        let parts: Vec<_> = last_stream.try_collect().await?;
+        ensure!(parts.concat() == create_value(), "the read has returned other data");
         Ok(())
     })
 }
