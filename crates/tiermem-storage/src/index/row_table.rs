@@ -217,6 +217,8 @@ impl Partition {
         let is_evicted =
             |row: &mut Version| clock.wrapping_sub(row.use_time) >= min_age && is_evictable(row);
         *bytes -= rows.extract_if(is_evicted).map(|row| row.compute_total_size()).sum::<usize>();
+        // The slots of evicted rows count as used, which makes the table double without more rows.
+        rows.shrink_to(rows.len() / 3 * 4, |row| widen_hash(row.hash));
     }
 
     /// Drops unread versions, and the deleted rows that all `readers` find in their tables.
