@@ -139,6 +139,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
     status.fresh_bytes = record.usage.fresh_bytes;
     status.warm_bytes = record.usage.warm_bytes;
     status.cold_bytes = record.usage.cold_bytes;
-    status.pack_bytes = record.pack_bytes;
+    let foreign_bytes = shard.get_leadership().map_or(0, |engine| engine.get_foreign_pack_bytes());
+    status.pack_bytes = record.pack_bytes.saturating_sub(foreign_bytes);
     status
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -63,6 +63,8 @@ pub(super) struct Engine {
     pub upload_backoff: UploadBackoff,
     /// The placement loop is uploading more than one pack.
     pub has_upload_backlog: AtomicBool,
+    /// The bytes in the packs of this shard that are known to be live in other shards.
+    pub foreign_pack_bytes: AtomicU64,
     /// Touched groups that have payloads without a local copy, with the time of the touch.
     pub nvme_promotions: GroupQueue<AgingTime>,
     /// As `nvme_promotions`, for groups that no client waits for.
@@ -96,6 +98,7 @@ impl Engine {
             touches: Touches::default(),
             upload_backoff: UploadBackoff::default(),
             has_upload_backlog: AtomicBool::new(false),
+            foreign_pack_bytes: AtomicU64::new(0),
             nvme_promotions: GroupQueue::default(),
             restorations: GroupQueue::default(),
             dram_promotions: GroupQueue::default(),

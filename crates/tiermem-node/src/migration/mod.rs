@@ -54,6 +54,7 @@ mod relief;
 mod repair;
 mod resources;
 mod salvage;
+mod shared_packs;
 mod touches;
 mod upload;
 mod view;

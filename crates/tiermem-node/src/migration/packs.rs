@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use tiermem_config::Prices;
 use tiermem_placement::packs::{count_excess_bytes, count_garbage_bytes, does_compaction_pay};
 use tiermem_placement::{PACK_BYTES, Purpose};
 use tiermem_proto::fault::reach_failpoint;
@@ -20,6 +21,7 @@ use tiermem_storage::pack::PROBE_INTERVAL;
 use tokio::time::Instant;
 
 use super::engine::{Engine, PAGE_LENGTH};
+use super::shared_packs::SharedPacks;
 
 /// The time from a failed upload or a change of leader to the next sweep.
 pub(super) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
@@ -37,6 +39,15 @@ struct PackState {
     settled_garbage_bytes: u64,
     /// The bytes of all payloads of a pack, dead or live. The rest of it is its directory.
     payload_bytes: BTreeMap<PackId, u64>,
+    shared: SharedPacks,
+}
+
+impl PackState {
+    fn is_sparse(&self, pack: PackId, record: &FileRecord, prices: &Prices) -> bool {
+        let payload_bytes = *self.payload_bytes.get(&pack).unwrap_or(&record.length);
+        let live_bytes = record.live_bytes + self.shared.get_foreign_bytes(pack);
+        does_compaction_pay(live_bytes, payload_bytes, prices)
+    }
 }
 
 impl Engine {
@@ -81,7 +92,11 @@ impl Engine {
 
     /// Scans the pack rows if the garbage has changed. Returns whether nothing is left to do.
     async fn process_packs(&self, state: &mut PackState) -> Result<bool> {
-        let garbage_bytes = count_garbage_bytes(&self.get_shard_record()?);
+        let (initial, prices) = (self.get_shard_record()?, &self.node.config.prices);
+        let garbage_bytes = count_garbage_bytes(&initial);
+        if state.shared.expire_figures(&initial) {
+            state.settled_garbage_bytes = 0;
+        }
         if garbage_bytes == state.settled_garbage_bytes {
             return Ok(true);
         }
@@ -93,20 +108,13 @@ impl Engine {
             let page = self.node.check_index(query::list_packs(&rows, after, PAGE_LENGTH))?;
             drop(rows);
             for &(pack, ref record) in &page {
-                let payload_bytes = *state.payload_bytes.get(&pack).unwrap_or(&record.length);
                 if is_pack_released(&shard, pack, Some(record))
                     && !self.node.pack_pins.is_pinned(pack)
                 {
                     released.push(pack);
                 } else if record.live_bytes == 0 || shard.open_attempts.contains(&pack.epoch) {
                     is_settled = false;
-                } else if !record.is_damaged
-                    && does_compaction_pay(
-                        record.live_bytes,
-                        payload_bytes,
-                        &self.node.config.prices,
-                    )
-                {
+                } else if !record.is_damaged && state.is_sparse(pack, record, prices) {
                     sparse.push((pack, *record));
                 }
             }
@@ -122,10 +130,17 @@ impl Engine {
             reach_failpoint(self.node.id, "Pack.after_forget").await;
             for pack in packs {
                 state.payload_bytes.remove(pack);
+                state.shared.remove_pack(*pack);
             }
         }
         let shard = self.get_shard_record()?;
-        let excess_bytes = count_excess_bytes(&shard, &self.node.config.prices);
+        if shard.range != initial.range {
+            return Ok(false);
+        }
+        let packs = sparse.iter().map(|(pack, _)| *pack);
+        let foreign_bytes = self.measure_shared_packs(&shard, packs, &mut state.shared).await?;
+        sparse.retain(|(pack, record)| state.is_sparse(*pack, record, prices));
+        let excess_bytes = count_excess_bytes(&shard, prices).saturating_sub(foreign_bytes);
         if excess_bytes > 0 && !sparse.is_empty() {
             return self.compact_packs(sparse, excess_bytes, state).await;
         }
@@ -191,7 +206,7 @@ impl Engine {
             };
             let payload_bytes = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
             state.payload_bytes.insert(pack, payload_bytes);
-            if does_compaction_pay(record.live_bytes, payload_bytes, &self.node.config.prices) {
+            if state.is_sparse(pack, &record, &self.node.config.prices) {
                 for entry in entries {
                     requests.entry(entry.group).or_default().insert(FileId::Pack(pack));
                 }

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::{compute_namespace_end, resolve_in_namespace};
 use tiermem_proto::{Epoch, Error, ErrorKind, FileId, GroupKey, KeyRange, PackId, Result, api};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
-use tiermem_shard::{Command, Outcome, ShardRecord, WriteOutcome, is_pack_released, query};
+use tiermem_shard::{
+    Command, Lineage, Outcome, ShardRecord, WriteOutcome, is_pack_released, query,
+};
 use tokio::time::Instant;
 
 use crate::node::{CALL_TIMEOUT, Node};
@@ -36,13 +38,15 @@ pub(crate) enum SplitCall {
     SelectKey,
     /// Yields `OldestAttempt`.
     GetOldestAttempt,
+    /// Yields `LiveBytes`.
+    CountLiveBytes(Vec<PackId>),
 }
 
 impl SplitCall {
     fn get_timeout(&self) -> Duration {
         match self {
             Self::Write(command) if !matches!(**command, Command::SetOverrides(_)) => CALL_TIMEOUT,
-            Self::CheckPacks(_) | Self::GetOldestAttempt => CALL_TIMEOUT,
+            Self::CheckPacks(_) | Self::GetOldestAttempt | Self::CountLiveBytes(_) => CALL_TIMEOUT,
             _ => SCAN_TIMEOUT,
         }
     }
@@ -55,6 +59,7 @@ enum SplitResult {
     Prefetched { groups: Vec<String>, logical_bytes: u64 },
     Key(Bytes),
     OldestAttempt(Option<Epoch>),
+    LiveBytes(Vec<u64>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +96,14 @@ impl Node {
             }
             SplitCall::SelectKey => {
                 SplitResult::Key(super::select_default_key(self, &shard).await?)
+            }
+            SplitCall::CountLiveBytes(packs) => {
+                let rows = shard.take_snapshot().rows;
+                let count_bytes = |pack| {
+                    let file = self.check_index(query::get_file(&rows, FileId::Pack(pack)))?;
+                    Ok(file.map_or(0, |file| file.live_bytes))
+                };
+                SplitResult::LiveBytes(packs.into_iter().map(count_bytes).collect::<Result<_>>()?)
             }
             SplitCall::GetOldestAttempt => {
                 let rows = shard.take_linearizable_snapshot().await?.rows;
@@ -270,6 +283,31 @@ impl Node {
             key = Some(reply.end).filter(|end| !end.is_empty());
         }
         Ok(false)
+    }
+
+    /// Sums the live bytes of each of `packs` over the shards of `lineage` outside `own_range`.
+    pub(crate) async fn count_foreign_live_bytes(
+        self: &Arc<Self>,
+        own_range: &KeyRange,
+        lineage: &Lineage,
+        packs: &[PackId],
+    ) -> Result<Vec<u64>> {
+        let mut sums = vec![0; packs.len()];
+        let mut key = Some(lineage.root_range.start.clone());
+        while let Some(start) = key {
+            let mut end = own_range.end.clone();
+            if !own_range.contains(&start) {
+                let reply =
+                    self.call_owner(&start, SplitCall::CountLiveBytes(packs.into())).await?;
+                let SplitResult::LiveBytes(live_bytes) = reply.result else {
+                    return Err(create_reply_error(&reply.result));
+                };
+                sums.iter_mut().zip(live_bytes).for_each(|(sum, bytes)| *sum += bytes);
+                end = reply.end;
+            }
+            key = Some(end).filter(|end| !end.is_empty() && lineage.root_range.contains(end));
+        }
+        Ok(sums)
     }
 
     /// Selects those of `packs`, which `shard` has released, that every key range has released.

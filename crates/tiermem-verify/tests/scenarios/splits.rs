@@ -62,6 +62,24 @@ impl Scenario {
         Ok(self.call_any_node(async |service| service.split_shard(request).await).await?.shard_id)
     }
 
+    /// Writes both groups and makes them cold. Returns their one pack.
+    async fn archive_in_one_pack(&self, [first, second]: [usize; 2]) -> Result<BTreeSet<String>> {
+        self.write_turn(first).await?;
+        self.write_turn(second).await?;
+        let (namespace, _) = self.workload.name_group(first);
+        let target =
+            Some(api::Target { value: Some(api::target::Value::Pin(Tier::Archive.into())) });
+        let pin = api::SetOverridesRequest { namespace, target, ..Default::default() };
+        self.call_any_node(async |service| service.set_overrides(DEFAULT_TENANT, &pin).await)
+            .await?;
+        let is_cold =
+            async || [first, second].iter().all(|g| self.list_stored_copies(*g).is_empty());
+        wait_until("both groups are cold", 30, is_cold).await?;
+        let packs = self.list_referenced_packs();
+        ensure!(packs.len() == 1, "the groups share no pack: {packs:?}");
+        Ok(packs)
+    }
+
     /// Starts the split between `LOWER_GROUP` and `UPPER_GROUP` on the leader.
     fn spawn_split(&self) -> Result<()> {
         let (service, request) = (self.get_service(self.find_leader()?)?, self.build_split());
@@ -396,21 +414,7 @@ fn shared_pack_is_deleted_only_after_both_halves_release_it() -> Result<()> {
         // Compaction never pays, so the pack stays shared.
         options.config.prices.archive_put = 1e9;
         run_script_with_options(options, async |scenario| {
-            scenario.write_turn(first).await?;
-            scenario.write_turn(second).await?;
-            let (namespace, _) = scenario.workload.name_group(first);
-            let target =
-                Some(api::Target { value: Some(api::target::Value::Pin(Tier::Archive.into())) });
-            let pin = api::SetOverridesRequest { namespace, target, ..Default::default() };
-            scenario
-                .call_any_node(async |service| service.set_overrides(DEFAULT_TENANT, &pin).await)
-                .await?;
-            let is_cold =
-                async || [first, second].iter().all(|g| scenario.list_stored_copies(*g).is_empty());
-            wait_until("both groups are cold", 30, is_cold).await?;
-            let packs = scenario.list_referenced_packs();
-            ensure!(packs.len() == 1, "the groups share no pack: {packs:?}");
-
+            let packs = scenario.archive_in_one_pack([first, second]).await?;
             scenario.split(&scenario.build_split()).await?;
             scenario.delete_group(first).await?;
             // A new leader sweeps for packs without a row.
@@ -426,6 +430,22 @@ fn shared_pack_is_deleted_only_after_both_halves_release_it() -> Result<()> {
         .with_context(|| format!("group {first} is deleted first"))?;
     }
     Ok(())
+}
+
+#[test]
+fn shared_pack_is_compacted_only_after_it_has_garbage() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    // The compaction of any garbage pays.
+    (options.config.prices.archive_put, options.config.prices.archive_get) = (0.0, 0.0);
+    run_script_with_options(options, async |scenario| {
+        let packs = scenario.archive_in_one_pack([LOWER_GROUP, UPPER_GROUP]).await?;
+        scenario.split(&scenario.build_split()).await?;
+        sleep_seconds(30).await;
+        ensure!(scenario.list_stored_packs() == packs, "the split has rewritten the pack");
+        scenario.delete_group(UPPER_GROUP).await?;
+        let is_rewritten = async || scenario.list_stored_packs().is_disjoint(&packs);
+        wait_until("the pack is compacted", 700, is_rewritten).await
+    })
 }
 
 /// The holder has chosen the shards to ask before the split, and the parent answers after it.
