@@ -11,7 +11,7 @@ use crate::keys::{self, Key, RowRange, Table};
 use crate::{GroupRecord, ObjectKind, Overrides, PayloadRecord, ShardRecord, Slot, Target};
 
 /// The version of the layout and encoding of all rows. It is the first byte of the shard row.
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 
 /// The value of the shard row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 use super::ServerError;
 
-const FORMAT_VERSION: &str = "2";
+const FORMAT_VERSION: &str = "3";
 const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
@@ -220,8 +220,8 @@ mod tests {
     #[test]
     fn open_refuses_directories_of_others() {
         let cases = [
-            (IDENTITY_FILE, "format_version=2\nnode_name=b\n", "belongs to node \"b\""),
-            (IDENTITY_FILE, "format_version=3\n", "has format version 3"),
+            (IDENTITY_FILE, "format_version=3\nnode_name=b\n", "belongs to node \"b\""),
+            (IDENTITY_FILE, "format_version=4\n", "has format version 4"),
             (IDENTITY_FILE, "", "damaged file `identity`"),
             ("log/messages", "text", "has files in `log`"),
         ];

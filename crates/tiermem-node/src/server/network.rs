@@ -11,7 +11,7 @@ use crate::{Network, NodeService};
 pub(super) struct PeerProtocol;
 
 impl Protocol for PeerProtocol {
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type Message = RaftBatch;
     type Request = PeerRequest;
     type Response = Result<PeerResponse>;

@@ -128,12 +128,12 @@ async fn verify_fixture(format_version: u32) {
 }
 
 #[tokio::test]
-async fn format_2_fixture_is_readable_and_writable() {
-    verify_fixture(2).await;
+async fn format_3_fixture_is_readable_and_writable() {
+    verify_fixture(3).await;
 }
 
 #[tokio::test]
-#[ignore = "writes tests/fixtures/format-2.tar.gz"]
-async fn generate_format_2_fixture() {
-    generator::generate_fixture(2).await;
+#[ignore = "writes tests/fixtures/format-3.tar.gz"]
+async fn generate_format_3_fixture() {
+    generator::generate_fixture(3).await;
 }
