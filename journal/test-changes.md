@@ -62,6 +62,26 @@ The reader wrote neither the weakened tests nor their restoration, and compared 
 | `deposed_leader_does_not_revive_three_empty_voters` | As strict, and it covers more: the original wiped three fixed followers, and now the new leader is wiped in one case and kept in the other. Every assertion and duration is unchanged. The second turn moved to group 1 while the old leader is asked for group 0, which loses nothing, because any answer fails the test. With `may_offer_snapshot` changed to always offer, both cases fail. |
 | `periodic_group_crosses_at_most_twice_a_day` | As strict in what it is for. All four original cases are back, with the limit of two moves a day, and the total gained an upper limit. One assertion differs: six minutes under pressure needed at least four moves, and now exactly one. That minimum only proved that the case oscillates at all, and the case of four minutes proves it now. |
 
+## Third review: commits 729cd0c to f20d083
+
+The reader wrote none of these changes, and read every hunk that removes a line from a test, a test
+module, a checker or a nemesis. No fault test became weaker. Most hunks rename or share a helper.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| "group TTL removed" expects 3000, not 1500 | Yes. It asserted that a group whose exemption ends can be overdue at once. `docs/placement.md` states the new rule. | Yes. The time is exact, and a second removal must not change it. |
+| `erase a/b/c` no longer must fail | Yes. Objects can be erased now. | Stricter. A new test searches all files for a deleted object, range and trace, and an absent object must warn. |
+| `group_is_erased_from_an_upload_that_began_before_its_split` | Yes. It had been changed to hold the leader in place, which hid the late PUT. | Stricter. The leader may move, a PUT of 100 s was added, and the search repeats after the PUT. Two new tests force a crash and a retry. |
+| `SimulatedArchive::list_objects` omits empty objects | Yes. Tombstones stay for ever. | Yes for erasure, since an empty object has no bytes. No scenario now notices surplus tombstones. |
+| The pacer: 33 and 66 writes, not 99 and 200 | No, but its constant tripled. It is no fault test. | Yes. 33 writes are 990 us, the last count without a wait, as 99 was. |
+| `large_shard_splits_until_each_part_is_within_the_limit`: 40 to 100 groups, not four times 90 | Yes. A split may now miss the middle by a tenth. | For the limit and the listing, yes, and the sum must be 360. It no longer bounds the shards at four: nine would pass. It injects no fault. |
+| `large_file_shrinks_in_paced_steps_and_counts_as_used`: the used bytes may exceed the files by one step | Yes. The sample can fall between a truncation and its sync. | Yes. Too few bytes still fail, and the checks after the crash are unchanged. |
+| `client_without_the_right_ca_reaches_no_node`: 60 s for a foreign CA | Yes. That call now fails without waiting for the timeout. | Stricter. It demands the exact cause. |
+| Two cases of `choose_state` are gone | Their inputs were removed; every caller had passed true. | Space relief has its own tests. |
+| `shard list` shows "after a", not "at user-1" and "after user-2/a" | Yes. Boundaries have no namespace names. | Yes. A new test searches all files for the name. |
+| The tests of a stalled export and of tombstones | They moved, to `data/relay.rs` and to the bundled archive. | Yes. |
+| Every seed and scenario waits until all replicas are active; idle failover also runs on 12 nodes | | Stricter. |
+
 ## Still open
 
 Space relief counts garbage that is about to be collected, so after a burst it demotes more than it
