@@ -128,3 +128,8 @@ After both fixes, seeds 7101, 7201, 7202, 8001 and 8002 each passed 15 minutes: 
 longest recovery of 45 s. Four of them shared one 8-vCPU VM, at a load average of 40 to 60. Each had 9 to 11 splits,
 11 or 12 kills of the control leader and as many replaced nodes, but only five joins and drains together: a drained
 node keeps running, and the run stops adding nodes at ten processes.
+
+At commit 323a804, seeds 8101 to 8105 each passed 13 minutes: 72 rounds and 383,000 commits. Seed 8003 had six nodes
+and only kills, pauses, partitions, lost disks, splits and changes of members. It passed 24 rounds and used 49 nodes
+in all before I stopped it. 8,000 simulation seeds passed with the new check; the last 2,500 had 4,284 splits, 3,522
+joins, 659 completed drains and 963 power losses of the control leader.
