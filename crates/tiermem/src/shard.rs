@@ -12,9 +12,6 @@ use crate::address::{Address, escape_name};
 use crate::connection::{Connection, ReportArguments};
 use crate::output::{escape_text, format_bytes, print_json, print_line, print_table};
 
-/// The length of the namespace hash at the start of a key.
-const HASH_LENGTH: usize = 4;
-
 /// The subcommands of `shard`.
 #[derive(Subcommand)]
 pub enum ShardCommand {
@@ -100,7 +97,8 @@ async fn list_shards(arguments: ReportArguments) -> Result<()> {
 
 /// Formats the hash of a start key, and the group name after which its namespace was split.
 fn format_key(key: &[u8]) -> String {
-    let hash = (0..HASH_LENGTH).map(|index| format!("{:02x}", key.get(index).unwrap_or(&0)));
+    let hash = (0..tiermem_proto::GroupKey::HASH_LENGTH)
+        .map(|index| format!("{:02x}", key.get(index).unwrap_or(&0)));
     let hash: String = hash.collect();
     match decode_group_name(key) {
         Some(name) => format!("{hash} after {}", escape_name(&name, 1)),

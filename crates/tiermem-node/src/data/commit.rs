@@ -20,17 +20,32 @@ use crate::node::Node;
 use crate::raft_host::Shard;
 
 const MAX_COPY_ROUNDS: usize = 3;
+/// The result of a request is stored until its issue time has passed, so a time in the wrong unit
+/// would keep it for ever. The limit is far above any clock skew.
+const MAX_ISSUE_TIME_LEAD: Duration = Duration::from_secs(30 * 24 * 3600);
 
 pub(super) fn get_copy_count() -> usize {
     LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
 }
 
-pub(super) fn resolve_request_id(node: &Node, id: Option<api::RequestId>) -> api::RequestId {
-    id.unwrap_or_else(|| api::RequestId {
-        issue_time_us: node.get_unix_time_us(),
+/// Checks the ID of a client, or generates one.
+pub(super) fn resolve_request_id(
+    node: &Node,
+    id: Option<api::RequestId>,
+) -> Result<api::RequestId> {
+    let now_us = node.get_unix_time_us();
+    let id = id.unwrap_or_else(|| api::RequestId {
+        issue_time_us: now_us,
         nonce_high: node.draw_random(),
         nonce_low: node.draw_random(),
-    })
+    });
+    if Duration::from_micros(id.issue_time_us.saturating_sub(now_us)) > MAX_ISSUE_TIME_LEAD {
+        return Err(Error::invalid_argument(format!(
+            "the request ID has issue_time_us={}, which is far above cluster_time_us={now_us}",
+            id.issue_time_us
+        )));
+    }
+    Ok(id)
 }
 
 /// An ID counts for the encoded key `target` alone. Reused for another group, it would otherwise
@@ -230,7 +245,7 @@ pub(crate) async fn delete_namespace(
     limits::validate_name("namespace", &request.namespace)?;
     let prefix = GroupKey::encode_prefix(tenant, &request.namespace, "");
     let shard = node.find_key_leader(&prefix)?;
-    let id = resolve_request_id(node, request.request_id);
+    let id = resolve_request_id(node, request.request_id)?;
     let command = Command::DeleteNamespace {
         request: convert_request_id(id, &prefix),
         tenant: tenant.to_owned(),

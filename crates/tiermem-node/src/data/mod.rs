@@ -6,6 +6,7 @@ mod fetch;
 mod group;
 mod load;
 mod overrides;
+mod payloads;
 mod pins;
 mod read;
 mod relay;
@@ -20,6 +21,7 @@ pub(crate) use group::{
 };
 pub(crate) use load::LoadLimiter;
 pub(crate) use overrides::{get_overrides, set_overrides};
+pub(crate) use payloads::{is_cacheable, is_only_in_archive, split_by_size};
 pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;
 pub use read::export::ExportStream;

@@ -34,7 +34,7 @@ pub(crate) async fn set_overrides(
     let shard = node.find_key_leader(&prefix)?;
     // A deposed leader must not refuse a pin from its old state.
     shard.take_owning_snapshot(&prefix).await?;
-    let id = resolve_request_id(node, request.request_id);
+    let id = resolve_request_id(node, request.request_id)?;
     let address = build_address(
         tenant,
         &request.namespace,

@@ -15,8 +15,8 @@ use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
 use tokio::time::Instant;
 
 use super::group::get_serving_tier;
+use super::payloads::{is_cached_on_read, is_only_in_archive, split_by_size};
 use super::pins::Pin;
-use crate::migration;
 use crate::node::Node;
 use crate::raft_host::Shard;
 
@@ -104,8 +104,7 @@ async fn read(
         let Some(record) = plan.group else { return Ok((response, None)) };
         response.set_tier(get_serving_tier(node, &reader.group, &record));
         let data_bytes = measure_slices(&slices);
-        let needs_archive =
-            slices.iter().any(|slice| migration::is_only_in_archive(&slice.payload));
+        let needs_archive = slices.iter().any(|slice| is_only_in_archive(&slice.payload));
         if large_data == LargeData::Omitted && (data_bytes > SMALL_READ_BYTES || needs_archive) {
             return Ok((api::ReadResponse { streamed: true, ..Default::default() }, None));
         }
@@ -161,7 +160,7 @@ impl Reader {
                 let slice = &mut slices[index];
                 let error = match result {
                     Ok(data) => {
-                        if migration::is_cached_on_read(&slice.payload) {
+                        if is_cached_on_read(&slice.payload) {
                             copies.push((slice.payload.id, data.clone()));
                         }
                         values[index] = Some(data);
@@ -227,18 +226,7 @@ impl Reader {
 
 /// Divides `slices` into runs whose payloads have at most `window_bytes`.
 fn split_windows(slices: Vec<Slice>, window_bytes: u64) -> Vec<Vec<Slice>> {
-    let mut windows: Vec<Vec<Slice>> = Vec::new();
-    let mut room = 0;
-    for slice in slices {
-        let size = u64::from(slice.payload.size);
-        if size > room {
-            windows.push(Vec::new());
-            room = window_bytes;
-        }
-        room -= size;
-        windows.last_mut().expect("a window has been added").push(slice);
-    }
-    windows
+    split_by_size(slices, window_bytes, |slice| slice.payload.size)
 }
 
 /// Joins neighboring small parts, so that a long trace does not take a message for each.

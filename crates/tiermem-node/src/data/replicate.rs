@@ -108,10 +108,10 @@ impl Node {
         holders.retain(|holder| !excluded.contains(holder));
         // The copies of a commit that is then refused would take the space that relief frees.
         let has_space = |holder: &&NodeId| self.get_peer_health(**holder).available_bytes >= bytes;
-        let spacious_count = holders.iter().filter(has_space).count();
-        if spacious_count < copy_count && holders.len() >= copy_count {
+        let eligible_count = holders.iter().filter(has_space).count();
+        if eligible_count < copy_count && holders.len() >= copy_count {
             let message = format!(
-                "the NVMe tier is full: {spacious_count} nodes of shard {} have \
+                "the NVMe tier is full: {eligible_count} nodes of shard {} have \
                  required_bytes={bytes}, but the write needs {copy_count}",
                 shard.id
             );

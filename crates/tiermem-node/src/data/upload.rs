@@ -16,7 +16,6 @@ use tokio::sync::oneshot;
 use super::commit::{self, PreparedCommit};
 use super::load::LoadPermit;
 use super::pins::Pin;
-use crate::migration;
 use crate::node::Node;
 use crate::quota::CommitQuota;
 use crate::raft_host::Shard;
@@ -165,7 +164,7 @@ impl CommitUpload {
 
     /// Makes the remaining payloads durable, and commits.
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
-        let request = commit::resolve_request_id(&self.node, self.header.request_id);
+        let request = commit::resolve_request_id(&self.node, self.header.request_id)?;
         reach_failpoint(self.node.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
             return commit::resolve_failure(
@@ -303,7 +302,7 @@ impl CommitUpload {
             let (value, payload) = (&mut self.values[owner], write.payload);
             let (id, checksum, size) = (payload.id, payload.checksum, payload.data.len() as u32);
             value.payloads.push(NewPayload { id, size, checksum, locations });
-            if self.cached_bytes < MAX_CACHED_BYTES && migration::is_cacheable(value.kind, size) {
+            if self.cached_bytes < MAX_CACHED_BYTES && super::is_cacheable(value.kind, size) {
                 self.cached_bytes += payload.data.len();
                 self.cached.push(payload);
             }

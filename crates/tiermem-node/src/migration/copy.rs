@@ -22,35 +22,13 @@ use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tokio::time::Instant;
 
 use super::engine::{Engine, TICK};
-use super::{is_cacheable, is_only_in_archive};
-use crate::data::Pin;
+use crate::data::{Pin, is_cacheable, is_only_in_archive, split_by_size};
 
 /// The payload bytes of one peer call, which shares its connection with foreground calls.
 const TRANSFER_BYTES: u64 = 1 << 20;
 const TRANSFER_CONCURRENCY: usize = 3;
 /// A call to a holder that has been silent for this long is given up.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Splits `items` into runs of at most `limit_bytes`, or of one item.
-pub(super) fn split_by_size<T>(
-    items: Vec<T>,
-    limit_bytes: u64,
-    get_size: impl Fn(&T) -> u32,
-) -> Vec<Vec<T>> {
-    let (mut runs, mut run_bytes) = (Vec::<Vec<T>>::new(), 0);
-    for item in items {
-        let size = u64::from(get_size(&item));
-        run_bytes += size;
-        match runs.last_mut() {
-            Some(run) if run_bytes <= limit_bytes => run.push(item),
-            _ => {
-                run_bytes = size;
-                runs.push(vec![item]);
-            }
-        }
-    }
-    runs
-}
 
 fn get_source_tier(topology: &Topology, payload: &PayloadRecord) -> Tier {
     let is_holder_silent = topology.needs_rebuild(payload);
@@ -378,16 +356,5 @@ impl<'a> Copier<'a> {
                 Err(Error::unavailable(format!("node {holder} was silent for {SILENCE_TIMEOUT:?}")))
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn split_by_size_keeps_order_and_limit() {
-        let runs = split_by_size(vec![4, 6, 1, 20, 10, 3], 10, |size| *size);
-        assert_eq!(runs, [vec![4, 6], vec![1], vec![20], vec![10], vec![3]]);
     }
 }

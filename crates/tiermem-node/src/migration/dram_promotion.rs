@@ -14,10 +14,9 @@ use tiermem_proto::{AgingTime, GroupKey, Result, Tier};
 use tiermem_shard::{Command, PayloadRecord, Slot, query};
 use tiermem_storage::scheduler::Priority;
 
-use super::copy::split_by_size;
 use super::engine::{Engine, PAGE_LENGTH};
-use super::is_only_in_archive;
 use super::touches::BATCH_DELAY;
+use crate::data::{is_only_in_archive, split_by_size};
 
 const LOAD_CONCURRENCY: usize = 8;
 

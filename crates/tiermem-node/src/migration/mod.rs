@@ -66,14 +66,11 @@ pub(crate) use resources::{Counters, MemoryBudget};
 pub(crate) use salvage::UnreadablePayloads;
 use tiermem_placement::Policy;
 use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
-use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord};
+use tiermem_shard::GroupRecord;
 use tiermem_storage::Tasks;
 
 use crate::node::Node;
 use crate::raft_host::Shard;
-
-/// Commits and reads leave larger blobs out of DRAM.
-const MAX_CACHED_BLOB_BYTES: u32 = 64 << 10;
 
 /// Starts the node-wide work: dropping idle groups from DRAM.
 pub(crate) fn start(node: &Arc<Node>) {
@@ -89,20 +86,6 @@ pub(crate) fn start(node: &Arc<Node>) {
 /// The latest time at which a group that was written at `time` is evaluated.
 pub(crate) fn compute_commit_due_time(node: &Node, time: AgingTime) -> AgingTime {
     Policy::new(&node.config).compute_due_time_after_write(time)
-}
-
-/// Whether a commit writes a payload through to DRAM.
-pub(crate) fn is_cacheable(kind: ObjectKind, size: u32) -> bool {
-    kind != ObjectKind::Blob || size <= MAX_CACHED_BLOB_BYTES
-}
-
-/// Whether a touching read keeps a fetched payload in DRAM, for later reads or its promotion.
-pub(crate) fn is_cached_on_read(payload: &PayloadRecord) -> bool {
-    is_cacheable(payload.kind, payload.size) || is_only_in_archive(payload)
-}
-
-pub(crate) fn is_only_in_archive(payload: &PayloadRecord) -> bool {
-    payload.locations.iter().all(|location| location.pack().is_some())
 }
 
 /// The engine of one shard during one term. The Raft event loop calls `start` and `stop`, so they

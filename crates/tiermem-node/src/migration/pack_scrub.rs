@@ -17,8 +17,8 @@ use tiermem_storage::scheduler::Priority;
 use tokio::time::sleep;
 
 use super::Leadership;
-use super::copy::split_by_size;
 use super::engine::{Engine, PAGE_LENGTH};
+use crate::data::split_by_size;
 use crate::erasure::measure_age;
 use crate::holder::MAX_START_DELAY;
 use crate::node_rows::{PACK_SCRUB_PREFIX, encode_row, encode_shard_key, load_row};

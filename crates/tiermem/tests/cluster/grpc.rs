@@ -109,6 +109,11 @@ async fn invalid_requests_fail_clearly_and_have_no_effect() {
         (modify_commit(|r| r.group.clear()), invalid, ["group", "empty"]),
         (modify_commit(|r| r.puts[0].kind = 99), invalid, ["kind", "state"]),
         (modify_commit(|r| r.deletes.push("state".into())), invalid, ["state", "more than once"]),
+        (
+            modify_commit(|r| r.request_id.get_or_insert_default().issue_time_us = u64::MAX),
+            invalid,
+            ["issue_time_us", "cluster_time_us"],
+        ),
         (modify_commit(|r| r.group = "x".repeat(1025)), over_limit, ["1025", "1024"]),
         (modify_commit(|r| append_records(r, 10_000, 1)), over_limit, ["10001", "10000"]),
         (
