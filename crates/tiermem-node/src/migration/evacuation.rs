@@ -22,7 +22,10 @@ impl Engine {
             // A cooling wave is about to drop many of the copies that compaction would rewrite.
             let has_space =
                 || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
-            if self.has_upload_backlog.load(Ordering::Relaxed) && has_space() {
+            // The move of a replica would fence the compaction, and copy the same payloads again.
+            let is_premature =
+                self.has_upload_backlog.load(Ordering::Relaxed) || self.is_moving_copies();
+            if is_premature && has_space() {
                 continue;
             }
             let requests: BTreeMap<_, _> = self.evacuations.take_all().into_iter().collect();

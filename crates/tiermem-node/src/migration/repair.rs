@@ -39,6 +39,14 @@ impl Engine {
         Ok(files)
     }
 
+    /// Whether copies still have to follow a replica to its new node.
+    pub(super) fn is_moving_copies(&self) -> bool {
+        self.take_view().is_ok_and(|view| {
+            !view.topology.successors.is_empty()
+                && self.list_files_to_repair(&view).is_ok_and(|files| !files.is_empty())
+        })
+    }
+
     pub(super) fn count_pending_repairs(&self) -> Result<u64> {
         let view = self.take_view()?;
         let file_count = self.list_files_to_repair(&view)?.len();
