@@ -20,6 +20,9 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(10);
 const TOLERATED_GARBAGE_RATIO: f64 = 0.08;
 /// A rewrite adds padding, so a smaller gain may be none.
 const MIN_GAIN_BYTES: u64 = 32 << 10;
+/// Moving a payload costs index work on all replicas, so each must free this much, unless half of
+/// the segment is garbage or space is short. See `journal/wave.md`.
+const MIN_GAIN_BYTES_PER_PAYLOAD: u64 = 4 << 10;
 /// An upper estimate of what a segment stores for each payload, beside its bytes and group key.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 const MAX_RUNNING_COUNT: usize = 16;
@@ -29,8 +32,16 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 pub(super) struct Compactor {
     /// When each running compaction was requested.
     request_times: BTreeMap<SegmentId, Instant>,
-    /// The segment bytes that one payload byte takes after a rewrite, once the directory is known.
-    expansions: BTreeMap<SegmentId, f64>,
+    /// The segments whose directory has been read.
+    layouts: BTreeMap<SegmentId, Layout>,
+}
+
+/// What one payload byte of a segment amounts to, on average.
+#[derive(Clone, Copy)]
+struct Layout {
+    /// Segment bytes after a rewrite.
+    expansion: f64,
+    payloads_per_byte: f64,
 }
 
 /// A settled segment with references.
@@ -39,6 +50,8 @@ struct Candidate {
     id: SegmentId,
     physical_bytes: u64,
     garbage_bytes: u64,
+    /// An estimate; 0 until the directory has been read.
+    live_payload_count: u64,
 }
 
 impl Candidate {
@@ -46,8 +59,10 @@ impl Candidate {
         self.garbage_bytes as f64 / self.physical_bytes as f64
     }
 
-    fn is_worth_compacting(&self) -> bool {
-        self.garbage_bytes >= MIN_GAIN_BYTES
+    fn is_worth_compacting(&self, is_nearly_full: bool) -> bool {
+        let cost_bytes = self.live_payload_count * MIN_GAIN_BYTES_PER_PAYLOAD;
+        (is_nearly_full || self.garbage_bytes >= cost_bytes.min(self.physical_bytes / 2))
+            && self.garbage_bytes >= MIN_GAIN_BYTES
             && self.compute_garbage_ratio() > TOLERATED_GARBAGE_RATIO
     }
 }
@@ -60,7 +75,7 @@ fn select_segments(mut candidates: Vec<Candidate>, is_nearly_full: bool) -> Vec<
         false => (physical_bytes as f64 * TOLERATED_GARBAGE_RATIO) as u64,
     };
     let mut garbage_bytes: u64 = candidates.iter().map(|candidate| candidate.garbage_bytes).sum();
-    candidates.retain(Candidate::is_worth_compacting);
+    candidates.retain(|candidate| candidate.is_worth_compacting(is_nearly_full));
     candidates.sort_by(|a, b| b.compute_garbage_ratio().total_cmp(&a.compute_garbage_ratio()));
     candidates.retain(|candidate| {
         let is_needed = garbage_bytes > tolerated_bytes;
@@ -77,7 +92,7 @@ impl Compactor {
         segments: &[SegmentSummary],
         references: &References,
     ) {
-        self.expansions.retain(|id, _| references.contains_key(id));
+        self.layouts.retain(|id, _| references.contains_key(id));
         self.request_times
             .retain(|id, time| references.contains_key(id) && time.elapsed() < RETRY_INTERVAL);
         let is_nearly_full =
@@ -99,9 +114,10 @@ impl Compactor {
             let overhead_bytes =
                 2 * (key_bytes as u64 + entries.len() as u64 * ENTRY_OVERHEAD_BYTES);
             let expansion = 1.0 + overhead_bytes as f64 / payload_bytes.max(1) as f64;
-            self.expansions.insert(id, expansion);
-            if !self.assess(id, physical_bytes, references).is_some_and(|c| c.is_worth_compacting())
-            {
+            let payloads_per_byte = entries.len() as f64 / payload_bytes.max(1) as f64;
+            self.layouts.insert(id, Layout { expansion, payloads_per_byte });
+            let candidate = self.assess(id, physical_bytes, references);
+            if !candidate.is_some_and(|candidate| candidate.is_worth_compacting(is_nearly_full)) {
                 continue;
             }
             self.request_times.insert(id, Instant::now());
@@ -126,9 +142,12 @@ impl Compactor {
         references: &References,
     ) -> Option<Candidate> {
         let live_bytes: u64 = references.get(&id)?.values().sum();
-        let rewritten_bytes = live_bytes as f64 * self.expansions.get(&id).unwrap_or(&1.0);
+        let layout = self.layouts.get(&id);
+        let rewritten_bytes = live_bytes as f64 * layout.map_or(1.0, |layout| layout.expansion);
+        let live_payload_count =
+            layout.map_or(0, |layout| (live_bytes as f64 * layout.payloads_per_byte) as u64);
         let garbage_bytes = physical_bytes.saturating_sub(rewritten_bytes as u64);
-        Some(Candidate { id, physical_bytes, garbage_bytes })
+        Some(Candidate { id, physical_bytes, garbage_bytes, live_payload_count })
     }
 }
 
@@ -140,10 +159,12 @@ mod tests {
 
     #[test]
     fn selects_the_sparsest_segments_until_garbage_is_tolerable() {
-        let cases: [(&str, &[u64], bool, &[u64]); 4] = [
+        let cases: [(&str, &[u64], bool, &[u64]); 6] = [
             ("dense", &[5, 5, 5, 5], false, &[]),
             ("one sparse segment suffices", &[15, 90, 0, 10], false, &[1]),
             ("sparsest first", &[50, 90, 70, 0], false, &[1, 2, 0]),
+            ("small payloads", &[30, 90, 55, 45], false, &[1, 2]),
+            ("small payloads, nearly full", &[30, 90, 55, 45], true, &[1, 2, 3, 0]),
             ("nearly full", &[15, 90, 0, 10], true, &[1, 0, 3]),
         ];
         for (name, garbage_percents, is_nearly_full, expected) in cases {
@@ -151,6 +172,7 @@ mod tests {
                 id: SegmentId { node: NodeId(1), boot: BootId::default(), sequence },
                 physical_bytes: 100 << 20,
                 garbage_bytes: percent << 20,
+                live_payload_count: if name.starts_with("small") { 20_000 } else { 100 },
             });
             let selected = select_segments(candidates.collect(), is_nearly_full);
             let sequences: Vec<u64> = selected.iter().map(|segment| segment.id.sequence).collect();
