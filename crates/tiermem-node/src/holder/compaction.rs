@@ -26,6 +26,11 @@ const MIN_GAIN_BYTES_PER_PAYLOAD: u64 = 4 << 10;
 /// An upper estimate of what a segment stores for each payload, beside its bytes and group key.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 const MAX_RUNNING_COUNT: usize = 16;
+/// No compaction starts while the running ones need this long at the rate of the scheduler. A leader
+/// serves its requests together, so dense segments would delay the sparse ones that follow.
+const MAX_BACKLOG_SECONDS: u64 = 4;
+/// What the scheduler charges for moving one payload, beside reading and writing its bytes.
+const PAYLOAD_CHARGE_BYTES: u64 = 24 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -57,6 +62,11 @@ struct Candidate {
 impl Candidate {
     fn compute_garbage_ratio(&self) -> f64 {
         self.garbage_bytes as f64 / self.physical_bytes as f64
+    }
+
+    fn estimate_charge_bytes(&self) -> u64 {
+        let rewritten_bytes = self.physical_bytes - self.garbage_bytes;
+        2 * rewritten_bytes + self.live_payload_count * PAYLOAD_CHARGE_BYTES
     }
 
     fn is_worth_compacting(&self, is_nearly_full: bool) -> bool {
@@ -104,8 +114,13 @@ impl Compactor {
         let selected = select_segments(candidates.collect(), is_nearly_full);
         let free_count = MAX_RUNNING_COUNT.saturating_sub(self.request_times.len());
         let priority = if is_nearly_full { Priority::SpaceRelief } else { Priority::Compaction };
+        let rate = node.segments.scheduler().get_status().rate_bytes_per_second;
         let mut requests = Vec::new();
         for Candidate { id, physical_bytes, .. } in selected.into_iter().take(free_count) {
+            let backlog_bytes = self.estimate_backlog_bytes(segments, references);
+            if !is_nearly_full && backlog_bytes > rate * MAX_BACKLOG_SECONDS {
+                break;
+            }
             // Without a directory, the scrub reports the segment, and repair empties it.
             let entries = node.segments.read_directory(id, priority).await.unwrap_or_default();
             let payload_bytes: u64 = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
@@ -133,6 +148,15 @@ impl Compactor {
             }
         }
         join_all(requests).await;
+    }
+
+    /// The remaining charge for the running compactions.
+    fn estimate_backlog_bytes(&self, segments: &[SegmentSummary], references: &References) -> u64 {
+        (segments.iter())
+            .filter(|segment| self.request_times.contains_key(&segment.id))
+            .filter_map(|segment| self.assess(segment.id, segment.physical_bytes, references))
+            .map(|candidate| candidate.estimate_charge_bytes())
+            .sum()
     }
 
     fn assess(
