@@ -92,3 +92,5 @@ The schedulers of one disk still do not coordinate their chunks in flight. Nodes
 whole reads, and charge steps of CPU work. `wave.md` has the measurements.
 
 The limit for a slow disk no longer derives from the request throughput; see "Second round" in `wave.md`.
+
+Uploads, deletions and index changes follow the rate with budgets of their own; see "Third round" in `wave.md`.

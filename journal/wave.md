@@ -6,7 +6,7 @@ Recall p99 must stay within 1.2x of its quiet value while 30% of the data is dem
 With the scheduler off, a 2 GB wave took p99 from 3.3 to 340 ms. With the scheduler as it was, which paced
 only disk requests, it still went from 3.3 to 9.9 ms.
 
-"Second round" below has the current state. The first round ended with ratios of 1.44 and 1.54, against 12.6 with the scheduler off.
+"Third round" below has the current state. The first round ended with ratios of 1.44 and 1.54, against 12.6 with the scheduler off.
 
 All figures are from `tiermem-bench wave` on otherwise idle 32-vCPU AMD EPYC VMs with one virtio disk (ext4,
 `discard`); five nodes and the archive service share 8 vCPUs. Each row is **one run** with its own seed. Quiet
@@ -227,8 +227,99 @@ An earlier full run, before the allocator change and with stalls of 20 ms, had p
 2. **The quiet period is not quiet.** The nodes use 5.8 of 8 vCPUs, which makes the ratio easier and month-old p99 harder.
 3. Three runs of one configuration are still missing.
 
-## Not measured: the end of a wave
+# Third round
 
-89% of the full wave ran at 175 MB/s, and the rest slowed once deletion and compaction began. Commit c6bbab5 has
-a likely fix. It is in the history only: its one run hit a timeout of 300 s (allow 420 s), and it fails
-`large_file_shrinks_in_paced_steps_and_counts_as_used`.
+Full runs are from 32-vCPU VMs as before; the others from 8-vCPU VMs with seven vCPUs for the servers. Hosts were shared,
+and each figure is one run. No run had an error or a wrong answer. Each full run also has the other changes of its half hour.
+
+## Full runs
+
+| | Adds | Recall p99, quiet and wave | Ratio | Worst window | Month-old p99 | MB/s | Objects/s | Cost ratio |
+|---|---|---|---|---|---|---|---|---|
+| 1 | A budget for deletion, a lower priority for compaction | 9.2, 10.8 ms | 1.18 | 1.50 | 17.5 ms | 96 | 566 | 1.315 after 60 s |
+| 2 | Congestion limits end with an import; no compaction of padding | 16, 11.2 ms | 0.69 | 1.01 | 16 ms | 159 | 964 | 1.242 after 60 s |
+| 3 | A limit on the cost of running compactions | 59, 39 ms | 0.65 | 0.77 | 51 ms | 233 | 1,406 | 1.117 after 25 s |
+
+The ratios of rows 2 and 3 say nothing. In row 2, stalls after the import lasted 6 s into the quiet period. In row 3 the
+host withheld 480 vCPU-seconds, and the poor baseline let feedback run far above its floor, which also helped both gates.
+
+## The rate: the tail was the smaller cause
+
+I took the fix of the second round (c6bbab5) for sufficient. On a 3 GB wave at 700 turns/s it is a gain within the noise:
+
+| Deletion has its own budget | Compaction ranks below demotion | MB/s | Seconds to the cost gate |
+|---|---|---|---|
+| no | no | 164 | 11 |
+| yes | no | 140 | 5 |
+| no | yes | 151 | 10 |
+| yes | yes | 180 | 7 |
+
+Full run 1 was then slow from its first second. The floor had been lowered 17 times. In run 2, which logged the times, all
+26 decreases fell into the imports, which saturate the disk with foreground writes. The limit took that for a bandwidth quota
+that recurs, and such a limit grows by 0.1 to 1.25% a second. Any backfill would have slowed the background work for many
+minutes after it. A limit now remembers the foreground traffic of its time, and is dropped when that has ended. The capped disk
+was not measured again; there, the foreground traffic is small and steady.
+
+## The cost: compaction was busy with the wrong segments
+
+In run 1, segments grew by 86 MB/s after the wave, although compaction was running. Two kinds of segments can fill its 16 slots,
+and a leader serves all its requests in one pass, so the cheap ones wait for the expensive ones:
+
+- **Trace records with padding.** A third of such a segment is garbage, but it has over 10,000 live payloads, against about 1,000
+  in an old segment of state pages. A segment now needs 4 KiB of garbage for each live payload, or to be half garbage. I derived
+  this from the sizes. Run 2 has the change and stopped the growth, but it also has the skip of dead payloads.
+- **Dense segments of large payloads.** Run 2 stayed at 7 GB of garbage. I guessed that compaction could not keep up with the
+  turns. That was wrong: without a large import, garbage settles at 1.8 GB and background work takes 24 of 45 MB/s on a node. In
+  run 3, a node had 50 segments with 8 to 50% garbage before the wave, probably from the hedged writes of the saturating import.
+  Sixteen of those are 40 s of work. A holder now has at most 4 s of work outstanding.
+
+Not kept: compacting after 4 s instead of 10 s, with three slots. Garbage fell from 1.8 to 1.5 GB, for about a quarter more
+background traffic.
+
+## Small objects
+
+The scheduler counted bytes, so a wave of 32-byte objects ran at the limit of the CPUs. Each location change is now charged
+128 KiB (16 KiB in a segment compaction) against a separate budget, which leaves the rate for large objects alone. `density`
+with 3 million entries; recall p99 was 2.0 to 3.6 ms before the wave:
+
+| Charge | Objects/s, five nodes on one disk | Recall p50 | Recall p99 of the 4 s windows |
+|---|---|---|---|
+| None | 27,800 | 13 to 23 ms | 59 to 99 ms |
+| 128 KiB | 3,350 | 1.4 to 1.7 ms | 2.7 to 5.8 ms; 19 ms in the first |
+
+The gate is 833 objects/s. Feedback doubled the floor of 1,700. The wave starts 4 s before the recalls, without a limit, which
+probably explains the first window. Neither run logged a warning; the lost leaders at 50 million entries were not reproduced at this size.
+
+## Month-old reads have little cost of their own
+
+| Size | Up to 64 KiB | 256 KiB | 512 KiB | 1 MiB |
+|---|---|---|---|---|
+| p50 over all of run 2 | 2.8 ms | 3.1 ms | 4.0 ms | 5.8 ms |
+
+The median recall took 1.9 ms. The rest is a disk read, for most files one more hop, and about 3.5 ms for each MiB on busy CPUs.
+For 18 of the 20 slowest reads, a recall that started within 3 ms was at least 90% as slow, so their tail is that of the cluster.
+They do not pass through the scheduler, and the hedge delay is above their p99. Their p99 is 5 to 6 ms above that of recalls, so
+10 ms needs a recall p99 of about 5 ms, which only cheaper turns can give. In a profile of the wave the background threads had 3.1%
+of the eight vCPUs, and the CRC-64 of uploads, with its check in the archive, 0.23%.
+
+## Feedback against a fixed rate on a fast disk
+
+Alternating runs of the 3 GB wave at 700 turns/s, with the default rate, as on the capped disk:
+
+| Scheduler | Wave p99, ms | Ratio | MB/s |
+|---|---|---|---|
+| feedback | 16.5, 20.2, 14.2 | 1.96, 1.54, 1.59 | 158, 172, 155 |
+| fixed | 20.7, 17.3, 18.6 | 1.66, 1.47, 1.71 | 158, 154, 150 |
+
+They are equal, because feedback stays at its floor. The ratios are high because the generator and the servers nearly fill these VMs.
+
+## A killed node
+
+The system needed no change. On one VM at 500 turns/s, where quiet month-old p99 is 7 to 13 ms, the last read over 50 ms came 16,
+17 and 15 s after the kill: 10 s of silence, then the rebuild of about 0.5 GB. The time grows with the warm bytes of a node.
+
+## Cost under churn
+
+The guess of the second round was right. Ten open segments of up to 64 MiB held much of the garbage of a cluster with 1.4 GB on
+NVMe. A segment that is 5 s old now closes at a 64th of the used bytes of its node, but not below 4 MiB. A node with over 4 GiB, or
+one that fills a segment in 5 s, is not affected. The mean cost ratio fell from 1.17 to 1.105, and the maximum from 1.22 to 1.127.
