@@ -23,6 +23,8 @@ use crate::{Client, Error, ErrorKind, RequestId, Result, limits};
 
 /// An attempt without progress for this long makes the client ask who leads.
 const STALL_THRESHOLD: Duration = Duration::from_millis(200);
+/// A queued call checks its route again after the time that it has waited, divided by this.
+const QUEUED_CHECK_DIVISOR: u32 = 8;
 /// How many failed attempts of a stream may extend the deadline by their progress.
 const MAX_DEADLINE_EXTENSIONS: u32 = 3;
 
@@ -232,10 +234,9 @@ impl Client {
             sleep_until(deadline.min(start + STALL_THRESHOLD)).await;
             loop {
                 let now = Instant::now();
-                let last_time = {
-                    let progress = attempt.progress.lock();
-                    if progress.is_waiting_for_source { Some(now) } else { progress.last_time }
-                };
+                let Progress { last_time, is_waiting_for_source, is_incomplete } =
+                    *attempt.progress.lock();
+                let last_time = if is_waiting_for_source { Some(now) } else { last_time };
                 let deadline =
                     last_time.map_or(deadline, |time| deadline.max(time + self.options.timeout));
                 if now >= deadline {
@@ -246,7 +247,12 @@ impl Client {
                 {
                     return reason;
                 }
-                sleep_until(deadline.min(now + PROBE_INTERVAL / 2)).await;
+                let mut interval = PROBE_INTERVAL / 2;
+                // An overloaded client has thousands of queued calls, whose checks would use its CPU.
+                if is_incomplete && last_time.is_none() {
+                    interval = interval.max((now - start) / QUEUED_CHECK_DIVISOR);
+                }
+                sleep_until(deadline.min(now + interval)).await;
             }
         };
         tokio::select! {

@@ -40,6 +40,7 @@ mod retry;
 mod router;
 mod shard_map;
 mod upload;
+mod window;
 
 pub use admin::probe_node_status;
 pub use bytes::Bytes;

@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use futures::{Stream, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
-use crate::Error;
 use crate::api::pipeline_request::Call;
 use crate::api::pipeline_response::Result as CallResult;
 use crate::api::{CommitRequest, CommitResponse, PipelineRequest, PipelineResponse};
@@ -20,25 +19,18 @@ use crate::api::{ReadRequest, ReadResponse};
 use crate::call::Attempt;
 use crate::peer::describe_status;
 use crate::retry::Failure;
-
-/// Half of what a node admits, and enough to saturate it.
-const MAX_CALLS_IN_FLIGHT: usize = 256;
+use crate::window::{CallKind, Window, WindowPermit};
+use crate::{Error, ErrorKind};
 
 type Reply = oneshot::Sender<Result<CallResult, Status>>;
 /// The calls that have been sent, by ID.
 type PendingCalls = Arc<Mutex<HashMap<u64, Reply>>>;
 
 /// The stream of one connection. It opens with the first call, and again after a failure.
+#[derive(Default)]
 pub(crate) struct Pipeline {
     stream: Mutex<Option<OpenStream>>,
-    /// Further calls wait in the client, where they cost the node nothing.
-    window: Semaphore,
-}
-
-impl Default for Pipeline {
-    fn default() -> Self {
-        Self { stream: Mutex::default(), window: Semaphore::new(MAX_CALLS_IN_FLIGHT) }
-    }
+    window: Window,
 }
 
 struct OpenStream {
@@ -74,7 +66,8 @@ impl Attempt {
     }
 
     async fn send_pipelined(&self, call: Call) -> Result<CallResult, Failure> {
-        let _permit = self.wait_for_window().await?;
+        let kind = if matches!(call, Call::Commit(_)) { CallKind::Commit } else { CallKind::Read };
+        let permit = self.wait_for_window(kind).await?;
         let (reply, response) = oneshot::channel();
         {
             let mut slot = self.route.connection.pipeline.stream.lock();
@@ -82,28 +75,39 @@ impl Attempt {
             let _ = slot.get_or_insert_with(|| self.open_stream()).calls.send((call, reply));
         }
         match response.await {
-            Ok(Ok(CallResult::Failure(failure))) => Err(Failure::Rejected(failure.into())),
-            Ok(Ok(result)) => Ok(result),
+            Ok(Ok(CallResult::Failure(failure))) => {
+                let error = Error::from(failure);
+                if error.kind() == ErrorKind::Unavailable && error.detail.retry_after_ms > 0 {
+                    permit.record_refusal();
+                }
+                Err(Failure::Rejected(error))
+            }
+            Ok(Ok(result)) => {
+                permit.record_answer();
+                Ok(result)
+            }
             Ok(Err(status)) => Err(self.classify_status(status)),
             Err(_) => Err(Failure::NoReply("the stream was closed".into())),
         }
     }
 
     /// Until then, the attempt counts as not sent.
-    async fn wait_for_window(&self) -> Result<SemaphorePermit<'_>, Failure> {
+    async fn wait_for_window(&self, kind: CallKind) -> Result<WindowPermit, Failure> {
         let window = &self.route.connection.pipeline.window;
-        if let Ok(permit) = window.try_acquire() {
-            return Ok(permit);
-        }
+        let receiver = match window.request_permit(kind) {
+            Ok(permit) => return Ok(permit),
+            Err(receiver) => receiver,
+        };
         self.progress.lock().is_incomplete = true;
-        let Ok(permit) = tokio::time::timeout_at(self.send_deadline, window.acquire()).await else {
+        let Ok(permit) = tokio::time::timeout_at(self.send_deadline, receiver).await else {
             return Err(Failure::NotSent(format!(
-                "{} is overloaded: {MAX_CALLS_IN_FLIGHT} calls of this client wait for it",
-                self.route.connection.peer.address
+                "{} is overloaded: {} calls of this client wait for it",
+                self.route.connection.peer.address,
+                window.get_limit()
             )));
         };
         self.progress.lock().is_incomplete = false;
-        Ok(permit.expect("the semaphore is never closed"))
+        Ok(permit.expect("the window drops only the senders of dropped receivers"))
     }
 
     fn open_stream(&self) -> OpenStream {
