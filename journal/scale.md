@@ -133,8 +133,79 @@ took 28 s. Throughput and correctness held. What did not:
 - **Status.** Two of its 16 samples lacked running nodes, which also distorts the CPU figure of single windows. CPU times from `/proc` give
   90% of the ten-machine efficiency, where the status gives 93%.
 
-## What I would do next
+## Memory, with a heap profile
 
-Make uploads back off from an overloaded archive, and bound the memory of large reads. Then cut the messages of a turn: a read could ask two followers instead of four,
-and appends to the other two could wait for the next tick. After a restart, a node also asks every shard
-of the cluster to release its old segments, which is the one cost left that grows with shards times nodes.
+I sampled the live heap by block address, with a backtrace for each sample, in five nodes on one 8-vCPU VM at 1,800 to 2,000 turns/s.
+I expected one structure without a bound, such as the deduplication rows. There was none: the live heap of a node reached 420 MiB after
+150 s and about 500 MiB after 900 s, while the resident size went from 770 to 1,000 MiB.
+
+| Live after 900 s, on the node with the largest heap | MiB |
+|---|---|
+| Rows of the index in memory; the slots of their hash tables | 85; 115, up from 39 at 310 s |
+| DRAM tier, configured as 64 MiB; the estimate has a sampling error of about 12% | 75 |
+| Raft logs, 8 MiB for each of 11 replicas | 106 |
+| Block cache, Bloom filters and block indexes | 76 |
+| Write buffers of the I/O threads; reads in flight | 46; 49 |
+
+Only the slots grew without more content: an evicted row leaves a deleted slot, and a table that runs out of empty ones doubles. A partition
+now shrinks after an eviction. The other half of the resident size belongs to the allocators. Each node of that run had another mimalloc setting:
+
+| Setting | Resident MiB after 300 s | After 900 s | CPU seconds |
+|---|---|---|---|
+| Default | 843 | 997 | 1,075 |
+| No huge pages | 659 | 920 | 1,071 |
+| Reclaim a page at any free | 850 | 1,045 | 1,050 |
+| Retain no full page, collect ten times as often; on another disk | 817 | 997 | 1,014 |
+| Two worker threads instead of eight; on tmpfs | 793 | 998 | 888 |
+
+Huge pages cost up to 200 MiB, but that is a constant, and I could not measure their gain at saturation. I changed no setting. Reading the
+code explained the gigabyte of the final read: each streamed read could hold 48 MiB, and gave up its slot in the load limiter when it began.
+Charging streams to that limiter would let eleven stalled clients block a tenant, and waiting for a semaphore would let them block all streams.
+So streams share 128 MiB, and one that finds none left goes on with windows of 1 MiB. [The manual](../docs/scaling.md#memory) has the longer run with both changes.
+
+## Idle nodes, again
+
+Twenty idle nodes on one VM each used a median of 2.9% of a core. One made 146 `epoll_wait` calls a second, but only 19 `writev` calls, so
+timers caused the wakeups: the Raft tick, and a dozen polling loops of which half were not on the grid. While all replicas of a node are idle, the event
+loop now performs ten ticks twice a second, and the loops run together once a second. A request or a Raft message wakes both at once, so the simulated
+failover still takes under a second. At 300 nodes the medians of three VMs were 1.4, 1.5 and 1.9%, with 74 `epoll_wait` and 25 `writev` calls a
+second. The two figures are from different cluster sizes; the earlier 300-machine run had 2-3%. The five members of the control group are never idle.
+
+## Releases
+
+A node asked all shards to release a segment of an earlier boot. It also asked all descendants of each shard that it had ever served, which
+for a founder is the whole cluster. Storing the served ranges would not survive a rollback, and would still only grow. The directory of the
+segment names its groups, so the node now asks their owners and its own shards, and all shards only for a corrupt segment. That costs one read of the
+directory for each deletion, which a node with a replica of every shard skips.
+
+## Growing from 5 to 300 on VMs
+
+Both runs finished; [the manual](../docs/scaling.md#growth) has the figures. I raised `max_moves_per_node` to 16 to save machine time. They found two faults:
+
+- **Splits rewrote the archive.** The first run uploaded 486 MB and downloaded 152 MB, for 300 MB of archived data. Each half of a split counted
+  the payloads of the other as garbage, and compacted the pack, at each of six levels. No test had combined growth splits with packs that are worth compacting.
+  Judging only a shard's own share of a pack would never compact one whose other shares have died. So the shard now asks its relatives for their live
+  bytes, and keeps the answer for ten minutes or more. The second run uploaded nothing. It still downloaded 48 MB, all during the moves; I assume hedged
+  reads on the saturated VMs, and did not verify that.
+- **Compaction raced with moves.** A compaction on a departing node wrote to its successor, was fenced by the move, and the move copied the same bytes. The
+  simulated join showed that on 5 of 60 seeds, with up to 24% more bytes. Compaction now waits for the move, and none of those seeds shows it. Both runs on VMs
+  predate this, and the second abandoned 14,000 migrations.
+
+The latencies of these runs say little. A VM with 98 nodes had 200 runnable threads on 8 cores, and about one of the 600 shards held an election each second.
+No `status` call missed a node, now that its timeout grows with the cluster; the calls took 2 to 4 s.
+
+## Recall p99 on two cores
+
+Ten 2-vCPU machines at 133 turns/s each had a recall p99 of 42 to 55 ms in the first 90 s, and 96 to 209 ms later, when segment compaction ran too.
+In a 10 s sample of each machine, before compaction:
+
+| Suspect | Measured |
+|---|---|
+| Waiting for a core | The threads of the runtime ran for 48-71% of the time, and waited in the run queue for 89-169%, in about 10,000 slices a second |
+| Load of the machine, of 200% | 107-147%, of which 73-93 in the kernel; the tunnel took 23-26, and the host up to 15 more |
+| Disk | 0.09-0.15 ms for each write request, 0.09-0.22 ms for each read |
+| Retransmissions | At most 22 of 165,000 segments |
+| UDP echo at a raised priority | Median 1.9-3.8 ms |
+
+So a recall waits for cores, on each of the machines that it visits, and neither for the disk nor for lost packets. Our part is the number of wakeups: a turn costs 75 slices of the runtime and 24 disk
+requests, because at this rate nothing is batched. I did not change that. A read could ask two followers instead of four, and appends to the other two could wait for the next tick.

@@ -47,7 +47,7 @@ The first design had the parent own its packs and poll the children. A pack that
 would then be polled for ever. Now every shard asks all descendants of its oldest ancestor after its own
 release, and the last one deletes. Each reply names the end of the range for which it holds, so an
 unknown split cannot leave a gap. Each half sees the other's bytes as garbage, so compaction separates
-most shared packs in time, at the cost of one rewrite.
+most shared packs in time, at the cost of one rewrite. That cost was later removed; see [scale.md](scale.md#growing-from-5-to-300-on-vms).
 
 ## What failed
 
