@@ -239,6 +239,10 @@ and each figure is one run. No run had an error or a wrong answer. Each full run
 | 1 | A budget for deletion, a lower priority for compaction | 9.2, 10.8 ms | 1.18 | 1.50 | 17.5 ms | 96 | 566 | 1.315 after 60 s |
 | 2 | Congestion limits end with an import; no compaction of padding | 16, 11.2 ms | 0.69 | 1.01 | 16 ms | 159 | 964 | 1.242 after 60 s |
 | 3 | A limit on the cost of running compactions | 59, 39 ms | 0.65 | 0.77 | 51 ms | 233 | 1,406 | 1.117 after 25 s |
+| 4 | Nothing; another VM | 8.3, 8.9 ms | 1.07 | 1.35 | 13.7 ms | 155 | 918 | Just under 1.15 after 34 s |
+
+Row 4 meets every target but month-old p99, which was 12.9 ms before the wave too. The run ends at the first sample that meets the
+cost gate, so the margin is the time: 34 of 60 s. Its quiet period still had compaction of the import, and 5.4 busy vCPUs.
 
 The ratios of rows 2 and 3 say nothing. In row 2, stalls after the import lasted 6 s into the quiet period. In row 3 the
 host withheld 480 vCPU-seconds, and the poor baseline let feedback run far above its floor, which also helped both gates.
@@ -269,7 +273,7 @@ and a leader serves all its requests in one pass, so the cheap ones wait for the
   in an old segment of state pages. A segment now needs 4 KiB of garbage for each live payload, or to be half garbage. I derived
   this from the sizes. Run 2 has the change and stopped the growth, but it also has the skip of dead payloads.
 - **Dense segments of large payloads.** Run 2 stayed at 7 GB of garbage. I guessed that compaction could not keep up with the
-  turns. That was wrong: without a large import, garbage settles at 1.8 GB and background work takes 24 of 45 MB/s on a node. In
+  turns. That was wrong: without a large import, garbage settles at 1.8 GB and background work takes about half of its rate. In
   run 3, a node had 50 segments with 8 to 50% garbage before the wave, probably from the hedged writes of the saturating import.
   Sixteen of those are 40 s of work. A holder now has at most 4 s of work outstanding.
 
@@ -284,7 +288,7 @@ with 3 million entries; recall p99 was 2.0 to 3.6 ms before the wave:
 
 | Charge | Objects/s, five nodes on one disk | Recall p50 | Recall p99 of the 4 s windows |
 |---|---|---|---|
-| None | 27,800 | 13 to 23 ms | 59 to 99 ms |
+| None | 27,800 | 13 to 23 ms | 59 to 99 ms; 11 ms in the last |
 | 128 KiB | 3,350 | 1.4 to 1.7 ms | 2.7 to 5.8 ms; 19 ms in the first |
 
 The gate is 833 objects/s. Feedback doubled the floor of 1,700. The wave starts 4 s before the recalls, without a limit, which
@@ -297,8 +301,9 @@ probably explains the first window. Neither run logged a warning; the lost leade
 | p50 over all of run 2 | 2.8 ms | 3.1 ms | 4.0 ms | 5.8 ms |
 
 The median recall took 1.9 ms. The rest is a disk read, for most files one more hop, and about 3.5 ms for each MiB on busy CPUs.
-For 18 of the 20 slowest reads, a recall that started within 3 ms was at least 90% as slow, so their tail is that of the cluster.
-They do not pass through the scheduler, and the hedge delay is above their p99. Their p99 is 5 to 6 ms above that of recalls, so
+For 19 of the 20 slowest reads of run 2, a recall that started within 3 ms was at least 90% as slow. In run 4, which had no long
+stalls, 6 of the slowest 8 had one that was at least 75% as slow. So their tail is mostly that of the cluster.
+They do not pass through the scheduler, and the hedge delay is above their p99. Their p99 is about 5 ms above that of recalls, so
 10 ms needs a recall p99 of about 5 ms, which only cheaper turns can give. In a profile of the wave the background threads had 3.1%
 of the eight vCPUs, and the CRC-64 of uploads, with its check in the archive, 0.23%.
 
