@@ -192,7 +192,12 @@ impl DramTier {
 
     /// Drops a group.
     pub fn evict_group(&self, group: &GroupKey) {
-        self.get_partition(group).update(|state| self.remove_group(state, group));
+        self.take_group(group);
+    }
+
+    /// As [`Self::evict_group`], but the memory of the copies is freed when the result is dropped.
+    pub fn take_group(&self, group: &GroupKey) -> Option<impl Send + use<>> {
+        self.get_partition(group).update(|state| self.remove_group(state, group))
     }
 
     /// Drops the groups in `range`, after a loss of leadership.

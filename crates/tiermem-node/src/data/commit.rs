@@ -139,8 +139,9 @@ impl PreparedCommit {
             match propose_write(node, shard, request, &command).await? {
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
                     reach_failpoint(node.id, "Commit.after_apply").await;
-                    if deletes_group {
-                        node.dram.evict_group(&group);
+                    if deletes_group && let Some(copies) = node.dram.take_group(&group) {
+                        // Freeing takes time in proportion to the number of copies.
+                        node.tasks.spawn_background(async move { drop(copies) });
                     }
                     if receipt.version != 0
                         && import_time.is_none()
