@@ -179,3 +179,55 @@ The limit remains. 300 random seeds of the simulation pass with the fixes.
 - The shares of tenants under overload, and a call that times out while it waits in the client.
 - Quotas, revocation, TLS, automatic splits, export and import, and the erasure deadline without `erase`.
 - `disk-full` with the new load, and everything that the first check lists as not checked.
+
+## Third check: separate machines
+
+The reader wrote none of the code. The server was a release build of 323a804. No run had a wrong
+answer. **In one of two runs, full redundancy did not return by itself**; see the findings.
+
+### Method
+
+Seven nodes ran on virtual machines of 2 cores, the archive on one of 1 core, and all clients on one
+of 4 cores, with TLS and `failure_timeout = "15s"`. The clients were those of `python/checks`,
+`tiermem-verify record`, and further threads for the promises below. A shard was split every 11 s.
+
+The faults, in 230 s: a power loss, which drops unsynced writes, of one node, of two, and of all with
+the archive; cuts of 2 against 5 and 3 against 4 nodes, and between two pairs only; one-way cuts from
+two nodes, to two nodes, to the clients and from the archive; a pause; two nodes isolated until they
+were replaced; and two destroyed machines. Clients still reached the leaders that were cut off, except in the isolation.
+
+### Promises, and the first run
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| P1 to P4 and P6; conditions, listings, holds | 221,666 calls, with 117,746 acknowledged commits and a final read of 361 groups; 14 of 14 mutated records rejected. `record`: 30,446 commits and 29,273 reads | Holds |
+| A retry applies once | 604 commits resolved by request ID, and 888 repeated | Holds |
+| A refusal has no effect | 8,337 conflicts, 357 unavailable, 416 over a quota, 80 with a revoked token | Holds |
+| Tenants are separate; a revocation is immediate and durable | Two tenants with equal names; 80 tokens refused at once and at the end | Holds |
+| A group is whole until its TTL, and then stays absent | 164 groups with a renewal, with 0.25 s allowed for clock skew | Holds |
+| An exported group is one version; an import equals it | 1,036 exported groups in the linearization; one namespace imported | Holds |
+| After `erase`, no file has the name or the bytes | Each machine searched its files every 3 s. Two erasures, each found on four machines before; they took 43 and 220 s, and the second waited for `declare-lost` | Holds |
+| Failover without a client error | 40 probes, none failed. The slowest commit took under 0.7 s for most faults, 1.3 s after a one-way cut, and 2.2 s during the repair | No error; "within a second" was missed once |
+| Redundancy returns without an operator | Healthy 29 s after the destruction, and 3 s after the restart from the power cut | Holds in this run only |
+
+### Findings
+
+**The archive client can keep an archive overloaded.** The second run had eight overlapping
+erasures. The archive ended with 20,000 open connections and 40,000 log lines, and nodes had up to 2,600
+connections each. Requests failed after 5 s. Three shards still awaited repair 180 s after the destruction, and
+almost a minute after the clients had stopped. No erasure had ended. After a restart of the archive, the cluster was healthy within
+8 s. The 235,640 calls of `python/checks` and a final read of 285 groups of the default tenant had no violation; the other
+records of that run were not checked. The probable cause: nothing bounds the
+connections of a node or the handshakes of the archive, and each stalled request opens more, so the one
+core spends its time on handshakes that their clients have abandoned. The first run showed three such episodes, which ended by themselves.
+
+**`token list` can omit a token that was just created**: three times in the second run, during cuts.
+
+Reading 340612a, 24ab432, 21ff533, 9d4e807, dc57bbf and 589996c found no wrong answer. Since
+24ab432, a truncated segment lists too few groups, so its holder can delete it without the release of a
+shard that has no replica there. Such a file already counts as a lost copy.
+
+### Not checked
+
+Full tiers (P5), wiped and rolled-back disks, corruption, drains and the erasure deadline, on separate
+machines; clock skew; rate limits; the framework adapters.
