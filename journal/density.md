@@ -55,3 +55,18 @@ serving again after 0.5-0.6 s, and an idle one used 4% of a core at both sizes.
 
 The restart at 50 million was measured during those stalls: the node listened after 0.6 s with an empty page cache, its first replica
 was active after 5.3 s, and its last after 10.5 s.
+
+## The second run
+
+To see what a restart spends its time on, I killed nodes with 12 million entries on one 8-vCPU VM, and dropped the page cache. At rest, all replicas were active
+after 0.65 s. In the wave, which was not paced yet, that took 4.4 s, and the profile was that of applying entries: Bloom filters, row lookups and
+row writes. So the time is the replay of the log since the last flush, and follows the rate of changes and not the size of the index. I changed nothing in the restart.
+`9bc6290` budgets the index changes of a wave, and the second full run, which includes it, restarted in 2.0 to 2.3 s, although a large index is now flushed only every 15 s.
+A restart during an import at full speed is not measured.
+
+The 55% of a core after the first import was most likely index compaction: this time that thread ran at 90% for about four minutes after the import, while
+the thread of the placement loop stayed under 1%. The benchmark waits for only 200 s, so its own idle figure was 82%.
+
+The wave ran at 1,780 objects/s on each node before the restarts and at over 2,000 after them. From 175 to 265 s it ran at about 240. The slowdown began before the second kill. I suspect that the
+scheduler yielded to the segment checks or to the recalls of a node with a cold page cache, but I noticed it only afterwards. Two Raft groups ended in term 16 and the others in term 2 or 4,
+so two had more elections than three kills explain. I did not find out when.

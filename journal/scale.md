@@ -194,6 +194,11 @@ Both runs finished; [the manual](../docs/scaling.md#growth) has the figures. I r
 The latencies of these runs say little. A VM with 98 nodes had 200 runnable threads on 8 cores, and about one of the 600 shards held an election each second.
 No `status` call missed a node, now that its timeout grows with the cluster; the calls took 2 to 4 s.
 
+## Joins and drains on 2-core machines
+
+The bytes meet their target, and recall p99 misses it by far: 2.3 to 3.6 times the earlier value in the worst 10 s window, at 133 and at 50 turns/s a machine. A planned move runs at the
+priority of a repair, although no copy is missing. Giving it that of a demotion should let the scheduler steer it by the latency of recalls, and would make a drain longer. I did not try it.
+
 ## Recall p99 on two cores
 
 Ten 2-vCPU machines at 133 turns/s each had a recall p99 of 42 to 55 ms in the first 90 s, and 96 to 209 ms later, when segment compaction ran too.
