@@ -74,7 +74,12 @@ impl Attempt {
             slot.take_if(|stream| stream.calls.is_closed());
             let _ = slot.get_or_insert_with(|| self.open_stream()).calls.send((call, reply));
         }
-        match response.await {
+        let response = response.await;
+        if matches!(response, Ok(Ok(_))) {
+            // A probe may wait behind the megabytes of other calls, on a connection that works.
+            self.route.connection.peer.record_activity();
+        }
+        match response {
             Ok(Ok(CallResult::Failure(failure))) => {
                 let error = Error::from(failure);
                 if error.kind() == ErrorKind::Unavailable && error.detail.retry_after_ms > 0 {

@@ -57,6 +57,16 @@ async fn slow_call_at_a_healthy_leader_is_sent_once() {
 }
 
 #[tokio::test]
+async fn connection_that_answers_calls_is_kept_while_a_probe_waits_behind_them() {
+    let cluster = MockCluster::start([]).await;
+    cluster.proxies[0].throttle();
+    let group = cluster.connect().group("n", "g");
+    let commits = (0..200).map(|_| group.commit().put("a", vec![0; 32_000]).send());
+    futures::future::try_join_all(commits).await.unwrap();
+    assert_eq!(cluster.state.lock().calls.len(), 200);
+}
+
+#[tokio::test]
 async fn cut_idle_connection_is_replaced() {
     let cluster = MockCluster::start([]).await;
     let client = cluster.connect();

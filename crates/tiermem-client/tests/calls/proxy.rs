@@ -1,9 +1,11 @@
-//! A TCP proxy in front of a mock node, which makes the node look dead or silent.
+//! A TCP proxy in front of a mock node, which makes the node look dead, silent or slow.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
@@ -12,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 struct Switches {
     cut: CancellationToken,
     freeze: CancellationToken,
+    throttle: CancellationToken,
 }
 
 #[derive(Clone)]
@@ -29,7 +32,7 @@ impl Proxy {
         let switches = proxy.switches.clone();
         tokio::spawn(async move {
             while let Ok((mut client, _)) = listener.accept().await {
-                let Switches { cut, freeze } = switches.lock().clone();
+                let Switches { cut, freeze, throttle } = switches.lock().clone();
                 tokio::spawn(async move {
                     let mut server = TcpStream::connect(upstream).await.unwrap();
                     client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
@@ -37,7 +40,7 @@ impl Proxy {
                         biased;
                         () = cut.cancelled() => {}
                         () = freeze.cancelled() => cut.cancelled().await,
-                        _ = tokio::io::copy_bidirectional(&mut client, &mut server) => {}
+                        _ = relay_bytes(&mut client, &mut server, &throttle) => {}
                     }
                 });
             }
@@ -55,6 +58,11 @@ impl Proxy {
         self.switches.lock().freeze.cancel();
     }
 
+    /// Limits the requests on all connections to 2 MB/s, now and in the future.
+    pub fn throttle(&self) {
+        self.switches.lock().throttle.cancel();
+    }
+
     /// Closes the open connections.
     pub fn cut_connections(&self) {
         std::mem::take(&mut *self.switches.lock()).cut.cancel();
@@ -63,5 +71,29 @@ impl Proxy {
     /// Stops delivery on the open connections, as a NAT that has dropped them does.
     pub fn freeze_connections(&self) {
         std::mem::take(&mut *self.switches.lock()).freeze.cancel();
+    }
+}
+
+/// Runs until one side closes its connection.
+async fn relay_bytes(
+    client: &mut TcpStream,
+    server: &mut TcpStream,
+    throttle: &CancellationToken,
+) -> std::io::Result<()> {
+    let ((mut requests, mut to_client), (mut responses, mut to_server)) =
+        (client.split(), server.split());
+    let relay_requests = async {
+        let mut buffer = vec![0; 20_000];
+        while let length @ 1.. = requests.read(&mut buffer).await? {
+            to_server.write_all(&buffer[..length]).await?;
+            if throttle.is_cancelled() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = relay_requests => result,
+        result = tokio::io::copy(&mut responses, &mut to_client) => result.map(drop),
     }
 }
