@@ -38,3 +38,13 @@ on a shared machine, including the time to converge.
 The median comes back to the threshold of about 300 ms, not to its idle value, and p90 gains little. A tighter threshold
 would take the normal tail of an object store for an overload. The reaction to 503 has a unit test but no measurement, and
 the run on 300 machines was not repeated for this change.
+
+## An overload that did not end
+
+The [independent check](independent-check.md) ran eight erasures at once against an archive service on one core. The service reached
+20,000 connections, and stayed unavailable after the load had ended, so three shards were not repaired until it was restarted.
+
+The first guess was a congestion collapse of TLS handshakes, and 43,634 of them did fail. But the lasting part was simpler. At the limit
+of file descriptors the service could not open a directory in order to sync it, took that for a failed fsync, and refused everything from
+then on. It now opens the directory before it changes it. A node also runs at most 128 urgent and 64 other requests. The limit is on
+requests, not attempts: an attempt that is admitted just before its deadline would open a connection only to close it.

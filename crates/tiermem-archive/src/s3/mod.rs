@@ -57,7 +57,7 @@ fn convert_error(error: StoreError) -> S3Error {
             return create_full_error(&message);
         }
         StoreError::Io(_) | StoreError::Poisoned => {
-            tracing::error!(%message, "a request failed in the data directory");
+            tracing::error!(error = %message, "a request failed in the data directory");
             S3ErrorCode::InternalError
         }
     };

@@ -26,7 +26,7 @@ pub(super) struct Layout {
     _lock_file: File,
 }
 
-pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
+fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 

@@ -25,7 +25,7 @@ use parking_lot::{MappedRwLockReadGuard, Mutex, MutexGuard, RwLock, RwLockReadGu
 use s3s::dto::{ETag, ETagCondition};
 use tempfile::{NamedTempFile, TempPath};
 
-use self::layout::{Layout, sync_directory};
+use self::layout::Layout;
 pub(crate) use self::listing::{ListPage, ListQuery};
 pub(crate) use self::object_file::{Attributes, ObjectRecord};
 use self::object_file::{append_record, format_file_name};
@@ -170,8 +170,16 @@ impl Store {
         if self.is_poisoned.load(SeqCst) { Err(StoreError::Poisoned) } else { Ok(()) }
     }
 
-    fn sync_or_poison(&self, directory: &Path) -> Result<()> {
-        Ok(sync_directory(directory).inspect_err(|_| self.is_poisoned.store(true, SeqCst))?)
+    /// Runs `change` and makes it durable. Only a failed fsync poisons the store. `directory` is
+    /// opened first, so that a lack of file descriptors leaves it unchanged.
+    fn change_directory(
+        &self,
+        directory: &Path,
+        change: impl FnOnce() -> io::Result<()>,
+    ) -> Result<()> {
+        let handle = File::open(directory)?;
+        change()?;
+        Ok(handle.sync_all().inspect_err(|_| self.is_poisoned.store(true, SeqCst))?)
     }
 
     fn get_bucket(&self, name: &str) -> Result<MappedRwLockReadGuard<'_, Bucket>> {
@@ -205,8 +213,7 @@ impl Store {
         self.check_health()?;
         if !buckets.contains_key(name) {
             let directory = self.layout.buckets_directory.join(name);
-            fs::create_dir(&directory)?;
-            self.sync_or_poison(&self.layout.buckets_directory)?;
+            self.change_directory(&self.layout.buckets_directory, || fs::create_dir(&directory))?;
             buckets.insert(name.into(), Bucket { directory, objects: Mutex::default() });
         }
         Ok(())
@@ -222,9 +229,11 @@ impl Store {
         if !bucket.objects.lock().is_empty() {
             return Err(StoreError::BucketNotEmpty(name.into()));
         }
-        fs::remove_dir(&bucket.directory)?;
+        self.change_directory(&self.layout.buckets_directory, || {
+            fs::remove_dir(&bucket.directory)
+        })?;
         buckets.remove(name);
-        self.sync_or_poison(&self.layout.buckets_directory)
+        Ok(())
     }
 
     /// Checks early what [`Self::commit_object`] checks again.
@@ -270,8 +279,8 @@ impl Store {
         let bucket = self.get_bucket(&bucket)?;
         let _key_lock = self.lock_key(&record.key)?;
         bucket.check_precondition(&record.key, &precondition)?;
-        path.persist(bucket.directory.join(format_file_name(&record.key))).map_err(|e| e.error)?;
-        self.sync_or_poison(&bucket.directory)?;
+        let target = bucket.directory.join(format_file_name(&record.key));
+        self.change_directory(&bucket.directory, || path.persist(target).map_err(|e| e.error))?;
         let record = Arc::new(record);
         let replaced = bucket.objects.lock().insert(record.key.clone(), record.clone());
         self.object_count.fetch_add(replaced.is_none().into(), SeqCst);
@@ -305,12 +314,11 @@ impl Store {
         let bucket = self.get_bucket(bucket)?;
         let _key_lock = self.lock_key(key)?;
         bucket.check_precondition(key, precondition)?;
-        let is_indexed = bucket.objects.lock().contains_key(key);
         // A damaged file is not in the index, but it still holds the data.
-        match fs::remove_file(bucket.directory.join(format_file_name(key))) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
-            Err(_) if !is_indexed => return Ok(()),
-            _ => self.sync_or_poison(&bucket.directory)?,
+        let path = bucket.directory.join(format_file_name(key));
+        match self.change_directory(&bucket.directory, || fs::remove_file(path)) {
+            Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?,
         }
         if let Some(record) = bucket.objects.lock().remove(key) {
             self.object_count.fetch_sub(1, SeqCst);

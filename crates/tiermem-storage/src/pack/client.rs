@@ -12,6 +12,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use tiermem_proto::api::ArchiveTraffic;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use super::latency::LatencyTracker;
@@ -26,6 +27,11 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const BASE_PUT_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_PUT_BYTES_PER_SECOND: u64 = 512 << 10;
 const LIST_PAGE_LENGTH: usize = 1000;
+/// Each running request has at least one connection. Without these limits, a slow archive gets
+/// ever more of them, and spends its time on handshakes. See `journal/archive-overload.md`.
+pub(super) const MAX_URGENT_REQUEST_COUNT: usize = 128;
+/// The same for other GETs and for DELETEs.
+pub(super) const MAX_BACKGROUND_REQUEST_COUNT: usize = 64;
 
 /// The result of a GET.
 #[derive(Clone)]
@@ -41,12 +47,28 @@ pub(super) struct ArchiveClient {
     pub latency: Mutex<LatencyTracker>,
     pub traffic: Mutex<ArchiveTraffic>,
     pub upload_limiter: UploadLimiter,
+    urgent_requests: Semaphore,
+    background_requests: Semaphore,
 }
 
 impl ArchiveClient {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         let (latency, traffic, upload_limiter) = Default::default();
-        Self { store, latency, traffic, upload_limiter }
+        let urgent_requests = Semaphore::new(MAX_URGENT_REQUEST_COUNT);
+        let background_requests = Semaphore::new(MAX_BACKGROUND_REQUEST_COUNT);
+        Self { store, latency, traffic, upload_limiter, urgent_requests, background_requests }
+    }
+
+    /// Waits until a request may start. Its own timeouts begin afterwards.
+    async fn admit_request(&self, is_urgent: bool) -> Result<SemaphorePermit<'_>> {
+        let requests = if is_urgent { &self.urgent_requests } else { &self.background_requests };
+        let permit = tokio::time::timeout(PROGRESS_TIMEOUT, requests.acquire()).await.map_err(|_| {
+            StorageError::Unavailable(format!(
+                "the archive tier is unavailable: a request has waited {PROGRESS_TIMEOUT:?} for \
+                 earlier ones to end"
+            ))
+        })?;
+        Ok(permit.expect("the semaphore is never closed"))
     }
 
     pub fn overlap_on_stall(&self) -> Overlap<'static> {
@@ -54,10 +76,11 @@ impl ArchiveClient {
         Overlap { stall_delay: Some(stall_delay), hedge: None }
     }
 
-    pub async fn get(&self, path: &Path, range: GetRange, is_hedged: bool) -> Result<FetchedRange> {
+    pub async fn get(&self, path: &Path, range: GetRange, is_urgent: bool) -> Result<FetchedRange> {
+        let _permit = self.admit_request(is_urgent).await?;
         let try_acquire_hedge = || self.latency.lock().try_acquire_hedge();
         let mut overlap = self.overlap_on_stall();
-        if is_hedged {
+        if is_urgent {
             overlap.hedge = Some((self.latency.lock().get_hedge_delay(), &try_acquire_hedge));
         }
         let progress = Progress::default();
@@ -210,6 +233,7 @@ impl ArchiveClient {
     }
 
     pub async fn delete(&self, path: &Path) -> Result<()> {
+        let _permit = self.admit_request(false).await?;
         let start_attempt = |_| async {
             self.traffic.lock().delete_requests += 1;
             Ok(self.store.delete(path).await?)

@@ -66,6 +66,35 @@ impl Fixture {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn slow_archive_gets_a_bounded_number_of_requests() {
+    let fixture = Fixture::upload(&[100]).await;
+    let (client, path) = (&fixture.packs.client, format_pack_path(CLUSTER_ID, PACK));
+    let start_gets = |is_urgent| {
+        try_join_all(
+            (0..1000)
+                .map(|_| client.get(&path, GetRange::Bounded(0..1), is_urgent))
+                .collect::<Vec<_>>(),
+        )
+    };
+    let count_gets = async {
+        sleep(LATENCY / 2).await;
+        client.traffic.lock().get_requests as usize
+    };
+    let (urgent, background, running_count) =
+        tokio::join!(start_gets(true), start_gets(false), count_gets);
+    assert_eq!((urgent.unwrap().len(), background.unwrap().len()), (1000, 1000));
+    assert_eq!(
+        running_count,
+        client::MAX_URGENT_REQUEST_COUNT + client::MAX_BACKGROUND_REQUEST_COUNT
+    );
+
+    fixture.set_get_latency(HANG);
+    let start_time = Instant::now();
+    assert!(matches!(start_gets(true).await, Err(StorageError::Unavailable(_))));
+    assert_eq!(start_time.elapsed(), retry::PROGRESS_TIMEOUT);
+}
+
 #[test]
 fn futures_are_send() {
     fn assert_send(_: impl Send) {}
