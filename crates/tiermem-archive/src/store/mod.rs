@@ -331,3 +331,17 @@ impl Store {
         Ok(listing::list_page(&self.get_bucket(bucket)?.objects.lock(), query))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_that_cannot_be_opened_is_unchanged_and_does_not_poison_the_store() {
+        let root = tempfile::tempdir().unwrap();
+        let store = Store::open(root.path(), 1 << 20).unwrap();
+        let result = store.change_directory(&root.path().join("absent"), || unreachable!());
+        assert!(matches!(result, Err(StoreError::Io(_))));
+        store.check_health().unwrap();
+    }
+}
