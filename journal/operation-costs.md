@@ -7,7 +7,7 @@ trace, or what Python and the CLI add. `tiermem-bench operations` now times the 
 
 All figures are from a shared 32-core machine with a load average of 50 to 115. They are medians of 7 calls, of 3 for
 whole listings and traces, and single calls for the deletion of a dataset. Before and after are separate runs, so only
-large factors mean anything. There is no run on a quiet machine yet.
+large factors mean anything. The last section has the runs on a quiet machine.
 
 ## The benchmark
 
@@ -40,7 +40,7 @@ A scan cannot jump over the whole range, because later commits may write into it
 - **Deleting a group beside a large collection.** It took 196 ms and 22 ms after the range deletion, and 56 ms for an
   intact group of a million objects while an earlier one was being collected. A small group takes 2 ms. The commit
   removes only 128 rows, but its scan passes over the tombstones of collected rows, which is the likely cause of the
-  first two figures. The third is unexplained. Queueing the rows without a scan would only move the scan to the next
+  first two figures. The last section explains the third. Queueing the rows without a scan would only move the scan to the next
   collection entry. A fix needs a scan budget that counts tombstones, or range tombstones in the index.
 - **1,000 objects of 16 KiB from NVMe**, once seen at 290 ms against 25 ms from DRAM. My first case wrote them in one
   commit and showed little: 37 ms against 26 ms, because adjacent extents merge into reads of 1 MiB. With a commit for each
@@ -62,3 +62,15 @@ A client peaks at 108 MiB for an upload of 1 GiB and at 56 MiB for a download, a
 largest node peaks at 163 MiB in the first transfer, and at 335 MiB by the third (151 and 321 MiB for 512 MiB). The peak
 does not follow the object size. It does rise from one transfer to the next; retained allocator memory is the likely
 cause, and I did not run enough transfers to see where it ends.
+
+## On a quiet machine
+
+Two full runs of 160 s on an idle 8-vCPU VM, before and after the change below. `docs/benchmarks.md` has the second.
+
+- **Deleting an intact group of a million objects** took 111 ms. I suspected tombstones or the collection of the previous
+  group. But a fresh cluster needed 21 ms, and only 3.6 and 3.9 ms after the group had been moved to NVMe: the commit freed
+  the DRAM copies one by one before it replied. A background task now frees them, and the case takes 7.0 ms (one call
+  each). The deletion after a range deletion took 52 ms before and 33 ms after, and is not fixed.
+- **Python does not stream at half the speed of Rust.** The benchmark feeds Python and the CLI through a pipe, and
+  both took 3.1 to 4.0 s for 1 GiB in either direction. From a file in memory and to `/dev/null`, in three rounds, Python put in 2.2 to
+  2.7 s and got in 0.64 to 0.77 s. Rust in the benchmark put in 2.0 and 3.1 s and got in 0.95 s. Nothing was changed.
