@@ -97,11 +97,13 @@ move history at once, instead of at the next move.
 
 | Finding | Why it stays |
 |---|---|
-| A request ID with an issue time in the future keeps its result row until that time. A client that sends nanoseconds leaks about one small row for each commit. | A refusal would make commits depend on the clock of the leader, and needs a decision about the API. The bundled clients take the time from the cluster. |
 | `ClusterMap::find_shard` scans all shards, several times for each commit | It matters only with hundreds of shards, and was not measured. An ordered index would have to be rebuilt with each map. |
-| `read.rs` has `split_windows`, which equals `split_by_size`. The copy count of the planted bug is computed in the node and in the shard. `fetch_payloads` has 86 lines. `data` asks `migration` which payloads are cacheable. | They are on the path of a turn, which was being measured. |
-| `service.rs` holds the client API and the dispatch of peer calls. `holder::State` also holds state of erasure and migration. The compactor repeats `request_evacuation`. | Other changes to these files were in progress. None has a risk beyond reading time. |
+| The copy count of the planted bug is computed in the node and in the shard. `fetch_payloads` has 86 lines. | The first is one expression. The second is one loop over shared state. |
+| The compactor resembles `request_evacuation`. | It takes the shards from the references of its replicas, and erasure takes them from the map. |
 | Three functions run blocking work | They differ in what a panic or a shutdown means. |
 | Erasure deletes the quarantine directory with `tokio::fs`, outside `Environment` | A simulated node has no such directory, and real processes test it. |
 | Hand-written: a token bucket, an LRU of file descriptors, a router for six HTTP paths | Each has under 60 lines, and a library would not shorten them. |
 | `Command::KeepHalf` is never in a log | Removing it from the enum changes the stored format. |
+
+Fixed after the review: a request ID more than 30 days ahead is refused, `split_windows` uses `split_by_size`, the payload
+helpers moved from `migration` to `data`, peer calls have their own file, and `holder::State` holds only its own state.

@@ -16,6 +16,7 @@
 //! | `split` | Decides when and where shards split, and calls the owner of a key |
 //! | `quota` | Counts the stored bytes of tenants |
 //! | `status` | Describes the node and its routing table |
+//! | `service`, `peer_service` | Dispatch the calls of clients and of other nodes |
 //! | `node`, `peer` | The state that all of these share; the messages between nodes |
 
 mod cluster;
@@ -27,6 +28,7 @@ mod migration;
 mod node;
 mod node_rows;
 pub mod peer;
+mod peer_service;
 mod planted;
 mod quota;
 mod raft_host;

@@ -14,7 +14,7 @@ use crate::raft_host::has_surplus_keyspaces;
 
 /// Removes all entries that the replicas have applied, and all rows that they have deleted.
 pub(super) async fn erase_metadata(node: &Node) -> Result<()> {
-    let (state, environment) = (&node.holder.erasure, &node.environment);
+    let (state, environment) = (&node.erasure, &node.environment);
     let shards = list_data_shards(node).into_iter();
     let floors: BTreeMap<_, _> = shards.map(|s| (s.id, s.get_view().applied.index)).collect();
     state.progress.lock().log_floors = floors.clone();

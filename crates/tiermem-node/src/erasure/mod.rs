@@ -87,7 +87,7 @@ impl ErasureState {
 
 /// Runs the passes of `node`.
 pub(crate) async fn run(node: Arc<Node>) {
-    let (state, interval) = (&node.holder.erasure, node.config.erasure.compute_pass_interval());
+    let (state, interval) = (&node.erasure, node.config.erasure.compute_pass_interval());
     // A new node has nothing to erase. The offset keeps the passes of all nodes apart.
     if let Ok(None) = load_pass_time(&node) {
         let offset_us = node.draw_random() % (interval.as_micros() as u64 / 2).max(1);
@@ -139,7 +139,7 @@ async fn wait_until_done(
     mut describe_wait: impl FnMut() -> Result<Option<String>>,
 ) -> Result<()> {
     while let Some(activity) = describe_wait()? {
-        node.holder.erasure.set_activity(activity);
+        node.erasure.set_activity(activity);
         sleep(POLL_INTERVAL).await;
     }
     Ok(())
@@ -165,7 +165,7 @@ pub(crate) fn measure_age(node: &Node, time_us: u64) -> Duration {
 }
 
 fn describe_node_activity(node: &Node) -> String {
-    let progress = node.holder.erasure.progress.lock();
+    let progress = node.erasure.progress.lock();
     let is_running = progress.started_pass > progress.finished_pass;
     format!(
         "node {} {}",
@@ -175,7 +175,7 @@ fn describe_node_activity(node: &Node) -> String {
 }
 
 fn describe_archive_activity(node: &Node, shard: ShardId) -> String {
-    let progress = node.holder.erasure.progress.lock();
+    let progress = node.erasure.progress.lock();
     let activity =
         progress.archive_activities.get(&shard).filter(|_| node.get_led_shard(shard).is_ok());
     let detail = activity.map_or(String::new(), |activity| format!(": {activity}"));
@@ -203,7 +203,7 @@ pub(crate) fn describe_overdue_erasures(node: &Node) -> Vec<String> {
 /// Requests a pass that begins after the first call with `token`, and lists what that pass and the
 /// shards of this node still wait for.
 pub(crate) fn poll_node(node: &Node, token: u64) -> Result<Vec<String>> {
-    let state = &node.holder.erasure;
+    let state = &node.erasure;
     let is_finished = {
         let (mut progress, now) = (state.progress.lock(), Instant::now());
         progress.tokens.retain(|_, (_, poll_time)| now - *poll_time < TOKEN_TIMEOUT);

@@ -38,7 +38,7 @@ pub(super) async fn synchronize(node: &Arc<Node>, is_forced: bool) -> Result<()>
         }
         let Some(first) = lagging.first() else { return Ok(()) };
         let activity = format!("waits for a leader of shard {first}, and catches up with it");
-        node.holder.erasure.set_activity(activity);
+        node.erasure.set_activity(activity);
         let step = ErasureStep::Synchronize { node: node.id, token, is_forced };
         let results =
             join_all(lagging.iter().map(|id| propose_step(node, *id, step.clone()))).await;
@@ -84,7 +84,7 @@ pub(super) async fn wait_for_collection(node: &Node) -> Result<()> {
 
 /// Blanks the messages of the recorded refusals. They are not stored by group, so it takes all.
 pub(super) async fn redact_results(node: &Arc<Node>) -> Result<()> {
-    node.holder.erasure.set_activity("removes names from the results of refused requests");
+    node.erasure.set_activity("removes names from the results of refused requests");
     for shard in list_data_shards(node) {
         let mut cursor = None;
         loop {

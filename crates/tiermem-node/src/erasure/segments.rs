@@ -46,7 +46,7 @@ pub(crate) async fn request_evacuation(
 
 /// Returns once no segment file has a payload or a name of `deletions`.
 pub(super) async fn erase_segments(node: &Arc<Node>, deletions: &Deletions) -> Result<()> {
-    node.holder.erasure.set_activity("searches its segments");
+    node.erasure.set_activity("searches its segments");
     // A segment that opens after the listing has only later writes.
     let listed = node.segments.list_segments();
     node.segments.seal_open_segments().await?;
@@ -58,7 +58,7 @@ pub(super) async fn erase_segments(node: &Arc<Node>, deletions: &Deletions) -> R
         }
     }
     while !remaining.is_empty() {
-        node.holder.erasure.set_activity(format!(
+        node.erasure.set_activity(format!(
             "waits until the shards have moved the live payloads out of {} segments and released them",
             remaining.len()
         ));

@@ -22,8 +22,6 @@ use crate::raft_host::{Shard, ShardSnapshot};
 #[derive(Default)]
 pub(crate) struct State {
     pub scrub: scrub::ScrubState,
-    pub erasure: crate::erasure::ErasureState,
-    pub unreadable_payloads: crate::migration::UnreadablePayloads,
     pub dropped_payloads: dropped::DroppedPayloads,
     check_request: Notify,
 }

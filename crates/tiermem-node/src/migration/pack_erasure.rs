@@ -46,7 +46,7 @@ impl Engine {
     }
 
     fn report_activity(&self, activity: String) {
-        self.node.holder.erasure.set_archive_activity(self.shard.id, activity);
+        self.node.erasure.set_archive_activity(self.shard.id, activity);
     }
 
     async fn propose_erasure_step(&self, step: ErasureStep) -> Result<()> {

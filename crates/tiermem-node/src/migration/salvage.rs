@@ -54,7 +54,7 @@ impl Engine {
         payloads: &[(&GroupKey, &PayloadRecord)],
         priority: Priority,
     ) -> Vec<Result<Bytes>> {
-        let unreadable = &self.node.holder.unreadable_payloads;
+        let unreadable = &self.node.unreadable_payloads;
         unreadable.remove_expired();
         let mut results: Vec<_> = (payloads.iter())
             .map(|(_, payload)| {

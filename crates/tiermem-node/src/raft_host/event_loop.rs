@@ -216,7 +216,7 @@ impl EventLoop {
                 for (id, index) in indexes {
                     let index =
                         index.min(node.snapshot_sessions.get_oldest_index(id).unwrap_or(index));
-                    let (index, retained_bytes) = match node.holder.erasure.get_log_floor(id) {
+                    let (index, retained_bytes) = match node.erasure.get_log_floor(id) {
                         Some(floor) => (index.min(floor), 0),
                         None => (index, retained_bytes),
                     };
