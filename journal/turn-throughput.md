@@ -236,3 +236,35 @@ At 14,000 turns/s and 500 us: apply 27% (five replicas, bound by cache misses), 
 12%, disk threads and wake-ups 14%, index flush and compaction 7%, segment compaction 6%. Allocation, inside all of these, is 14%.
 No small change is worth more than 3%. Twice Valkey needs 270 us, which is less than Valkey takes with three replicas and no
 index. The change with the most to gain is to let two of the five voters keep only the log.
+
+## Final runs
+
+Idle 32-vCPU VMs on shared hosts, with the servers on 8 vCPUs; docs/benchmarks.md has the latencies. No run had a wrong answer.
+Alternating runs of `turn --concurrency 1024`, in order:
+
+| Commit | Turns/s | CPU us | Commit p50 ms | Device KiB |
+|---|---|---|---|---|
+| `baseline` | 6,911; 7,052; 7,475 | 1,045; 1,079; 969 | 101; 82; 88 | 63; 65; 63 |
+| 016d951 | 15,585; 11,786; 10,357 | 456; 525; 471 | 34; 53; 82 | 57; 57; 57 |
+
+The new commit slowed with each run, and its servers used 7.1, 6.2 and 4.9 vCPUs. That resembles the throttled disk seen
+before, but the disk was not measured. `baseline` is bound by the CPUs and did not slow.
+
+Commit 7e6097b on a second VM, in order:
+
+| Run | Written before | tiermem | PostgreSQL | Valkey |
+|---|---|---|---|---|
+| `--concurrency 1 --groups 500` | 1 GB | 300 | | |
+| `--rate 3000` | | 2,989, at 1,910 us | | |
+| `--peers`, 15 s | 16 GB | 13,871 | 4,130 | 14,090 |
+| `--peers --duration 300s --valkey-duration 30s` | 100 GB | 12,250 | Invalid | Not reached |
+| `--peers`, 15 s | 489 GB | 13,758 | 3,578 | 11,347 |
+
+In the long run tiermem took the free space from 78 to 11 GB, without an error. PostgreSQL took it to under 1 GB near the end of
+its window and then closed its connections: 38,183 errors, and the final verification failed. The command stops at the first
+failed peer, so Valkey did not run. The report shows 2,014 turns/s for PostgreSQL, commit p99 of 131 ms, 204 KiB a turn and a
+ratio of 6.08. That ratio does not count, because the window includes the outage. A long comparison needs a larger disk.
+
+At `--rate 3000`, recall p99 was 11 ms and commit p99 24 ms, against 6.7 and 19 ms at c6c9038. The lone client did 300 turns/s
+against 327. Each is one run on a different VM, so a regression is neither shown nor excluded; the steeper pacing was expected
+to add about 2 ms to the median commit under load.
