@@ -231,3 +231,79 @@ shard that has no replica there. Such a file already counts as a lost copy.
 
 Full tiers (P5), wiped and rolled-back disks, corruption, drains and the erasure deadline, on separate
 machines; clock skew; rate limits; the framework adapters.
+
+## Fourth check: after the last fixes
+
+Another reader, who wrote none of the code or of the checker, repeated the third check against a release build of
+7e6097b. **No run had a wrong answer or a lost write, and redundancy always returned by itself.** `erase` can return
+minutes after the data is gone; see the findings. Each run was made once, and none was discarded.
+
+### Separate machines
+
+The machines, the faults and the clients were those of the run that had failed, with its eight overlapping erasures and its
+archive on one core. The only addition was a count of the archive's sockets each second.
+
+| Promise | Seed 3 | Seed 4 | Verdict |
+|---|---|---|---|
+| P1 to P4 and P6; conditions, listings, holds: calls, acknowledged commits, groups in the final read | 240,883; 128,224; 375 | 234,546; 125,437; 379 | Holds |
+| The same by `record`: commits and reads, of which none failed | 32,219; 30,626 | 31,737; 30,028 | Holds |
+| The checker can fail: mutated records rejected | 14 of 14 | 14 of 14 | |
+| A retry applies once: resolved by request ID, repeated | 561; 998 | 519; 944 | Holds |
+| A refusal has no effect: conflicts, unavailable, over a quota | 8,533; 291; 494 | 8,147; 360; 478 | Holds |
+| A revocation is immediate and durable: tokens | 87 | 84 | Holds |
+| A group is whole until its TTL, and then stays absent: groups | 180 | 178 | Holds |
+| An exported group is one version, and an import equals its export: exported groups | 1,169 | 1,103 | Holds |
+| Splits succeed during the faults | 25 of 25 | 24 of 24 | Holds |
+| After `erase`, no file has the name or the bytes: erasures, each found on four or six machines before | 8 | 8 | Holds |
+| Failover without a client error: commits of the probes, of which none failed | 46,974 | 46,420 | Holds |
+| The slowest of them at the start of a fault, and later in one, apart from the power cut of all | 1.1 s; 1.6 s | 1.0 s; 1.7 s | "Within a second" is missed |
+| Healthy without an operator: after the destruction, after the restart from the power cut | 19 s; 4 s | 28 s; 3 s | Holds |
+| The archive stays available: most TCP sockets, failed handshakes, logged errors | 2,126; 1,498; 0 | 3,260; 3,444; 0 | Holds |
+
+The archive stayed far below its limit of 20,000 file descriptors. So these runs show that it is no longer driven there, but not
+that it recovers from that limit; only a unit test covers the failed open.
+
+### One machine
+
+`python/checks/run.py`, two scenarios at a time on a virtual machine of 8 cores, with a load average of up to 22. Each run rejected all
+14 mutated records.
+
+| Scenario | Seeds | Faults | Calls checked | Commits refused with `TIER_FULL` | Violations |
+|---|---|---|---|---|---|
+| `loss` | 81 to 83 | 15 | 227,670 | 0 | 0 |
+| `corruption` | 81 to 83 | 15 | 99,503 | 0 | 0 |
+| `membership` | 81 to 83 | 9 | 53,602 | 0 | 0 |
+| `tier-full` | 81 to 83 | 9 | 51,994 | 9,756 | 0 |
+| `disk-full` | 81 to 83 | 12 | 112,771 | 1,720 | 0 |
+| `elastic` | 81, 82 | 16 | 253,176 | 0 | 0 |
+| `crash` | 81 | 8 | 39,362 | 0 | 0 |
+
+### Findings
+
+**`erase` also waits for later deletions.** The markers of each erasure were last found 8 to 65 s after its deletion, on the
+six machines that survived. But the calls took 162 to 309 s, and all eight returned within 2 s of each other, about 30 s after the
+clients had stopped and `declare-lost` had run. The first had been running for four minutes when the two machines were destroyed.
+`poll_node` compares a shard's `archive_count` with its current `forced_count`, and every forced pass of any node raises that to
+the current number of deletions. Another `erase` starts such a pass, and so does a restarted node, which has forgotten the token. While
+deletions continue and passes start faster than all shards finish, no call returns. That errs on the safe side, and is not fixed;
+`docs/erasure.md` now states it. A fix would keep the count of each shard for each token.
+
+**A call can take over a second when nodes fail.** The probes time a whole commit on busy machines, not an election. The two slowest began 5 s
+into a one-way cut and a pause; their cause was not examined. `docs/operations.md` no longer promises a second.
+
+**`token list` omitted a new token** three times. It reads the map of the node that answers. `docs/cli.md` now says so.
+
+### What the checker does not decide
+
+The search for a linearization, the model and the mutations were read without a finding. The driver for separate machines is weaker in these points:
+
+- It counts, but does not fail on, a quota that is not enforced, a failed split, token command or export, and a revoked token that an unhealthy cluster
+  accepts. The counts were read instead: no split failed, each run resumed one export, and no revoked token was accepted. Each quota of 100 KiB admitted at most 114,000 bytes.
+- It does not check that `list_namespaces` omits a deleted namespace. `run.py` does.
+- The mutations test the linearization only. The control of the erasure check is that the markers are found before; the TTL check has none.
+
+### Not checked
+
+Clock skew, failed fsyncs and damaged packs; the erasure deadline without `erase`; rate limits;
+pins, latency targets and prefetch; zones, address changes and a planned restart; `--accept-data-loss`; the framework adapters; a real S3 service.
+Full tiers, lost disks, corruption and drains ran on one machine only.

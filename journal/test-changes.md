@@ -82,6 +82,22 @@ module, a checker or a nemesis. No fault test became weaker. Most hunks rename o
 | The tests of a stalled export and of tombstones | They moved, to `data/relay.rs` and to the bundled archive. | Yes. |
 | Every seed and scenario waits until all replicas are active; idle failover also runs on 12 nodes | | Stricter. |
 
+## Fourth review: commits f20d083 to 7e6097b
+
+The reader wrote none of these changes, and read the diffs without running the tests. No fault test became weaker. The first three rows
+precede f20d083, and are a second reading.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| The idle failover picks its follower by membership, and prefers one outside the control group | No. On 12 nodes, a machine need not have a replica. | Stricter. The five-node case remains, with the same idle time, the same proof that the shard was idle, and the same 900 ms. |
+| Every seed and scenario ends with `wait_until_rejoined` | No. It is an added check. | Stricter. It follows the unchanged wait for health, so it gives that wait no more time. Clients get up to one more timeout before their final checks. |
+| `large_file_shrinks_in_paced_steps_and_counts_as_used` allows one step in flight | Yes. Bytes count as used until their truncation is durable. | Yes. The excess must be exactly 0 or 2 MiB, a deficit fails, and both later checks still require 0. |
+| The client's failover tests | None changed. One was added, which requires exactly 200 calls through a throttled connection. | Yes. Their proxy now closes both directions when one ends, instead of passing a half-close on. Cuts and freezes still take precedence over the relay. |
+| The selection of compactions has a payload count | No. The input is new. | Yes. The four cases keep their results, and two were added. |
+| The fixture of format 3 replaces that of format 2 | No. Format 2 was never released. | Yes. The same function verifies it. |
+| `split_by_size_keeps_order_and_limit` | It moved. | It is identical. |
+| New tests of the client's window, the limit on archive requests, a failed open in the archive, and a request ID from the future | | Stricter. The failed open is that of an absent directory; no test exhausts the file descriptors. |
+
 ## Still open
 
 Space relief counts garbage that is about to be collected, so after a burst it demotes more than it
