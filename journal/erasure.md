@@ -98,3 +98,9 @@ A boundary was a group key, so it kept a namespace name for ever, also for a spl
 An ordered listing needs a bound of group names, so some text must stay. Of the positions within 10% of the
 middle, a split takes the one with the shortest separator: `b` between `alice@example.com` and
 `bob@example.com`.
+
+## Overlapping calls
+
+In the [independent check](independent-check.md), eight overlapping calls took up to 309 s, although their data was gone after at
+most 65 s. A call waited until the archive had reached the *current* forced count of each shard, which every later pass raises. It now
+keeps the counts that it sees at the first poll after its own pass. A shard that appears later, as after a split, gets its count then.

@@ -49,8 +49,8 @@ pub(crate) struct ErasureState {
 
 #[derive(Default)]
 struct Progress {
-    /// The number of the pass that each call of `Admin.Erase` waits for, and its latest poll.
-    tokens: BTreeMap<u64, (u64, Instant)>,
+    /// The calls of `Admin.Erase`, by token.
+    calls: BTreeMap<u64, Call>,
     requested_pass: u64,
     started_pass: u64,
     finished_pass: u64,
@@ -60,6 +60,15 @@ struct Progress {
     log_floors: BTreeMap<ShardId, u64>,
     /// What the leader of each shard on this node waits for in the archive.
     archive_activities: BTreeMap<ShardId, String>,
+}
+
+/// What one call of `Admin.Erase` waits for.
+struct Call {
+    pass: u64,
+    /// The `forced_count` of each shard at the first poll after that pass. Later calls raise the
+    /// count, and this one must not wait for their deletions.
+    forced_counts: BTreeMap<ShardId, u64>,
+    poll_time: Instant,
 }
 
 impl ErasureState {
@@ -204,25 +213,34 @@ pub(crate) fn describe_overdue_erasures(node: &Node) -> Vec<String> {
 /// shards of this node still wait for.
 pub(crate) fn poll_node(node: &Node, token: u64) -> Result<Vec<String>> {
     let state = &node.erasure;
-    let is_finished = {
-        let (mut progress, now) = (state.progress.lock(), Instant::now());
-        progress.tokens.retain(|_, (_, poll_time)| now - *poll_time < TOKEN_TIMEOUT);
-        let number = progress.tokens.get(&token).map_or(progress.started_pass + 1, |entry| entry.0);
-        progress.tokens.insert(token, (number, now));
-        progress.requested_pass = progress.requested_pass.max(number);
-        progress.finished_pass >= number
-    };
+    // It precedes the snapshots, so that they include the entries of a finished pass.
+    let finished_pass = state.progress.lock().finished_pass;
+    let mut records = Vec::new();
+    for shard in list_data_shards(node) {
+        records.push((shard.id, node.check_index(get_erasure(&shard.take_snapshot().rows))?));
+    }
+    let (mut progress, now) = (state.progress.lock(), Instant::now());
+    let Progress { calls, requested_pass, started_pass, .. } = &mut *progress;
+    calls.retain(|_, call| now - call.poll_time < TOKEN_TIMEOUT);
+    let new_call = Call { pass: *started_pass + 1, forced_counts: BTreeMap::new(), poll_time: now };
+    let call = calls.entry(token).or_insert(new_call);
+    call.poll_time = now;
+    *requested_pass = call.pass.max(*requested_pass);
+    let is_finished = finished_pass >= call.pass;
+    records.retain(|(shard, record)| {
+        let forced_count = match is_finished {
+            true => *call.forced_counts.entry(*shard).or_insert(record.forced_count),
+            false => record.forced_count,
+        };
+        record.archive_count < forced_count
+    });
+    drop(progress);
     let mut pending = Vec::new();
     if !is_finished {
         state.request.notify_one();
         pending.push(describe_node_activity(node));
     }
-    for shard in list_data_shards(node) {
-        let record = node.check_index(get_erasure(&shard.take_snapshot().rows))?;
-        if record.archive_count < record.forced_count {
-            pending.push(describe_archive_activity(node, shard.id));
-        }
-    }
+    pending.extend(records.iter().map(|(shard, _)| describe_archive_activity(node, *shard)));
     Ok(pending)
 }
 

@@ -130,6 +130,27 @@ fn erasure_survives_a_crash_at_any_time_under_load() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn erasure_does_not_wait_for_the_deletions_of_a_later_call() -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
+        write_warm_groups(scenario).await?;
+        scenario.delete_group(0).await?;
+        erase_group(scenario, 0).await?;
+        scenario
+            .cluster
+            .archive
+            .set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
+        scenario.delete_group(1).await?;
+        let service = scenario.get_service(0)?;
+        service.erase(2).await?;
+        sleep_seconds(60).await;
+        let (earlier, later) = (poll_erasure(scenario).await, service.erase(2).await?.pending);
+        ensure!(earlier.is_empty(), "the earlier call waits for {earlier:?}");
+        ensure!(later.join("; ").contains("in the archive"), "the later call waits for {later:?}");
+        Ok(())
+    })
+}
+
 async fn split_after_first_group(scenario: &Scenario) -> Result<()> {
     let (namespace, group) = scenario.workload.name_group(0);
     let request = api::SplitShardRequest { namespace, group, ..Default::default() };
