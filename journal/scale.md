@@ -197,7 +197,48 @@ No `status` call missed a node, now that its timeout grows with the cluster; the
 ## Joins and drains on 2-core machines
 
 The bytes meet their target, and recall p99 misses it by far: 2.3 to 3.6 times the earlier value in the worst 10 s window, at 133 and at 50 turns/s a machine. A planned move runs at the
-priority of a repair, although no copy is missing. Giving it that of a demotion should let the scheduler steer it by the latency of recalls, and would make a drain longer. I did not try it.
+priority of a repair, although no copy is missing. Giving it that of a demotion should let the scheduler steer it by the latency of recalls, and would make a drain longer. The next section shows that this guess was wrong.
+
+## Pacing joins and drains
+
+Six 4-vCPU VMs on shared hosts served 800 turns/s on 6,000 groups, and were 34-44% busy. A seventh joined under a new name and was drained, four times in each
+of four runs. One binary (`7e6097b` with switches) served all variants. The data grows during a run, so a row names its run and its position in it. Each cell has
+the duration, recall p99 in the 10 s before and over the whole event, their ratio, and the ratio of the worst 10 s window. No run had an error or a wrong answer.
+
+A priority only orders the waiters of the scheduler: a repair already follows its rate. But that rate has a floor of 225 MB/s, which bounds disk traffic, while a move of small
+payloads costs CPU time and Raft entries, and those were free for a repair. So the other variants charge the leader's index budget, as a demotion does:
+"16, 64" means 16 times the copied bytes before each transfer, and 64 KiB for each changed payload.
+
+| Variant | Run.position | MB, join and drain | Join | Drain |
+|---|---|---|---|---|
+| Unchanged | 1.1 | 355, 389 | 8 s, 22 to 38 ms, 1.76x, 1.67x | 5 s, 21 to 31 ms, 1.52x, 1.43x |
+| | 3.1 | 374, 441 | 7 s, 29 to 70 ms, 2.43x, 2.04x | 6 s, 17 to 33 ms, 1.88x, 1.62x |
+| | 2.2 | 449, 538 | 10 s, 22 to 39 ms, 1.81x, 1.81x | 7 s, 19 to 49 ms, 2.59x, 2.54x |
+| | 4.3 | 660, 695 | 11 s, 22 to 40 ms, 1.86x, 2.00x | 7 s, 23 to 45 ms, 1.96x, 1.91x |
+| | 1.4 | 600, 790 | 12 s, 25 to 53 ms, 2.17x, 2.38x | 12 s, 27 to 55 ms, 2.04x, 2.30x |
+| | 4.4 | 729, 749 | 11 s, 24 to 74 ms, 3.13x, 3.57x | 7 s, 23 to 49 ms, 2.13x, 1.96x |
+| Priority and CPU steps of a demotion | 1.2 | 352, 445 | 7 s, 20 to 32 ms, 1.62x, 1.56x | 8 s, 21 to 32 ms, 1.51x, 1.46x |
+| That; 16, 64; one attempt and one transfer of 256 KiB at a time | 1.3 | 446, 564 | 27 s, 28 to 35 ms, 1.26x, 1.33x | 23 s, 22 to 36 ms, 1.63x, 4.09x |
+| 16, 64 | 2.1 | 350, 424 | 12 s, 25 to 30 ms, 1.23x, 1.29x | 10 s, 21 to 23 ms, 1.12x, 1.15x |
+| | 3.2 | 437, 533 | 14 s, 20 to 27 ms, 1.36x, 1.51x | 18 s, 17 to 23 ms, 1.36x, 1.45x |
+| | 3.4 | 825, 954 | 32 s, 20 to 29 ms, 1.47x, 1.95x | 35 s or more (the run ended), 16 to 25 ms, 1.57x, 2.00x |
+| 16, 64; the balancer moves no leadership | 2.3 | 493, 531 | 20 s, 25 to 47 ms, 1.92x, 2.54x | 16 s, 23 to 26 ms, 1.14x, 1.16x |
+| 32, 128; transfers of 256 KiB | 2.4 | 615, 762 | 53 s, 23 to 30 ms, 1.29x, 1.56x | 34 s, 26 to 28 ms, 1.10x, 1.16x |
+| 32, 128 | 4.1 | 382, 435 | 21 s, 23 to 26 ms, 1.11x, 1.42x | 18 s, 16 to 18 ms, 1.09x, 1.16x |
+| | 4.2 | 505, 618 | 30 s, 15 to 22 ms, 1.47x, 1.72x | 39 s, 18 to 24 ms, 1.28x, 1.56x |
+| | 3.3 | 567, 700 | 34 s, 21 to 23 ms, 1.07x, 1.17x | 41 s, 18 to 26 ms, 1.43x, 1.54x |
+
+- **The priority alone changes little**: the move was as fast as before, and its p99 is near that of the unchanged cycle before it. It ran once.
+- **Charges of 32 and 128 KiB keep p99 over the event within 1.5x** in all eight events, where all twelve unchanged ones miss it. Four of the eight still
+  have a 10 s window of 1.54 to 1.72x. A move takes three to six times as long, at 12 to 24 MB/s. I did not measure the two charges separately.
+  A longer event also dilutes a fixed number of stalls, and the baseline alone varies from 15 to 29 ms, so single ratios are noisy.
+- **Stalls of 100 to 240 ms remain**, and they decide the worst window. They occur without the balancer's leadership moves too, so I found no cost of a cold DRAM tier. Many
+  coincide with the installation of a snapshot or the removal of a replica. Both flush the index without pacing, and the log writer of all shards waits for that flush.
+  Others came 6 to 8 s after a drain began, perhaps from the compaction of those tables. I verified neither cause.
+- A drain starts all its moves at once, whatever `cluster.max_moves_per_node` is, and each leader paces on its own.
+
+The charges share a queue with those of demotions and compactions, so these slow down on a leader while it moves copies; I did not measure by how much, and it may be
+a part of the gain. A product version must not pace a real repair, nor a holder that is short of space. It must also probe the source, because a draining node that dies is never marked down.
 
 ## Recall p99 on two cores
 
