@@ -28,7 +28,8 @@ wal_buffers = 64MB
 # Checkpoints are rare, and they recycle WAL segments, which are cheaper to sync than new ones.
 checkpoint_timeout = 30min
 min_wal_size = 4GB
-max_wal_size = 16GB
+# With more, the three copies of a run of five minutes exceed 75 GB.
+max_wal_size = 8GB
 wal_keep_size = 256MB
 # The statements are planned once, while the tables are empty, and must use the primary keys.
 plan_cache_mode = force_generic_plan
