@@ -130,3 +130,7 @@ otherwise silently shorten a live conversation.
 
 Rereading the code found that `delete_for_runs([""])` selected every checkpoint without a run ID.
 The random comparisons and the users' cases found no fault in the adapters or the server.
+
+At commit 41ad3f4 on an idle machine, the shares of storage time were 0.55 and 0.69 at 50 turns, and 0.45 and 0.64 at 200. The earlier
+idle run had 0.60, 0.75, 0.37 and 0.53. All three savers were slower this time, tiermem by 8% at 50 turns and by 56% at 200, and
+PostgreSQL by 18 to 29%. I did not find out whether the machine or a change explains the larger step at 200 turns.
