@@ -46,7 +46,8 @@ The [independent check](independent-check.md) ran eight erasures at once against
 
 The first guess was a congestion collapse of TLS handshakes, and 43,634 of them did fail. But the lasting part was simpler. At the limit
 of file descriptors the service could not open a directory in order to sync it, took that for a failed fsync, and refused everything from
-then on. It now opens the directory before it changes it. A node also runs at most 128 urgent and 64 other requests. The limit is on
+then on. It now opens the directory before it changes it. With a limit of 40 descriptors and idle connections added one by one, the old service
+answered 500 for good after they had closed, and the new one 200. A node also runs at most 128 urgent and 64 other requests. The limit is on
 requests, not attempts: an attempt that is admitted just before its deadline would open a connection only to close it.
 
 The same check then passed twice, with at most 3,260 sockets on the machine of the archive.
