@@ -240,6 +240,9 @@ payloads costs CPU time and Raft entries, and those were free for a repair. So t
 The charges share a queue with those of demotions and compactions, so these slow down on a leader while it moves copies; I did not measure by how much, and it may be
 a part of the gain. A product version must not pace a real repair, nor a holder that is short of space. It must also probe the source, because a draining node that dies is never marked down.
 
+Commit f5c3c00 is such a version. It is not on main: its three conditions have no test and have not run on real machines or in chaos, a drain of 100 GB would take one to two
+hours, and its effect on the gate of a wave is unknown. It is the next thing to measure for this target.
+
 ## Recall p99 on two cores
 
 Ten 2-vCPU machines at 133 turns/s each had a recall p99 of 42 to 55 ms in the first 90 s, and 96 to 209 ms later, when segment compaction ran too.
