@@ -238,7 +238,7 @@ payloads costs CPU time and Raft entries, and those were free for a repair. So t
 - A drain starts all its moves at once, whatever `cluster.max_moves_per_node` is, and each leader paces on its own.
 
 The charges share a queue with those of demotions and compactions, so these slow down on a leader while it moves copies; I did not measure by how much, and it may be
-a part of the gain. A product version must not pace a real repair, nor a holder that is short of space. It must also probe the source, because a draining node that dies is never marked down.
+a part of the gain. The product uses 32 and 128 KiB. It paces neither a real repair nor holders that are short of space, and it probes the source, because a draining node that dies is never marked down.
 
 ## Recall p99 on two cores
 

@@ -149,7 +149,7 @@ impl Engine {
         let demotions = jobs.iter().filter(|job| job.target == Some(DurableTier::Archive));
         let demoted_groups: Vec<GroupKey> = demotions.map(|job| job.group.clone()).collect();
         let mut attempt = Attempt::new(epoch, jobs);
-        let copier = Copier::new(self, epoch, purpose);
+        let mut copier = Copier::new(self, epoch, purpose);
         loop {
             attempt.record_touches(|group| self.touches.pending.contains(group));
             let (action, topology) = {
@@ -159,6 +159,9 @@ impl Engine {
             };
             match action {
                 Action::Copy(tasks) => {
+                    // For each step, because a node may fail while a large group moves.
+                    copier.is_paced_move =
+                        purpose == Purpose::Repair && self.may_pace_move().await?;
                     attempt.record_copies(copier.copy_payloads(tasks, &topology).await);
                     reach_step("after", "copy").await;
                 }
@@ -179,6 +182,9 @@ impl Engine {
                         }
                     }
                     reach_step("after", step).await;
+                    if copier.is_paced_move {
+                        self.pace_move(0, change_count).await;
+                    }
                     self.pace_entry(purpose, change_count).await;
                 }
                 Action::Yield => self.pace_step(purpose).await,

@@ -98,6 +98,8 @@ pub(super) struct Copier<'a> {
     engine: &'a Engine,
     epoch: Epoch,
     purpose: Purpose,
+    /// The latest copy step belongs to a repair for which no copy is missing.
+    pub is_paced_move: bool,
     pack_count: AtomicU32,
     /// Keeps the holders from fencing the new segments before an entry refers to them.
     pin: OnceLock<Pin>,
@@ -108,8 +110,17 @@ pub(super) struct Copier<'a> {
 
 impl<'a> Copier<'a> {
     pub fn new(engine: &'a Engine, epoch: Epoch, purpose: Purpose) -> Self {
-        let (pack_count, pin, first_error, transient_copies) = Default::default();
-        Self { engine, epoch, purpose, pack_count, pin, first_error, transient_copies }
+        let (is_paced_move, pack_count, pin, first_error, transient_copies) = Default::default();
+        Self {
+            engine,
+            epoch,
+            purpose,
+            is_paced_move,
+            pack_count,
+            pin,
+            first_error,
+            transient_copies,
+        }
     }
 
     /// Ends the attempt, and returns the first failure of a copy.
@@ -294,6 +305,10 @@ impl<'a> Copier<'a> {
         indexes: Vec<usize>,
         priority: Priority,
     ) -> Vec<(usize, Location)> {
+        if self.is_paced_move {
+            let sizes = indexes.iter().map(|index| u64::from(items[*index].task.payload.size));
+            self.engine.pace_move(sizes.sum(), 0).await;
+        }
         let (mut runs, mut written) = (vec![&indexes[..]], Vec::new());
         let mut retry_budget = if self.purpose == Purpose::Repair { 32 } else { 0 };
         while let Some(run) = runs.pop() {

@@ -35,6 +35,10 @@ pub(super) const STEP_GROUP_COUNT: usize = 8;
 const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
 /// It is lower, because compaction must keep up with the commits that overwrite small payloads.
 const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
+/// The charges of a planned move of a replica, for each changed payload and for each copied byte.
+/// See `journal/scale.md`.
+const MOVE_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
+const MOVE_BYTE_CHARGE_FACTOR: u64 = 32;
 const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
 
 /// Pauses automatic uploads after a failure, for twice as long after each further one.
@@ -196,6 +200,13 @@ impl Engine {
             self.node.segments.scheduler().acquire_budget(Budget::IndexChange, charge_bytes).await;
         }
         self.pace_step(purpose).await;
+    }
+
+    /// Waits until a replica move may copy `copied_bytes` and change `change_count` payloads.
+    pub async fn pace_move(&self, copied_bytes: u64, change_count: usize) {
+        let charge_bytes =
+            copied_bytes * MOVE_BYTE_CHARGE_FACTOR + change_count as u64 * MOVE_CHANGE_CHARGE_BYTES;
+        self.node.segments.scheduler().acquire_budget(Budget::IndexChange, charge_bytes).await;
     }
 
     /// Sleeps between two passes of a loop: longer if the pass has failed or left work undone.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::try_join_all;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
 use tiermem_proto::{BootId, FileId, NodeId, Result, SegmentId};
@@ -11,6 +13,10 @@ use tiermem_shard::{DurableTier, FileRecord, query};
 use super::engine::Engine;
 use super::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 use super::view::View;
+use crate::peer::{MemberRequest, Response};
+
+/// The copies on a node that does not answer within this time are replaced without pacing.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The highest ID of a segment on `node`.
 fn get_last_segment(node: NodeId) -> FileId {
@@ -18,14 +24,24 @@ fn get_last_segment(node: NodeId) -> FileId {
 }
 
 impl Engine {
-    /// Lists the files whose copies must be replaced. It reads one row for each retained node.
-    fn list_files_to_repair(&self, view: &View) -> Result<BTreeMap<FileId, FileRecord>> {
-        let (mut files, mut after) = (BTreeMap::new(), None);
+    /// Lists the nodes that have a segment in the file table. It reads one row for each.
+    fn list_holders_with_files(&self, view: &View) -> Result<BTreeSet<NodeId>> {
+        let (mut holders, mut after) = (BTreeSet::new(), None);
         while let [(FileId::Segment(first), _)] =
             self.node.check_index(query::list_files(&view.rows, after, 1))?[..]
         {
-            let last = get_last_segment(first.node);
-            if !view.topology.retained.contains(&first.node) {
+            holders.insert(first.node);
+            after = Some(get_last_segment(first.node));
+        }
+        Ok(holders)
+    }
+
+    /// Lists the files whose copies must be replaced.
+    fn list_files_to_repair(&self, view: &View) -> Result<BTreeMap<FileId, FileRecord>> {
+        let (mut files, mut after) = (BTreeMap::new(), None);
+        for holder in self.list_holders_with_files(view)? {
+            let last = get_last_segment(holder);
+            if !view.topology.retained.contains(&holder) {
                 files.extend(self.list_files_while(&view.rows, after, |file| file <= last)?);
             }
             after = Some(last);
@@ -45,6 +61,25 @@ impl Engine {
             !view.topology.successors.is_empty()
                 && self.list_files_to_repair(&view).is_ok_and(|files| !files.is_empty())
         })
+    }
+
+    /// Whether the repair of this shard only moves intact copies off running nodes, and no holder
+    /// is short of space: pacing also delays the compactions that share its budget.
+    pub(super) async fn may_pace_move(&self) -> Result<bool> {
+        let view = self.take_view()?;
+        let mut sources = self.list_holders_with_files(&view)?;
+        sources.retain(|holder| !view.topology.retained.contains(holder));
+        let is_intact =
+            view.topology.damaged.is_empty() && sources.is_subset(&view.topology.draining);
+        if !is_intact || view.get_pressure() >= Pressure::High {
+            return Ok(false);
+        }
+        drop(view);
+        // A draining node is never marked down, and a former member sends no Raft messages.
+        let probe_source = |source| {
+            self.node.call::<Response>(source, MemberRequest::Hold(Vec::new()), PROBE_TIMEOUT)
+        };
+        Ok(try_join_all(sources.into_iter().map(probe_source)).await.is_ok())
     }
 
     pub(super) fn count_pending_repairs(&self) -> Result<u64> {
