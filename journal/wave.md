@@ -328,3 +328,22 @@ The system needed no change. On one VM at 500 turns/s, where quiet month-old p99
 The guess of the second round was right. Ten open segments of up to 64 MiB held much of the garbage of a cluster with 1.4 GB on
 NVMe. A segment that is 5 s old now closes at a 64th of the used bytes of its node, but not below 4 MiB. A node with over 4 GiB, or
 one that fills a segment in 5 s, is not affected. The mean cost ratio fell from 1.17 to 1.105, and the maximum from 1.22 to 1.127.
+
+# Final runs
+
+Commit 58d93c2 with the defaults, one after the other on one idle 32-vCPU VM on a shared host. Each run wrote 160 to 175 GB, and
+its vCPUs waited under 2 s for the host. All passed both gates, without an error or a wrong answer.
+
+| | Scheduler | Saturation, turns/s | Recall p99, quiet and wave | Ratio | Worst window | Month-old p99, quiet and wave | MB/s | Objects/s | Cost ratio |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | feedback | 3,240 | 7.4, 14.6 ms | 1.97 | 2.86 | 13.3, 20.3 ms | 162 | 973 | 1.147 after 29 s |
+| 2 | feedback | 3,551 | 5.7, 6.1 ms | 1.06 | 1.29 | 7.3, 8.0 ms | 160 | 965 | 1.144 after 23 s |
+| 3 | feedback | 5,741 | 8.4, 7.5 ms | 0.89 | 1.16 | 11.6, 10.8 ms | 161 | 984 | Just under 1.15 after 24 s |
+| 4 | off | 4,674 | 11.6, 19.1 ms | 1.64 | 1.69 | 12.6, 19.7 ms | 679 | 4,050 | 1.131 after 7 s |
+
+Only run 2 meets every target. Run 1 was slower throughout the wave and the reclamation: eight of its nine windows were above 1.5,
+and the median recall rose from 1.6 to 2.5 ms, while it stayed level in runs 2 and 3. Its demotion rate was the same as theirs, and
+it was the first run on that disk. The cause is not known, and the run counts.
+
+The ratio of run 4 understates the effect of the scheduler, because its quiet p99 was the highest of the four. Its median recall
+rose from 1.5 to 3.9 ms, and its commit p99 from 25 to 94 ms.
