@@ -307,3 +307,66 @@ The search for a linearization, the model and the mutations were read without a 
 Clock skew, failed fsyncs and damaged packs; the erasure deadline without `erase`; rate limits;
 pins, latency targets and prefetch; zones, address changes and a planned restart; `--accept-data-loss`; the framework adapters; a real S3 service.
 Full tiers, lost disks, corruption and drains ran on one machine only.
+
+## Fifth check: overlapping erasures
+
+A third reader, who wrote none of the code or of the checker, repeated the run on separate machines against a release build of af0a71a,
+which lets each `erase` call keep its own counts. **No run had a wrong answer or a lost write, and no `erase` returned early. But
+`erase` still takes minutes while shards split under load**, for a second reason; see the findings.
+
+### Method and counts
+
+Seed 5 had the machines, the faults and the clients of the fourth check, unchanged. Its erasures were as slow as before, and its faults hid
+the reason. Seed 6 was therefore added as a diagnosis: the same clients and a split every 11 s, but no fault until two machines were destroyed
+after 168 s. Each run was made once, and none was discarded. No surviving server logged an error.
+
+| Promise | Seed 5 | Seed 6 | Verdict |
+|---|---|---|---|
+| P1 to P4 and P6; conditions, listings, holds: calls, acknowledged commits, groups in the final read | 241,819; 128,185; 384 | 198,805; 105,587; 356 | Holds |
+| The same by `record`: commits, of which none failed; reads; reads that timed out after 10 s | 30,890; 29,693; 1 | 27,703; 26,717; 4 | Holds |
+| The checker can fail: mutated records rejected | 14 of 14 | 14 of 14 | |
+| A retry applies once: resolved by request ID, repeated | 652; 995 | 514; 852 | Holds |
+| A refusal has no effect: conflicts, unavailable, over a quota | 9,137; 328; 504 | 7,696; 4; 401 | Holds |
+| A revocation is immediate and durable: tokens | 87 | 84 | Holds |
+| A group is whole until its TTL, and then stays absent: groups | 180 | 149 | Holds |
+| An exported group is one version, and an import equals its export: exported groups | 1,093 | 865 | Holds |
+| Splits succeed | 25 of 25 | 21 of 21 | Holds |
+| After `erase`, no file has the name or the bytes: erasures, each found on four or six machines before | 8 | 11 | Holds |
+| Failover without a client error: commits of the probes, of which none failed; the slowest, apart from the power cut of all | 46,677; 1.9 s | 38,658; 0.8 s | Holds |
+| Healthy without an operator after the destruction | 44 s | 62 s | Holds; earlier runs took 19 to 29 s |
+
+| Erasures | Duration of the call | Markers last found after |
+|---|---|---|
+| Seeds 3 and 4, before the fix | 162 to 309 s | 8 to 65 s |
+| Seed 5: all eight returned together, 21 s after `declare-lost` and the end of the load | 155 to 299 s | 10 to 92 s |
+| Seed 6, the first three, which overlapped while deletions continued | 22 to 31 s | 8 to 14 s |
+| Seed 6, the next five, which began 18 to 98 s before the destruction | 99 to 178 s | 9 to 11 s |
+| Seed 6, the last three, which began after it | 60 to 88 s | 42 to 85 s |
+
+Only three calls returned under load, so only those test whether a call can return too early. The others returned long after their data was gone, or after the load had ended.
+
+### Findings
+
+**The fix works for the shards that a call has seen.** From 54 to 102 s of seed 5, the progress of the first call named five shards, and four of them had been
+created by splits since its start. In seed 3, it named most shards again after each later call. A restarted node still forgets its calls, and a new
+replica or a new child shard gives a call the count of that moment.
+
+**A child shard can wait for migrations until the load ends.** In seed 6, without a fault, shard 21 reported `waits for running migrations`
+from 81 to 126 s. It did so again from 135 to 246 s, and shard 24 from 115 to 236 s; the load ended at 231 s. The probable cause, from reading only:
+`has_ancestor_attempt` compares the oldest uploading epoch of *every* lower shard of the family with the `split_counter` of this shard.
+Each shard advances its own counter, so a relative with a lower one makes even its new uploads look older than the split. The
+child then needs a poll in which none of those relatives uploads. That errs on the safe side, is older than af0a71a, and is not fixed. The passes for `erasure.deadline` use the same wait.
+
+**The slower repair and the reads that timed out were not examined.** Both runs used shared virtual machines.
+
+### Reading af0a71a
+
+| Question | Answer |
+|---|---|
+| Can the kept count omit a deletion from before the call? | No. It is read after a forced pass that began after the call. That pass applies its second `Synchronize` on every replica of the node after the collection, so the count includes the deletions that are recorded again. `finished_pass` is read before the snapshots. |
+| A split | The child inherits the whole record, and has its own entry in the call. A later count is only higher. |
+| A restart, or a token that timed out | The node forgets the call, and runs a new pass. |
+| A new leader | The counts are replicated, and only the end of a pass over the archive is recorded. |
+| A moved replica | One that arrives after the pass with an old snapshot can keep a count that is too low. The other members keep the right one, and the call waits for every node. |
+
+The scenarios on one machine were not repeated, and the fourth check's list of what was not checked still applies.
