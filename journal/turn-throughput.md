@@ -265,6 +265,9 @@ its window and then closed its connections: 38,183 errors, and the final verific
 failed peer, so Valkey did not run. The report shows 2,014 turns/s for PostgreSQL, commit p99 of 131 ms, 204 KiB a turn and a
 ratio of 6.08. That ratio does not count, because the window includes the outage. A long comparison needs a larger disk.
 
+To replace the missing Valkey run, c186a3c ran `--peers=valkey --duration 30s` on a third VM: 10,947 turns/s against 9,936. Both
+were slower than before and left over 2 of the 8 vCPUs idle, with median commits of 64 and 71 ms, although that disk was unused.
+
 At `--rate 3000`, recall p99 was 11 ms and commit p99 24 ms, against 6.7 and 19 ms at c6c9038. The lone client did 300 turns/s
 against 327. Each is one run on a different VM, so a regression is neither shown nor excluded; the steeper pacing was expected
 to add about 2 ms to the median commit under load.
