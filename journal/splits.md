@@ -109,3 +109,8 @@ tombstones of all groups trimmed so far. The cursor now includes the group.
 - A shard splits again only after its trim, so a shard that is both huge and busy spreads slowly.
 - The default limits are estimates from the target size of a cluster, and were not tuned.
 - Shards never merge.
+
+## A shard that another node has just returned
+
+On two cores, a test split a shard and at once split the child by its ID. The second call reached a node whose map was one heartbeat
+old, and failed with "names no data shard". The node now waits up to 3 s for an unknown ID, and reports an open split as retryable.

@@ -17,6 +17,7 @@ use bytes::Bytes;
 pub(crate) use calls::{SplitCall, SplitReply};
 use key::KeySelector;
 pub(crate) use load::LoadSampler;
+use tiermem_control::ClusterMap;
 use tiermem_control::SplitRequest;
 use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
 use tiermem_proto::fault::reach_failpoint;
@@ -36,6 +37,8 @@ const PAGE_LENGTH: usize = 256;
 const PAGE_DELAY: Duration = Duration::from_millis(1);
 /// How long an operator's call waits for the split.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Exceeds the interval of heartbeats, each of which brings the map of a node up to date.
+const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(run_requests(node.clone()));
@@ -164,12 +167,29 @@ async fn select_default_key(node: &Node, shard: &Shard) -> Result<Bytes> {
     })
 }
 
+/// Returns a map with the shard `id`. Another node may have returned that ID a moment ago.
+async fn wait_for_shard(node: &Node, id: ShardId) -> Result<Arc<ClusterMap>> {
+    let deadline = Instant::now() + MAP_TIMEOUT;
+    loop {
+        let map = node.get_map();
+        if map.shards.contains_key(&id) {
+            return Ok(map);
+        }
+        if Instant::now() >= deadline {
+            return Err(match map.split_requests.values().any(|request| request.child == id) {
+                true => Error::unavailable(format!("the split that creates shard {id} is open")),
+                false => Error::invalid_argument(format!("shard_id {id} names no data shard")),
+            });
+        }
+        tokio::time::sleep(ROUND_INTERVAL / 4).await;
+    }
+}
+
 /// Serves `Admin.SplitShard`.
 pub(crate) async fn split_shard(
     node: &Arc<Node>,
     request: &api::SplitShardRequest,
 ) -> Result<api::SplitShardResponse> {
-    let map = node.get_map();
     let tenant = if request.tenant.is_empty() { DEFAULT_TENANT } else { &request.tenant };
     limits::validate_name("tenant", tenant)?;
     let key = match (request.shard_id, request.namespace.as_str(), request.group.as_str()) {
@@ -182,8 +202,8 @@ pub(crate) async fn split_shard(
             encode_after_group(&GroupKey::new(tenant, namespace, group))
         }
         (id, "", "") => {
-            let error = || Error::invalid_argument(format!("shard_id {id} names no data shard"));
-            let start_key = &map.shards.get(&ShardId(id)).ok_or_else(error)?.range.start;
+            let map = wait_for_shard(node, ShardId(id)).await?;
+            let start_key = &map.shards[&ShardId(id)].range.start;
             match map.split_requests.get(&ShardId(id)) {
                 Some(request) => request.key.clone(),
                 None => node.fetch_split_key(start_key).await?,
