@@ -52,3 +52,9 @@ Rust does; that is the first candidate on an idle machine.
 
 Small reads use `ReadStream` too. In alternating calls, unary `Read` took 1.56 ms against 1.62 ms at
 100 B, and 2.27 ms against 2.31 ms at 100 KB, which does not pay for a second path with a fallback.
+
+## A larger sample
+
+At 7e6097b, a run of 25 trials had one kill of 1,069 ms among 60 samples, which made that its p99. I added 100 trials and pooled both
+runs: p99 is 605 ms over 320 kills, 659 ms over 280 pauses and 658 ms over 316 cuts. Four samples took 968 to 1,115 ms, and the next
+longest 665 ms. That gap is about one election timeout, so I assume split votes; I did not read their logs.

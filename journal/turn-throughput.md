@@ -234,8 +234,8 @@ VM had written about 300 GB. None is kept.
 
 At 14,000 turns/s and 500 us: apply 27% (five replicas, bound by cache misses), HTTP/2 and protobuf 11%, peer sockets and frames
 12%, disk threads and wake-ups 14%, index flush and compaction 7%, segment compaction 6%. Allocation, inside all of these, is 14%.
-No small change is worth more than 3%. Twice Valkey needs 270 us, which is less than Valkey takes with three replicas and no
-index. The change with the most to gain is to let two of the five voters keep only the log.
+No caller of the allocator or of a copy is above 1%. Twice Valkey needs 270 us, which is less than Valkey takes with three replicas and no
+index. By estimate, the change with the most to gain is to let two of the five voters keep only the log.
 
 ## Final runs
 
