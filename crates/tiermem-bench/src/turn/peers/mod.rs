@@ -106,8 +106,8 @@ pub fn measure_peers(
             let run = PeerRun { arguments, seed, cpus, installation };
             let result = run.measure_peer(*peer).await;
             let (report, verdict) = result.with_context(|| format!("cannot measure {name}"))?;
-            comparison.add_peer(name, report);
             verdict.with_context(|| format!("the measurement of {name} is invalid"))?;
+            comparison.add_peer(name, report);
         }
         Ok(())
     }))
