@@ -133,3 +133,6 @@ At commit 323a804, seeds 8101 to 8105 each passed 13 minutes: 72 rounds and 383,
 and only kills, pauses, partitions, lost disks, splits and changes of members. It passed 24 rounds and used 49 nodes
 in all before I stopped it. 8,000 simulation seeds passed with the new check; the last 2,500 had 4,284 splits, 3,522
 joins, 659 completed drains and 963 power losses of the control leader.
+
+At commit 7e6097b, seeds 9451, 9452, 9461 and 9462 each passed 60 minutes, two on each 8-vCPU VM: 261 rounds, 95 splits, 11 joins, 9 drains
+and 179 kills of the control leader. The longest recovery took 47 s. Simulation seeds 2,000,000 to 2,099,999 passed at the same commit.
