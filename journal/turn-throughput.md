@@ -271,3 +271,8 @@ were slower than before and left over 2 of the 8 vCPUs idle, with median commits
 At `--rate 3000`, recall p99 was 11 ms and commit p99 24 ms, against 6.7 and 19 ms at c6c9038. The lone client did 300 turns/s
 against 327. Each is one run on a different VM, so a regression is neither shown nor excluded; the steeper pacing was expected
 to add about 2 ms to the median commit under load.
+
+With `max_wal_size` halved to 8 GB, the long comparison fits (93daa6e, one run): tiermem 12,869, PostgreSQL 2,087, and Valkey 8,169 over 30 s.
+That is 6.16 and 1.58 times, and I do not count the first as the target met. Both peers ran after hundreds of gigabytes of writes with most of their
+cores idle, and Valkey reached only 58% of its best run. PostgreSQL also pays for more checkpoints, although it wrote 204 KiB a turn with 16 GB too.
+A fair long comparison would give each system a fresh, larger disk.
