@@ -97,3 +97,9 @@ A property test compares commits, reads and listings with a model, under delayed
 commands, restarts and releases. Its first version passed with the fence check removed: its segments
 lived too long to lose all references while a commit was delayed. It now rotates them often, and
 fails without that check.
+
+## Format version 3
+
+Version 2 data still opened after the new commands and tables, so keeping that number was an option. But a shard boundary no longer
+holds a namespace name, and old and new boundaries in one namespace sort wrongly: a deliberate mix made `erase` hang. No format is
+released, so version 3 refuses version 2 instead of converting it.
