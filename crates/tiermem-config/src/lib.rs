@@ -94,11 +94,19 @@ pub struct ArchiveConfig {
     pub url: Option<String>,
     /// The HTTP endpoint of an S3-compatible service other than AWS.
     pub endpoint: Option<String>,
+    /// Whether the archive survives the loss of machines. If not, every payload keeps three local
+    /// copies. A node that uses the bundled service beyond loopback replaces `None` with `false`.
+    pub durable: Option<bool>,
     /// The bundled service.
     pub emulator: EmulatorConfig,
 }
 
 impl ArchiveConfig {
+    /// `durable`, or its default for a bucket.
+    pub fn is_durable(&self) -> bool {
+        self.durable.unwrap_or(true)
+    }
+
     /// `url` without a trailing slash, or the empty string.
     pub fn get_normalized_url(&self) -> &str {
         self.url.as_deref().unwrap_or_default().trim_end_matches('/')

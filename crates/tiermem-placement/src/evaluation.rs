@@ -9,6 +9,7 @@ use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Schedule, Slot, Touch, query};
 use tiermem_storage::{Result, index::IndexRead};
 
+use crate::durability::{get_restoration_time, plan_restoration};
 use crate::history::{Demotion, MIN_RESIDENCY};
 use crate::job::SAMPLE_ROW_COUNT;
 use crate::planner::Topology;
@@ -105,6 +106,7 @@ pub fn evaluate_group(
     let plan = plan_tier(record, &history, context);
     let is_move_due = plan.move_time <= now;
     let job = match record.placement.tier {
+        _ if !context.policy.is_archive_durable() => plan_restoration(group, record, context),
         DurableTier::Archive if is_move_due => {
             Some(Job::plan_promotion(group, record, Purpose::Promotion))
         }
@@ -160,6 +162,9 @@ pub(crate) fn plan_tier(
     history: &History,
     context: &Context<'_>,
 ) -> TierPlan {
+    if !context.policy.is_archive_durable() {
+        return build_plan(Reason::ArchiveNotDurable, get_restoration_time(record, context));
+    }
     let (requirement, now) = (record.placement.requirement, context.now);
     let plan_pin = |tier| {
         let move_time = if record.placement.tier == tier { AgingTime::NEVER } else { now };

@@ -28,6 +28,7 @@ pub enum Reason {
     LatencyTarget,
     RecentReads,
     AwaitingDram,
+    ArchiveNotDurable,
 }
 
 impl Reason {
@@ -55,6 +56,10 @@ impl Reason {
             Self::ArchiveUnsuitable => (
                 "archive_unsuitable",
                 "the archive misses its latency target, or costs more, at every idle time",
+            ),
+            Self::ArchiveNotDurable => (
+                "archive_not_durable",
+                "archive.durable is false, so it keeps three copies on NVMe",
             ),
             Self::Idle => (
                 "idle",
@@ -128,7 +133,8 @@ pub fn explain_group(
     // These groups move when space returns, which has no known time.
     let awaits_space = [reason, plan.reason].contains(&Reason::NvmeFull)
         || (plan.reason == Reason::SpaceRelief && context.pressure != Pressure::Low);
-    let move_time = if awaits_space { AgingTime::NEVER } else { plan.move_time };
+    let keeps_tier = plan.reason == Reason::ArchiveNotDurable && !is_promotion;
+    let move_time = if awaits_space || keeps_tier { AgingTime::NEVER } else { plan.move_time };
     let eviction = eviction_time.filter(|time| *time < move_time).map(|time| (Tier::Nvme, time));
     let other_tier = if is_on_nvme { Tier::Archive } else { Tier::Nvme };
     let durable_move = (move_time != AgingTime::NEVER).then_some((other_tier, move_time));

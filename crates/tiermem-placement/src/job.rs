@@ -10,7 +10,7 @@ use tiermem_shard::{
 use tiermem_storage::{Result, index::IndexRead};
 
 use crate::planner::{Goal, Topology};
-use crate::{History, PACK_BYTES};
+use crate::{History, PACK_BYTES, Policy};
 
 /// The rows that a decision reads. If they are inconclusive, the attempt reads the rest.
 pub(crate) const SAMPLE_ROW_COUNT: usize = 512;
@@ -251,12 +251,13 @@ impl Job {
     }
 
     /// The desired state of the payload at `slot` while the group is on `tier`.
-    pub(crate) fn get_goal(&self, tier: DurableTier, slot: Slot) -> Goal<'_> {
+    pub(crate) fn get_goal(&self, tier: DurableTier, slot: Slot, policy: &Policy) -> Goal<'_> {
         Goal {
             tier,
             upload_until: self.upload_until,
             repack: self.repack_above.is_some_and(|version| slot.version > version),
             restore: self.purpose.restores(),
+            is_archive_durable: policy.is_archive_durable(),
             evacuated: &self.evacuated,
         }
     }

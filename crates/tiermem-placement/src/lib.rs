@@ -15,6 +15,7 @@
 mod attempt;
 pub mod cost;
 pub mod dram;
+mod durability;
 mod evaluation;
 mod explanation;
 #[cfg(test)]

@@ -64,14 +64,20 @@ pub struct Goal<'a> {
     pub repack: bool,
     /// A missing local copy is rebuilt from the archive.
     pub restore: bool,
+    /// An archive copy may replace local copies. Otherwise it is dropped once there are three.
+    pub is_archive_durable: bool,
     /// Files that must lose their references.
     pub evacuated: &'a BTreeSet<FileId>,
 }
 
 impl Goal<'_> {
-    fn count_required_copies(&self, is_backed: bool) -> usize {
+    /// Without a durable archive, a payload keeps its `current_count` of local copies until a
+    /// restoration, which first checks the free space, raises that.
+    fn count_required_copies(&self, is_backed: bool, current_count: usize) -> usize {
         match (is_backed, self.tier) {
             (false, _) => LOCAL_COPY_COUNT,
+            (true, _) if !self.is_archive_durable && self.restore => LOCAL_COPY_COUNT,
+            (true, _) if !self.is_archive_durable => current_count.clamp(1, LOCAL_COPY_COUNT),
             (true, DurableTier::Nvme) => 1,
             (true, DurableTier::Archive) => 0,
         }
@@ -148,14 +154,14 @@ pub fn plan_additions(
         let is_evacuated = |copy: &Location| goal.evacuated.contains(&copy.file);
         goal.repack || payload.locations.iter().any(|c| c.pack().is_some() && is_evacuated(c))
     } else {
-        goal.upload_until.is_some_and(|time| payload.write_time <= time)
+        goal.is_archive_durable && goal.upload_until.is_some_and(|time| payload.write_time <= time)
     };
     let copies = list_local_copies(payload, goal, topology);
     let get_condition = |node: NodeId| copies.iter().find(|c| c.1 == node).map(|copy| copy.0);
     let needs_restore = is_backed && copies.iter().all(|copy| copy.0 == Condition::Lost);
     let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();
     let missing_count =
-        goal.count_required_copies(is_backed || upload).saturating_sub(intact_count);
+        goal.count_required_copies(is_backed || upload, copies.len()).saturating_sub(intact_count);
     if missing_count == 0 || (needs_restore && !goal.restore) {
         return Additions { upload, ..Additions::default() };
     }
@@ -191,10 +197,11 @@ pub fn plan_removals(
         (*condition, !is_eligible, is_full, rank_holder(group, payload.id, payload.size, *node))
     });
     let readable_count = copies.iter().filter(|copy| copy.0 != Condition::Lost).count();
-    let required_count = goal.count_required_copies(is_backed);
+    let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();
+    let required_count = goal.count_required_copies(is_backed, intact_count);
     let kept_count = if is_backed { required_count.min(readable_count) } else { required_count };
     let mut removed: Vec<Location> = copies.iter().skip(kept_count).map(|copy| copy.2).collect();
-    if !is_backed && readable_count >= LOCAL_COPY_COUNT {
+    if !(is_backed && goal.is_archive_durable) && readable_count >= LOCAL_COPY_COUNT {
         removed.extend(payload.locations.iter().filter(|copy| copy.pack().is_some()));
     }
     removed

@@ -26,6 +26,7 @@ pub struct Policy {
     prices: Prices,
     damping: DampingConfig,
     archive_p99: Duration,
+    is_archive_durable: bool,
     requirement: Requirement,
 }
 
@@ -45,6 +46,7 @@ impl Policy {
             prices: config.prices.clone(),
             damping: config.damping,
             archive_p99: Self::DEFAULT_ARCHIVE_P99,
+            is_archive_durable: config.archive.is_durable(),
             requirement: Requirement::default(),
         }
     }
@@ -81,6 +83,11 @@ impl Policy {
         }
     }
 
+    /// Whether an archive copy may replace local copies.
+    pub fn is_archive_durable(&self) -> bool {
+        self.is_archive_durable
+    }
+
     /// The enabled mechanisms against oscillation.
     pub fn damping(&self) -> DampingConfig {
         self.damping
@@ -104,7 +111,8 @@ impl Policy {
     /// Identifies the thresholds. Due times must be recomputed when it changes.
     pub fn compute_fingerprint(&self) -> u64 {
         let windows = (self.hot_window, self.recall_window, self.upload_delay);
-        let inputs = (RULES_VERSION, windows, &self.prices, classify_latency(self.archive_p99));
+        let archive = (classify_latency(self.archive_p99), self.is_archive_durable);
+        let inputs = (RULES_VERSION, windows, &self.prices, archive);
         xxhash_rust::xxh3::xxh3_64(&codec::encode(&inputs))
     }
 
@@ -150,11 +158,13 @@ impl Policy {
         cost::choose_state(&self.prices, &inputs)
     }
 
-    /// The age at which an unchanged payload is uploaded, unless three local copies cost less.
+    /// The age at which an unchanged payload is uploaded, unless three local copies cost less or
+    /// the archive is not durable.
     pub fn get_upload_delay(&self) -> Option<Duration> {
         let inputs = build_reference_inputs(self.archive_p99);
         let estimate_cost = |state| cost::estimate_monthly_cost(state, &self.prices, &inputs);
-        (estimate_cost(State::Warm) < estimate_cost(State::Fresh)).then_some(self.upload_delay)
+        let is_cheaper = estimate_cost(State::Warm) < estimate_cost(State::Fresh);
+        (is_cheaper && self.is_archive_durable).then_some(self.upload_delay)
     }
 
     /// The idle time from which the archive is the best tier for a group, if there is one.

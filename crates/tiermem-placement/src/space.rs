@@ -76,6 +76,9 @@ pub fn plan_relief(
     can_upload: bool,
     context: &Context<'_>,
 ) -> Result<Vec<Job>> {
+    if !context.policy.is_archive_durable() {
+        return Ok(Vec::new());
+    }
     groups.retain(|(_, record)| count_local_bytes(record.usage) > 0);
     groups.sort_by_key(|(_, record)| record.placement.last_access_time);
     let local_bytes: u64 = groups.iter().map(|(_, record)| count_local_bytes(record.usage)).sum();

@@ -74,6 +74,7 @@ fn planner_reaches_expected_copies() {
         upload_until: None,
         repack: false,
         restore: false,
+        is_archive_durable: true,
         evacuated: &no_files,
     };
     let upload = Goal { upload_until: Some(AgingTime(100)), ..keep };
@@ -141,6 +142,7 @@ fn warm_copies_spread_evenly_over_the_nodes() {
         upload_until: Some(AgingTime(100)),
         repack: false,
         restore: false,
+        is_archive_durable: true,
         evacuated: &no_files,
     };
     let all = build_topology(&[1, 2, 3, 4, 5]);
@@ -184,5 +186,31 @@ fn dram_residency_doubles_until_budget_is_spent() {
             compute_residency(entry_count, minute, Default::default()),
             expected.map(|count| minute * count)
         );
+    }
+}
+
+#[test]
+fn archive_that_is_not_durable_replaces_no_local_copy() {
+    let (no_files, segment) = (BTreeSet::new(), BTreeSet::from([build_location(1, 0).file]));
+    let demote = Goal {
+        tier: DurableTier::Archive,
+        upload_until: Some(AgingTime::NEVER),
+        repack: false,
+        restore: false,
+        is_archive_durable: false,
+        evacuated: &no_files,
+    };
+    let (restore, compact) =
+        (Goal { restore: true, ..demote }, Goal { evacuated: &segment, ..demote });
+    let cases = [
+        ("fresh", vec![1, 2, 3], demote, [vec![1, 2, 3], vec![]]),
+        ("partly restored", vec![PACK, 1, 2], demote, [vec![PACK, 1, 2], vec![]]),
+        ("warm, restored", vec![PACK, 1], restore, [vec![1], vec![2, 3]]),
+        ("cold, restored", vec![PACK], restore, [vec![], vec![1, 2, 3]]),
+        ("warm, compacted", vec![PACK, 1], compact, [vec![PACK], vec![1]]),
+    ];
+    for (case_name, holders, goal, expected) in cases {
+        let actual = apply_plan("group", &holders, &goal, &build_topology(&[1, 2, 3]));
+        assert_eq!(actual, expected, "case: {case_name}");
     }
 }

@@ -140,6 +140,10 @@ impl NodeArguments {
             ),
         };
         config.url = Some(format!("s3://{DEFAULT_BUCKET}"));
+        // The bundled service has one copy of each pack. On loopback, that machine has all nodes too.
+        let is_one_machine =
+            addresses.iter().chain([&self.listen]).all(|address| is_loopback(*address));
+        config.durable.get_or_insert(is_one_machine);
         Ok(addresses)
     }
 }

@@ -29,6 +29,13 @@ fn check_pins(group: &GroupKey, record: &GroupRecord, tier: Tier) -> Result<()> 
 
 impl Engine {
     pub(super) async fn move_group(&self, group: &GroupKey, tier: Tier) -> Result<()> {
+        if tier == Tier::Archive && !self.take_view()?.policy.is_archive_durable() {
+            let message = format!(
+                "cannot move {group:?} to the archive: archive.durable is false, so the loss of \
+                 one machine would lose the group"
+            );
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
         // No touch from before the request may be persisted after it and end the hold.
         self.touches.pending.remove(group);
         drop(self.touches.flush_lock.lock().await);

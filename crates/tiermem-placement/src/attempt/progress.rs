@@ -120,7 +120,9 @@ impl Progress {
         let is_touched = self.is_touched || record.placement.last_access_time != job.access_time;
         let is_obsolete = match job.target {
             None => false,
-            Some(DurableTier::Nvme) => record.placement.hold_time.is_some(),
+            Some(DurableTier::Nvme) => {
+                record.placement.hold_time.is_some() && context.policy.is_archive_durable()
+            }
             Some(DurableTier::Archive) => {
                 (is_touched && !job.requirement.is_pinned_to_archive())
                     || record.placement.hold_time != job.hold_time
@@ -178,7 +180,7 @@ impl Progress {
                 {
                     continue;
                 }
-                let goal = job.get_goal(tier, slot);
+                let goal = job.get_goal(tier, slot, context.policy);
                 let additions = plan_additions(&job.group, &payload, &goal, context.topology);
                 self.has_failed_copy |= additions.lacks_holders;
                 let verifies_pack = leaves_nvme
@@ -296,7 +298,7 @@ impl Progress {
         }
         let previous = payload.locations.clone();
         merge_locations(&mut payload.locations, &added);
-        let goal = self.job.get_goal(tier, slot);
+        let goal = self.job.get_goal(tier, slot, context.policy);
         let surplus = plan_removals(&self.job.group, payload, &goal, context.topology);
         payload.locations.retain(|copy| !surplus.contains(copy));
         added.retain(|copy| !surplus.contains(copy));

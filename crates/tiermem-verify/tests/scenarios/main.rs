@@ -6,6 +6,7 @@
 
 #![cfg(debug_assertions)]
 
+mod archive_durability;
 mod breakpoint;
 mod commits;
 mod crashes;
