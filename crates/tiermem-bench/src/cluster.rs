@@ -40,9 +40,23 @@ pub struct ClusterArguments {
     access: CredentialArguments,
 }
 
+/// Creates clients that share no connection.
+#[derive(Clone)]
+pub struct ClientFactory {
+    endpoints: String,
+    options: ClientOptions,
+}
+
+impl ClientFactory {
+    pub fn create_client(&self) -> Result<Client> {
+        Ok(Client::new(&self.endpoints, self.options.clone())?)
+    }
+}
+
 /// A running cluster.
 pub struct Cluster {
     pub client: Client,
+    pub client_factory: ClientFactory,
     /// `None` with `--endpoints`.
     pub local: Option<LocalCluster>,
     pub hardware: Hardware,
@@ -105,21 +119,20 @@ impl ClusterArguments {
         cpus: &CpuAssignment,
         timeout: Duration,
     ) -> Result<Cluster> {
-        let (client, local) = match &self.endpoints {
-            Some(endpoints) => {
-                let credentials = Some(self.access.resolve()?);
-                let options = ClientOptions { credentials, ..ClientOptions::default() };
-                (Client::new(endpoints, options)?, None)
-            }
+        let (endpoints, credentials, local) = match &self.endpoints {
+            Some(endpoints) => (endpoints.clone(), self.access.resolve()?, None),
             None => {
                 let local = LocalCluster::start(self.create_options(config, cpus)?).await?;
-                (local.create_client(), Some(local))
+                (local.endpoints().join(","), local.get_credentials().clone(), Some(local))
             }
         };
+        let options = ClientOptions { credentials: Some(credentials), ..ClientOptions::default() };
+        let client_factory = ClientFactory { endpoints, options };
+        let client = client_factory.create_client()?;
         // The default timeout reports a wrong endpoint sooner than a long `timeout` would.
         client.get_routing().await.context("cannot reach the cluster")?;
         let hardware = Hardware::detect(cpus, local.as_ref().map(LocalCluster::data_directory));
-        Ok(Cluster { client: client.with_timeout(timeout), local, hardware })
+        Ok(Cluster { client: client.with_timeout(timeout), client_factory, local, hardware })
     }
 
     /// Returns the path of the `tiermem` executable.

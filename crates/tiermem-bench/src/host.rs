@@ -22,7 +22,7 @@ pub struct Hardware {
     /// The block device of the data directory.
     disk: Option<String>,
     /// `None` with `--endpoints`.
-    server_cpus: Option<Vec<usize>>,
+    pub server_cpus: Option<Vec<usize>>,
     generator_cpus: Vec<usize>,
 }
 
@@ -65,8 +65,20 @@ impl std::fmt::Display for Hardware {
 /// Reads the user and system CPU time of all threads of a process and of its reaped children.
 pub fn read_cpu_time_us(pid: u32) -> Option<u64> {
     // `utime`, `stime`, `cutime` and `cstime`
-    let tick_count = sum_stat_fields(pid, 11..15)?;
-    Some(tick_count * 1_000_000 / rustix::param::clock_ticks_per_second())
+    sum_stat_fields(pid, 11..15).map(convert_ticks_to_us)
+}
+
+/// Reads the time that all CPUs have spent in any process, kernel thread or interrupt handler.
+pub fn read_machine_cpu_time_us() -> Option<u64> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let fields: Vec<_> = stat.lines().next()?.split_whitespace().collect();
+    // `user`, `nice`, `system`, `irq` and `softirq`
+    let tick_counts = [1, 2, 3, 6, 7].map(|index| fields.get(index)?.parse::<u64>().ok());
+    Some(convert_ticks_to_us(tick_counts.into_iter().sum::<Option<u64>>()?))
+}
+
+fn convert_ticks_to_us(tick_count: u64) -> u64 {
+    tick_count * 1_000_000 / rustix::param::clock_ticks_per_second()
 }
 
 /// Reads the peak resident set size of a process in bytes.

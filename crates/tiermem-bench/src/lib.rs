@@ -7,9 +7,11 @@ mod affinity;
 mod aging;
 mod cluster;
 mod counters;
+mod delay;
 mod density;
 mod failures;
 mod host;
+mod kernel_events;
 mod latency;
 mod methods;
 mod operations;
@@ -21,6 +23,7 @@ mod run_arguments;
 mod scale;
 mod schedule;
 mod tasks;
+mod tcp_reference;
 mod turn;
 mod wave;
 
@@ -58,6 +61,10 @@ pub enum Command {
     Replay(replay::ReplayArguments),
     /// Run a program beside a cluster and a PostgreSQL primary with two synchronous standbys
     Exec(turn::ExecArguments),
+    /// Run a program on a loopback network that has the round trip of a real one
+    Delay(delay::DelayArguments),
+    /// Answer the plain TCP exchanges with which `wave` compares its latencies
+    TcpReference(tcp_reference::ServerArguments),
 }
 
 impl Command {
@@ -73,6 +80,8 @@ impl Command {
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Exec(arguments) => turn::run_program(&arguments),
+            Self::Delay(arguments) => delay::run_program(&arguments),
+            Self::TcpReference(arguments) => tcp_reference::run_server(&arguments),
             Self::Density(arguments) => density::run_benchmark(&arguments, output),
             Self::Methods(arguments) => methods::run_benchmark(&arguments, output),
             Self::Operations(arguments) => operations::run_benchmark(&arguments, output),

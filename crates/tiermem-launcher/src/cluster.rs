@@ -187,6 +187,11 @@ impl LocalCluster {
         self.create_client_for(&self.nodes)
     }
 
+    /// The credentials of an admin client.
+    pub fn get_credentials(&self) -> &ClientCredentials {
+        &self.credentials
+    }
+
     /// Returns the status of the cluster from a running node.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         let running_nodes: Vec<_> = self.nodes.iter().filter(|node| node.is_running()).collect();

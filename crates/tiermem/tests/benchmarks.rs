@@ -212,7 +212,7 @@ async fn replay_on_an_external_cluster_detects_foreign_data_and_restores_the_tim
 #[tokio::test]
 async fn wave_uploads_the_cohort_under_verified_turns() {
     let sizes = ["wave", "--wave-size", "10MB", "--groups", "20", "--rate", "50"];
-    let periods = ["--warmup", "0", "--quiet", "1", "--reclamation-timeout", "0"];
+    let periods = ["--warmup", "0", "--quiet", "1", "--reclamation-timeout", "0", "--probes", "10"];
     let (report, error) = run_command(&[&sizes, &periods, &LOCAL_CLUSTER]).await;
     assert_eq!(error, None);
     assert_eq!(report["wrong_answers"], 0);
@@ -220,6 +220,9 @@ async fn wave_uploads_the_cohort_under_verified_turns() {
     assert!(wave_bytes >= 10_000_000, "{report}");
     assert!(report["final_bytes"]["warm_bytes"].as_u64().unwrap() >= wave_bytes, "{report}");
     assert!(report["quiet"]["recall"]["p99_ms"].as_f64().unwrap() > 0.0, "{report}");
+    let comparisons = report["quiet"]["tcp_comparisons"].as_array().unwrap();
+    assert!(comparisons[0]["tcp"]["p50_ms"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(comparisons.iter().any(|row| row["operation"] == "month_old_read"), "{report}");
 }
 
 #[tokio::test]

@@ -135,8 +135,10 @@ async fn measure_workload(
     eprintln!("warming up for {warmup:?}, then measuring for {duration:?}");
     let start_time = Instant::now() + warmup;
     let window = start_time..start_time + duration;
-    let (measurements, usage) = tokio::join!(
+    let server_cpus = hardware.server_cpus.as_deref().unwrap_or_default();
+    let (measurements, machine_usage, usage) = tokio::join!(
         generate_load(workload.clone(), load, seed, window.clone()),
+        usage::measure_machine_usage(server_cpus, window.clone()),
         usage::measure_usage(read_usage, window)
     );
     let measurements = measurements?;
@@ -146,6 +148,8 @@ async fn measure_workload(
     let turn_count = measurements.completed_turn_count;
     let divide_by_turns =
         |total: Option<u64>| Some(total.filter(|_| turn_count > 0)? as f64 / turn_count as f64);
+    let machine_cpu_time_us = (machine_usage.cpu_time_us.zip(usage.generator_cpu_time_us))
+        .map(|(machine_us, generator_us)| machine_us.saturating_sub(generator_us));
     let report = TurnReport {
         seed,
         group_count: groups.get(),
@@ -161,6 +165,9 @@ async fn measure_workload(
         errors: workload.errors.get_count(),
         wrong_answers: workload.wrong_answers.get_count(),
         server_cpu_us_per_turn: divide_by_turns(usage.server_cpu_time_us),
+        machine_cpu_us_per_turn: divide_by_turns(machine_cpu_time_us),
+        context_switches_per_turn: divide_by_turns(machine_usage.context_switch_count),
+        system_calls_per_turn: divide_by_turns(machine_usage.system_call_count),
         generator_cpu_us_per_turn: divide_by_turns(usage.generator_cpu_time_us),
         disk_bytes_per_turn: divide_by_turns(usage.server_written_bytes),
         device_bytes_per_turn: divide_by_turns(usage.device_written_bytes),

@@ -26,6 +26,12 @@ pub struct TurnReport {
     pub errors: u64,
     pub wrong_answers: u64,
     pub server_cpu_us_per_turn: Option<f64>,
+    /// All CPU time but the generator's, so it includes kernel threads and other programs.
+    pub machine_cpu_us_per_turn: Option<f64>,
+    /// On the CPUs of the servers.
+    pub context_switches_per_turn: Option<f64>,
+    /// On the CPUs of the servers.
+    pub system_calls_per_turn: Option<f64>,
     pub generator_cpu_us_per_turn: Option<f64>,
     /// Written by the server processes.
     pub disk_bytes_per_turn: Option<f64>,
@@ -65,6 +71,9 @@ impl fmt::Display for TurnReport {
         }
         let costs = [
             ("server CPU", self.server_cpu_us_per_turn, 1.0, "us"),
+            ("machine CPU", self.machine_cpu_us_per_turn, 1.0, "us"),
+            ("scheduling", self.context_switches_per_turn, 1.0, "context switches"),
+            ("system calls", self.system_calls_per_turn, 1.0, "calls"),
             ("generator CPU", self.generator_cpu_us_per_turn, 1.0, "us"),
             ("server writes", self.disk_bytes_per_turn, 1024.0, "KiB"),
             ("device writes", self.device_bytes_per_turn, 1024.0, "KiB"),

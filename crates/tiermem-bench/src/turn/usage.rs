@@ -9,6 +9,7 @@ use tokio::time::sleep_until;
 use crate::cluster::Cluster;
 use crate::counters::{CPU_TIME_KEY, CounterTracker};
 use crate::host;
+use crate::kernel_events::EventCounter;
 
 /// Counter values or their differences; `None` where a counter cannot be read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,6 +18,29 @@ pub struct Usage {
     pub server_written_bytes: Option<u64>,
     pub device_written_bytes: Option<u64>,
     pub generator_cpu_time_us: Option<u64>,
+}
+
+/// What the kernel has counted in the window, whichever process has caused it.
+pub struct MachineUsage {
+    pub cpu_time_us: Option<u64>,
+    pub context_switch_count: Option<u64>,
+    pub system_call_count: Option<u64>,
+}
+
+/// Waits for the end of `window`, and returns the CPU time of the machine and the events on
+/// `server_cpus` within it. `server_cpus` is empty if the servers are on other machines.
+pub async fn measure_machine_usage(server_cpus: &[usize], window: Range<Instant>) -> MachineUsage {
+    let read_cpu_time = || host::read_machine_cpu_time_us().filter(|_| !server_cpus.is_empty());
+    sleep_until(window.start.into()).await;
+    let mut context_switches = EventCounter::count_context_switches(server_cpus);
+    let mut system_calls = EventCounter::count_system_calls(server_cpus);
+    let start_us = read_cpu_time();
+    sleep_until(window.end.into()).await;
+    MachineUsage {
+        cpu_time_us: read_cpu_time().zip(start_us).and_then(|(end, start)| end.checked_sub(start)),
+        context_switch_count: context_switches.read_count(),
+        system_call_count: system_calls.read_count(),
+    }
 }
 
 /// Waits for the end of `window` and returns the usage within it.

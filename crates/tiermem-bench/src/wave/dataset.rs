@@ -17,6 +17,7 @@ const MAX_FILE_BYTES: usize = 16 << 20;
 /// The standard deviation of the logarithm of a size: the median is a third of the mean, and the
 /// largest 1% of the files hold a fifth of the bytes.
 const SIZE_SIGMA: f64 = 1.5;
+const GROUP_NAME: &str = "files";
 const UNTIMED_CONCURRENCY: usize = 48;
 
 /// One group of blobs, named by their indexes.
@@ -54,7 +55,7 @@ impl FileGroup {
         idle_time: Duration,
     ) -> Arc<Self> {
         let codec = PayloadCodec::new(seed, &namespace);
-        Arc::new(Self { group: client.group(namespace, "files"), codec, sizes, idle_time })
+        Arc::new(Self { group: client.group(namespace, GROUP_NAME), codec, sizes, idle_time })
     }
 
     async fn import_files(self: Arc<Self>) -> Result<()> {
@@ -78,8 +79,32 @@ impl FileGroup {
         file_index: usize,
         wrong_answers: &FailureLog,
     ) -> Result<Instant> {
+        self.verify_file(&self.group, file_index, wrong_answers).await
+    }
+
+    /// As [`Self::read_file`], on the connections of `client`.
+    pub async fn read_file_through(
+        &self,
+        client: &Client,
+        file_index: usize,
+        wrong_answers: &FailureLog,
+    ) -> Result<Instant> {
+        self.verify_file(
+            &client.group(self.group.namespace(), GROUP_NAME),
+            file_index,
+            wrong_answers,
+        )
+        .await
+    }
+
+    async fn verify_file(
+        &self,
+        group: &Group,
+        file_index: usize,
+        wrong_answers: &FailureLog,
+    ) -> Result<Instant> {
         let describe_file = || format!("file {file_index} of {}", self.group.namespace());
-        let data = self.group.get(&file_index.to_string()).await.with_context(describe_file)?;
+        let data = group.get(&file_index.to_string()).await.with_context(describe_file)?;
         let end_time = Instant::now();
         let actual = data.map(|data| (data.len(), self.codec.identify(&data)));
         let expected = Some((self.sizes[file_index], Some(identify_file(file_index))));

@@ -8,6 +8,7 @@ pub(crate) mod churn;
 pub(crate) mod dataset;
 mod monitor;
 mod plan;
+mod probes;
 mod report;
 mod traffic;
 
@@ -32,6 +33,7 @@ use crate::turn::{self, Load, TiermemStore, Workload};
 use dataset::{count_bytes, count_files, import_groups};
 use monitor::{Monitor, Sample};
 use plan::Plan;
+use probes::Probes;
 use report::{History, WaveReport};
 use traffic::Traffic;
 
@@ -70,9 +72,15 @@ pub struct WaveArguments {
     /// The time under load before the quiet period
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
     warmup: Duration,
-    /// The length of the quiet period
+    /// The length of the quiet periods before and after the wave
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_positive_duration)]
     quiet: Duration,
+    /// Read this many month-old files of each of 16 KiB, 256 KiB and 1 MiB, and through new clients
+    #[arg(long, value_name = "COUNT", default_value = "0")]
+    probes: usize,
+    /// The addresses of `tiermem-bench tcp-reference` on the machines behind --endpoints
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    tcp_reference: Vec<String>,
     /// The limit for reaching the cost gate after the last upload
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     reclamation_timeout: Duration,
@@ -139,6 +147,7 @@ struct Milestones {
     kill_time: Option<Instant>,
     wave_end: Sample,
     reclamation_end: Sample,
+    quiet_end: Sample,
 }
 
 struct Run<'a> {
@@ -190,7 +199,7 @@ impl<'a> Run<'a> {
         let turn_rate = arguments.rate.unwrap_or(default_rate);
         let month_old_files = plan.list_month_old_files(&mut rng);
         let expected_duration = arguments.warmup
-            + arguments.quiet
+            + 2 * arguments.quiet
             + arguments.compute_gate_duration()
             + RECOVERY_DURATION * u32::from(arguments.kill_node);
         let traffic = Traffic {
@@ -202,14 +211,23 @@ impl<'a> Run<'a> {
         };
 
         let (mut monitor, cancellation) = (self.create_monitor(), CancellationToken::new());
+        let probes = Probes {
+            client: self.cluster.client.clone(),
+            client_factory: self.cluster.client_factory.clone(),
+            workload: workload.clone(),
+            files: plan.probe_files.clone(),
+            file_rate: arguments.probes as f64 / expected_duration.as_secs_f64(),
+            references: probes::connect_references(self.cluster, &arguments.tcp_reference).await?,
+        };
+        let probes = probes.generate_requests(SmallRng::from_rng(&mut rng), cancellation.clone());
         let requests = traffic.generate_requests(rng, cancellation.clone());
-        let (operations, milestones) = tokio::try_join!(requests, async {
+        let (operations, probes, milestones) = tokio::try_join!(requests, probes, async {
             let _guard = cancellation.drop_guard_ref();
             self.run_periods(&mut monitor).await
         })?;
         self.verify_data().await?;
         let rates = (saturation_rate, turn_rate);
-        let history = History::new(operations);
+        let history = History::new([operations, probes].concat());
         Ok(self.build_report(&history, &monitor.samples, &milestones, &history_sample, rates))
     }
 
@@ -221,6 +239,7 @@ impl<'a> Run<'a> {
         ensure!(stored_bytes == 0, "the cluster holds {stored_bytes} bytes, but must be empty");
         self.print_progress(format_args!("importing a year of history; seed {}", self.seed));
         import_groups(&self.plan.history).await?;
+        import_groups(&self.plan.probe_files).await?;
         self.print_progress("waiting for the placement of the history");
         let is_placed = |sample: &Sample| sample.has_placement(ideal);
         monitor.wait_until("the upload of the history", SETUP_TIMEOUT, is_placed).await?;
@@ -277,7 +296,10 @@ impl<'a> Run<'a> {
         let is_reclaimed = |s: &Sample| s.compute_cost_ratio(ideal, prices) <= GATE_COST_RATIO;
         let deadline = wave_end.time + arguments.reclamation_timeout;
         let reclamation_end = monitor.sample_until(deadline, is_reclaimed).await?;
-        Ok(Milestones { quiet_start, wave_start, kill_time, wave_end, reclamation_end })
+        self.print_progress("measuring the quiet period after the wave");
+        let quiet_end =
+            monitor.sample_until(reclamation_end.time + arguments.quiet, |_| false).await?;
+        Ok(Milestones { quiet_start, wave_start, kill_time, wave_end, reclamation_end, quiet_end })
     }
 
     async fn advance_clock(&self) -> Result<()> {
@@ -322,14 +344,17 @@ impl<'a> Run<'a> {
         history_sample: &Sample,
         (saturation_turns_per_second, turns_per_second): (Option<f64>, f64),
     ) -> WaveReport {
-        let Milestones { quiet_start, wave_start, kill_time, wave_end, reclamation_end } =
+        let Milestones { quiet_start, wave_start, kill_time, wave_end, reclamation_end, quiet_end } =
             milestones;
         let (plan, config) = (&self.plan, self.config);
         let quiet = history.describe_period(quiet_start, wave_start);
         let wave = history.describe_period(wave_start, wave_end);
+        let quiet_after = history.describe_period(reclamation_end, quiet_end);
+        // A stall in one quiet period must not make the wave look harmless.
+        let quiet_p99_ms = quiet.recall.p99_ms.min(quiet_after.recall.p99_ms);
         let window_p99s = history.list_window_p99s(wave_start.time..reclamation_end.time);
         let window_p99_ratios: Vec<_> =
-            window_p99s.iter().map(|p99_ms| p99_ms / quiet.recall.p99_ms).collect();
+            window_p99s.iter().map(|p99_ms| p99_ms / quiet_p99_ms).collect();
         let (wave_bytes, wave_file_count) = (count_bytes(&plan.cohort), count_files(&plan.cohort));
         let demotion_bytes_per_second = wave_bytes as f64 / wave.duration_s;
         let demotion_objects_per_second = wave_file_count as f64 / wave.duration_s;
@@ -338,7 +363,7 @@ impl<'a> Run<'a> {
         WaveReport {
             seed: self.seed,
             scheduler: config.scheduler.mode,
-            wave_p99_ratio: wave.recall.p99_ms / quiet.recall.p99_ms,
+            wave_p99_ratio: wave.recall.p99_ms / quiet_p99_ms,
             max_window_p99_ratio: window_p99_ratios.iter().copied().fold(0.0, f64::max),
             month_old_p99_ms: wave.month_old.p99_ms,
             demotion_bytes_per_second,
@@ -359,6 +384,7 @@ impl<'a> Run<'a> {
             reclamation_s: (reclamation_end.time - wave_end.time).as_secs_f64(),
             quiet,
             wave,
+            quiet_after,
             window_p99_ratios,
             node_failure: kill_time
                 .map(|time| history.describe_failure(time..reclamation_end.time)),

@@ -59,6 +59,8 @@ pub struct Plan {
     pub cohort: Vec<Arc<FileGroup>>,
     /// Evenly aged over a year.
     pub history: Vec<Arc<FileGroup>>,
+    /// Month-old files of fixed sizes.
+    pub probe_files: Vec<Arc<FileGroup>>,
     pub object_count: u64,
     pub ideal_before_wave: IdealPlacement,
     pub ideal_after_wave: IdealPlacement,
@@ -90,12 +92,15 @@ impl Plan {
         let mean_bytes = (history_bytes / file_count).clamp(MEAN_FILE_BYTES, 3 * MEAN_FILE_BYTES);
         let history = create_history(client, seed, &draw_sizes(history_bytes, mean_bytes, rng));
 
-        let ideal_before_wave = IdealPlacement::for_aged_groups(&history, &policy);
+        let probe_files = super::probes::create_files(client, seed, arguments.probes);
+        let ideal_before_wave =
+            IdealPlacement::for_aged_groups(&[&history[..], &probe_files].concat(), &policy);
         let warm_bytes = ideal_before_wave.warm_bytes + cohort_bytes;
         Self {
             object_count: count_files(&cohort) + count_files(&history) + turn_object_count,
             cohort,
             history,
+            probe_files,
             ideal_before_wave,
             ideal_after_wave: IdealPlacement { warm_bytes, ..ideal_before_wave },
         }

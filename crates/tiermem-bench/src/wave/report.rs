@@ -8,6 +8,7 @@ use serde::Serialize;
 use tiermem_config::SchedulerMode;
 
 use super::monitor::Sample;
+use super::probes::Subject;
 use super::traffic::{Operation, OperationKind};
 use crate::host::Hardware;
 use crate::latency::{LatencyHistogram, LatencySummary};
@@ -64,8 +65,16 @@ impl History {
         let disk_recall_count = end.recall_counts.1 - start.recall_counts.1;
         let cpu_time_us = end.node_cpu_time_us.saturating_sub(start.node_cpu_time_us);
         let month_old_reads = self.select_operations(OperationKind::MonthOldRead, period.clone());
+        let compare_with_tcp = |subject: Subject| {
+            let kind = subject.get_operation_kind();
+            let latency = self.summarize_latency(kind, period.clone());
+            let tcp = self.summarize_latency(OperationKind::TcpExchange(subject), period.clone());
+            let count = self.select_operations(kind, period.clone()).count();
+            (count > 0).then_some(TcpComparison { subject, count, latency, tcp })
+        };
         PeriodReport {
             duration_s,
+            tcp_comparisons: Subject::ALL.into_iter().filter_map(compare_with_tcp).collect(),
             recall: self.summarize_latency(OperationKind::Recall, period.clone()),
             commit: self.summarize_latency(OperationKind::Commit, period.clone()),
             month_old: self.summarize_latency(OperationKind::MonthOldRead, period),
@@ -132,6 +141,30 @@ pub struct PeriodReport {
     pub month_old_read_count: usize,
     pub disk_recall_fraction: f64,
     pub node_cpu_cores: f64,
+    pub tcp_comparisons: Vec<TcpComparison>,
+}
+
+/// The latency of an operation, and that of plain TCP exchanges of its size in the same period.
+#[derive(Debug, Serialize)]
+pub struct TcpComparison {
+    #[serde(flatten)]
+    subject: Subject,
+    count: usize,
+    latency: LatencySummary,
+    tcp: LatencySummary,
+}
+
+impl fmt::Display for TcpComparison {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { subject, count, latency, tcp } = self;
+        write!(formatter, "{:<22} {count:7} times", format!("{subject:?}"))?;
+        for (name, own_ms, tcp_ms) in
+            [("p50", latency.p50_ms, tcp.p50_ms), ("p99", latency.p99_ms, tcp.p99_ms)]
+        {
+            write!(formatter, "; {name} {own_ms:6.2} ms, {:4.1}x TCP", own_ms / tcp_ms)?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -180,6 +213,7 @@ pub struct WaveReport {
     pub reclamation_s: f64,
     pub quiet: PeriodReport,
     pub wave: PeriodReport,
+    pub quiet_after: PeriodReport,
     pub window_p99_ratios: Vec<f64>,
     pub node_failure: Option<FailureReport>,
     pub final_bytes: Sample,
@@ -201,7 +235,9 @@ impl fmt::Display for WaveReport {
             self.scheduler,
             self.seed
         )?;
-        for (name, period) in [("quiet", &self.quiet), ("wave", &self.wave)] {
+        for (name, period) in
+            [("quiet", &self.quiet), ("wave", &self.wave), ("quiet", &self.quiet_after)]
+        {
             writeln!(
                 formatter,
                 "{name:<5} {:5.1} s: recall p50 {:.2} ms, p99 {:.2} ms, {:.0}% from disk; \
@@ -213,6 +249,7 @@ impl fmt::Display for WaveReport {
                 period.commit.p99_ms,
                 period.month_old.p99_ms
             )?;
+            period.tcp_comparisons.iter().try_for_each(|row| writeln!(formatter, "  {row}"))?;
         }
         let (ratio, window_ratio) = (self.wave_p99_ratio, self.max_window_p99_ratio);
         writeln!(formatter, "recall p99 ratio: {ratio:.2}; worst 10 s window: {window_ratio:.2}")?;

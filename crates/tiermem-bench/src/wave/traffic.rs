@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::dataset::FileGroup;
+use super::probes::Subject;
 use crate::schedule::run_dispatcher;
 use crate::turn::{TiermemStore, Workload};
 
@@ -26,6 +27,8 @@ pub enum OperationKind {
     Recall,
     Commit,
     MonthOldRead,
+    Probe(Subject),
+    TcpExchange(Subject),
 }
 
 /// One successful operation.
@@ -97,15 +100,19 @@ impl Traffic {
         })
         .await?;
         drop(slots.acquire_many(MAX_IN_FLIGHT_COUNT).await?);
-        Ok(std::mem::take(&mut log.0.lock()))
+        Ok(log.take_operations())
     }
 }
 
 #[derive(Default)]
-struct OperationLog(Mutex<Vec<Operation>>);
+pub struct OperationLog(Mutex<Vec<Operation>>);
 
 impl OperationLog {
-    fn record_operation(&self, kind: OperationKind, start_time: Instant, end_time: Instant) {
+    pub fn take_operations(&self) -> Vec<Operation> {
+        std::mem::take(&mut self.0.lock())
+    }
+
+    pub fn record_operation(&self, kind: OperationKind, start_time: Instant, end_time: Instant) {
         self.0.lock().push(Operation { kind, start_time, latency: end_time - start_time });
     }
 }
