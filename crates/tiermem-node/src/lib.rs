@@ -16,6 +16,7 @@
 //! | `split` | Decides when and where shards split, and calls the owner of a key |
 //! | `quota` | Counts the stored bytes of tenants |
 //! | `status` | Describes the node and its routing table |
+//! | `warnings` | The registry of the conditions that need an operator |
 //! | `service`, `peer_service` | Dispatch the calls of clients and of other nodes |
 //! | `node`, `peer` | The state that all of these share; the messages between nodes |
 
@@ -36,8 +37,10 @@ pub mod server;
 mod service;
 mod split;
 mod status;
+mod warnings;
 
 pub use data::{CommitUpload, DataStream, ExportStream};
 pub use environment::{Clock, Environment, Network, NodeOptions};
 pub use raft_host::{ShardSnapshot, load_replica_snapshots};
 pub use service::NodeService;
+pub use warnings::{Warning, Warnings};

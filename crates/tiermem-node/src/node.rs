@@ -64,6 +64,7 @@ pub(crate) struct Node {
     pub is_stopping: AtomicBool,
     pub tenant_usage: crate::quota::TenantUsage,
     pub activity: cluster::Activity,
+    pub warnings: crate::Warnings,
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
@@ -114,6 +115,7 @@ impl Node {
             is_stopping: AtomicBool::new(false),
             tenant_usage: Default::default(),
             activity: cluster::Activity::default(),
+            warnings: crate::Warnings::default(),
             inbox,
             shards: RwLock::default(),
             peer_contacts: Mutex::default(),

@@ -91,6 +91,7 @@ pub(crate) fn observe_node(service: &NodeService) -> api::NodeStatus {
     status.nvme_bytes = node.segments.used_bytes();
     status.archive_traffic = Some(node.packs.get_traffic());
     status.migrations = Some(migrations);
+    status.conditions = node.warnings.list();
     status.scrub = Some(crate::holder::get_scrub_status(node));
     let is_empty = status.nvme_bytes == 0 && status.replicas.iter().all(|r| r.applied_index == 0);
     let state = node.get_map().nodes.get(&node.id).map_or(NodeState::Up, |record| record.state);

@@ -54,6 +54,14 @@ pub(super) fn summarize_cluster(
         .collect();
     let scrubs = nodes.iter().filter_map(|node| node.scrub.as_ref());
     status.problems.extend(scrubs.flat_map(|scrub| scrub.problems.clone()));
+    status.warnings.extend(describe_upload_errors(&nodes));
+    for node in &nodes {
+        for condition in &node.conditions {
+            let lines =
+                if condition.is_problem { &mut status.problems } else { &mut status.warnings };
+            lines.push(format!("node {}: {}; {}", node.name, condition.cause, condition.remedy));
+        }
+    }
     if shards.is_empty() {
         status.problems = vec![
             "this node belongs to no cluster yet: run `tiermem init` to create one, or wait until \
@@ -69,7 +77,6 @@ pub(super) fn summarize_cluster(
     let live_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
     ClusterStatus {
         healthy: status.problems.is_empty(),
-        warnings: describe_upload_errors(&nodes).into_iter().collect(),
         dram: Some(price_tier(nodes.iter().map(|node| node.dram_bytes).sum(), prices.dram)),
         nvme: Some(price_tier(nodes.iter().map(|node| node.nvme_bytes).sum(), prices.nvme)),
         archive: Some(price_tier(pack_bytes, prices.archive)),
