@@ -8,7 +8,9 @@ mod assignment;
 mod balancer;
 mod command;
 mod delta;
+mod format_3;
 mod map;
+mod map_extension;
 mod splits;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
@@ -19,4 +21,5 @@ pub use delta::{EntryVersions, MapDelta};
 pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };
+pub use map_extension::MapExtension;
 pub use splits::SplitRequest;

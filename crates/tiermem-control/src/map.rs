@@ -93,6 +93,8 @@ pub struct ClusterMap {
     pub access: std::sync::Arc<crate::AccessTable>,
     /// When each node and shard last changed.
     pub entry_versions: crate::EntryVersions,
+    /// The fields that were added after format 3.
+    pub extension: tiermem_proto::codec::Extension<crate::MapExtension>,
 }
 
 impl ClusterMap {
@@ -148,6 +150,7 @@ impl ClusterMap {
             configured_time_scale: time_scale,
             access: Default::default(),
             entry_versions: Default::default(),
+            extension: Default::default(),
         };
         map.record_first_version();
         Ok(map)

@@ -1,8 +1,11 @@
 //! The binary encoding of stored records and peer messages, and the payload checksum.
 //!
-//! The encoding is positional: any change to an encoded type, other than a new last enum variant,
-//! needs a new format version in the file or connection that carries it.
+//! The encoding is positional: any change to an encoded type, other than a new last enum variant
+//! or a new field of an [`Extension`], makes its stored values unreadable.
 
+mod extension;
+
+pub use extension::{Extension, is_default};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The bytes are not an encoding of the expected type.
@@ -31,6 +34,11 @@ pub fn encode_large<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Decodes the result of [`encode`].
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes(bytes)
+}
+
+/// Decodes the value at the start of `bytes`, and returns the bytes that follow it.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    postcard::take_from_bytes(bytes)
 }
 
 /// Computes the CRC-32C of `bytes`.

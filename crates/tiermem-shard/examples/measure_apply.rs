@@ -97,6 +97,7 @@ impl Generator {
             operations,
             time: AgingTime(self.time_us),
             due_time: AgingTime(self.time_us) + Duration::from_secs(900),
+            extension: Default::default(),
         }))
     }
 }

@@ -222,6 +222,8 @@ pub struct Commit {
     pub time: AgingTime,
     /// The due time of the group is lowered to this, or to `time` if the group is in the archive.
     pub due_time: AgingTime,
+    /// The fields that were added after format 3.
+    pub extension: tiermem_proto::codec::Extension<crate::CommitExtension>,
 }
 
 /// A persisted touch.

@@ -16,6 +16,7 @@
 
 mod command;
 mod commit;
+mod commit_extension;
 mod copies;
 mod counter;
 mod dram_entries;
@@ -35,18 +36,21 @@ mod request;
 mod request_results;
 mod requirement;
 mod rows;
+mod shard_extension;
 mod split;
 pub mod uploads;
 mod verify;
 mod writer;
 
 pub use command::*;
+pub use commit_extension::CommitExtension;
 pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use dram_entries::DramEntries;
 pub use files::is_pack_released;
 pub use range_deletion::RangeDeletion;
 pub use record::*;
 pub use requirement::*;
+pub use shard_extension::ShardExtension;
 pub use split::{Half, Lineage, can_split, is_trimming};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
@@ -59,7 +63,12 @@ use crate::writer::{Writer, put_row};
 /// Writes the state of a new shard that owns `range`.
 pub fn initialize(transaction: &mut Transaction<'_>, range: KeyRange) {
     let record = ShardRecord { range, ..ShardRecord::default() };
-    let row = ShardRow { format_version: FORMAT_VERSION, record, collector: Collector::default() };
+    let row = ShardRow {
+        format_version: FORMAT_VERSION,
+        record,
+        collector: Collector::default(),
+        extension: Default::default(),
+    };
     put_row(transaction, &Key::new(Table::Shard), &row);
 }
 

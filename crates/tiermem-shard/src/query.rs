@@ -22,6 +22,11 @@ pub fn get_shard(index: &dyn IndexRead) -> Result<ShardRecord> {
     Ok(get_shard_row(index)?.record)
 }
 
+/// Reads the fields that the shard row has gained since format 3.
+pub fn get_shard_extension(index: &dyn IndexRead) -> Result<crate::ShardExtension> {
+    Ok(get_shard_row(index)?.extension.0)
+}
+
 /// Reads a group, unless it or its namespace was deleted.
 pub fn get_group(index: &dyn IndexRead, group: &GroupKey) -> Result<Option<GroupRecord>> {
     let Some(record) = rows::get_group_row(index, group)? else { return Ok(None) };

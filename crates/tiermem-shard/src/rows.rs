@@ -19,6 +19,7 @@ pub(crate) struct ShardRow {
     pub format_version: u8,
     pub record: ShardRecord,
     pub collector: Collector,
+    pub extension: codec::Extension<crate::ShardExtension>,
 }
 
 /// The progress of garbage collection. Scans start here, above the tombstones of removed rows.

@@ -15,13 +15,14 @@ use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{
     self, Collector, FORMAT_VERSION, IndexEntries, NamespaceRow, ShardRow, TimeCursor,
 };
-use crate::{GroupRecord, ShardRecord};
+use crate::{GroupRecord, ShardExtension, ShardRecord};
 
 pub(crate) struct Writer<'a> {
     pub rows: Transaction<'a>,
     pub membership: &'a Membership,
     pub shard: ShardRecord,
     pub collector: Collector,
+    pub extension: ShardExtension,
     pub files: FileCache,
     /// The payloads that this command removed or skipped.
     pub dropped_payloads: Vec<PayloadId>,
@@ -34,6 +35,7 @@ pub(crate) struct Checkpoint {
     savepoint: Savepoint,
     shard: ShardRecord,
     collector: Collector,
+    extension: ShardExtension,
 }
 
 /// Sets `key` to the encoding of `value`.
@@ -43,12 +45,13 @@ pub(crate) fn put_row(transaction: &mut Transaction<'_>, key: &Key, value: &impl
 
 impl<'a> Writer<'a> {
     pub fn open(rows: Transaction<'a>, membership: &'a Membership) -> Result<Self> {
-        let ShardRow { record, collector, .. } = rows::get_shard_row(&rows)?;
+        let ShardRow { record, collector, extension, .. } = rows::get_shard_row(&rows)?;
         Ok(Self {
             rows,
             membership,
             shard: record,
             collector,
+            extension: extension.0,
             files: FileCache::default(),
             dropped_payloads: Vec::new(),
             row_budget: INLINE_ROW_BUDGET,
@@ -58,7 +61,8 @@ impl<'a> Writer<'a> {
     /// Saves the state before the first change of a command.
     pub fn create_checkpoint(&self) -> Checkpoint {
         let (shard, collector) = (self.shard.clone(), self.collector.clone());
-        Checkpoint { savepoint: self.rows.create_savepoint(), shard, collector }
+        let extension = self.extension.clone();
+        Checkpoint { savepoint: self.rows.create_savepoint(), shard, collector, extension }
     }
 
     /// Discards the changes of the current command.
@@ -66,6 +70,7 @@ impl<'a> Writer<'a> {
         self.rows.roll_back(checkpoint.savepoint);
         self.files.roll_back();
         (self.shard, self.collector) = (checkpoint.shard, checkpoint.collector);
+        self.extension = checkpoint.extension;
     }
 
     /// Ends the current command.
@@ -78,9 +83,14 @@ impl<'a> Writer<'a> {
 
     /// Returns the writes of all finished commands.
     pub fn finish(self) -> Changes {
-        let Self { mut rows, shard: record, collector, files, .. } = self;
+        let Self { mut rows, shard: record, collector, extension, files, .. } = self;
         files.write_rows(&mut rows);
-        let row = ShardRow { format_version: FORMAT_VERSION, record, collector };
+        let row = ShardRow {
+            format_version: FORMAT_VERSION,
+            record,
+            collector,
+            extension: extension.into(),
+        };
         put_row(&mut rows, &Key::new(Table::Shard), &row);
         rows.into_changes()
     }

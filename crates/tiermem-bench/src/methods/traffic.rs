@@ -109,6 +109,7 @@ impl Traffic {
             operations: operations.collect(),
             time: AgingTime::default(),
             due_time: AgingTime::NEVER,
+            extension: Default::default(),
         };
         let version = match shard.propose(Command::Commit(commit)).await? {
             Outcome::Write(WriteOutcome::Applied { receipt, .. }) => receipt.version,

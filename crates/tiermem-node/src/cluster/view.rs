@@ -7,12 +7,15 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, NodeState};
-use tiermem_proto::{BootId, NodeId};
+use tiermem_proto::{BootId, NodeId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
 
 use super::addresses::AddressBook;
-use crate::node_rows::{CLUSTER_KEY, encode_row, load_row};
+use crate::node_rows::{CLUSTER_KEY, encode_row};
+
+/// A zero byte and the version of the row. A row of format 3 starts with a node ID, which is not 0.
+const ROW_HEADER: [u8; 2] = [0, 4];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
@@ -30,11 +33,17 @@ impl ClusterRecord {
     }
 
     pub fn load(index: &dyn IndexRead) -> Result<Option<Self>> {
-        load_row(index, CLUSTER_KEY)
+        let Some(row) = index.get(CLUSTER_KEY)? else { return Ok(None) };
+        if let Some(record) = row.strip_prefix(&ROW_HEADER) {
+            return Ok(Some(codec::decode(record)?));
+        }
+        let (node_id, remainder) = codec::decode_prefix(&row)?;
+        let (map, remainder) = ClusterMap::decode_format_3_prefix(remainder)?;
+        Ok(Some(Self { node_id, map: Arc::new(map), lost: codec::decode(remainder)? }))
     }
 
     pub fn to_row(&self) -> (Bytes, Option<Bytes>) {
-        encode_row(CLUSTER_KEY, self)
+        encode_row(CLUSTER_KEY, &(ROW_HEADER, self))
     }
 
     /// Adds `declared` and the lost nodes of the map.

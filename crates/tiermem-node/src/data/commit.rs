@@ -134,6 +134,7 @@ impl PreparedCommit {
             operations,
             time,
             due_time: migration::compute_commit_due_time(node, time),
+            extension: Default::default(),
         });
         for _ in 0..MAX_COPY_ROUNDS {
             match propose_write(node, shard, request, &command).await? {

@@ -116,6 +116,7 @@ impl TestShard {
             operations,
             time: self.now,
             due_time: self.policy.compute_due_time_after_write(self.now),
+            extension: Default::default(),
         }));
         assert!(matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. })), "{outcome:?}");
     }

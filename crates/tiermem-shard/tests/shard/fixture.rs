@@ -115,6 +115,7 @@ impl Shard {
             operations,
             time: AgingTime(100),
             due_time: AgingTime(200),
+            extension: Default::default(),
         }
     }
 

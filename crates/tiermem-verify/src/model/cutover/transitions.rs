@@ -291,6 +291,7 @@ fn apply_commit(state: &mut State, request_number: u8, operation: Operation) -> 
         operations: vec![operation],
         time: AgingTime(0),
         due_time: AgingTime::NEVER,
+        extension: Default::default(),
     }));
     matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. }))
 }
