@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
@@ -9,6 +10,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
@@ -20,6 +22,19 @@ use crate::{Secret, SecurityError};
 /// A name in the certificate of every server. The CA belongs to one cluster, so clients verify this
 /// name, and reach a node at any address.
 pub const SERVER_NAME: &str = "tiermem";
+
+/// The certificates of a cluster are valid from 1975 to 4096, so their dates restrict nothing. They
+/// are checked at this fixed time, because a machine whose clock was reset to 1970 must connect too.
+const VALIDATION_TIME: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(2_000_000_000));
+
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(VALIDATION_TIME)
+    }
+}
 
 /// A plain or an encrypted connection.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -71,7 +86,7 @@ impl Identity {
             WebPkiServerVerifier::builder_with_provider(self.create_roots()?, create_provider());
         let verifier = verifier.build().map_err(convert_verifier_error)?;
         let certificate = decode_pem(&self.certificate)?;
-        verifier.verify_server_cert(&certificate, &[], &get_server_name(), &[], UnixTime::now())?;
+        verifier.verify_server_cert(&certificate, &[], &get_server_name(), &[], VALIDATION_TIME)?;
         Ok(())
     }
 
@@ -92,7 +107,7 @@ impl Identity {
         verifier: Arc<dyn rustls::server::danger::ClientCertVerifier>,
     ) -> Result<Acceptor, SecurityError> {
         let (chain, key) = self.decode_chain()?;
-        let config = ServerConfig::builder_with_provider(create_provider())
+        let config = ServerConfig::builder_with_details(create_provider(), Arc::new(FixedTime))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
@@ -102,7 +117,7 @@ impl Identity {
     /// A connector that presents the certificate.
     pub fn create_connector(&self) -> Result<Connector, SecurityError> {
         let (chain, key) = self.decode_chain()?;
-        let config = ClientConfig::builder_with_provider(create_provider())
+        let config = ClientConfig::builder_with_details(create_provider(), Arc::new(FixedTime))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(self.create_roots()?)
             .with_client_auth_cert(chain, key)?;

@@ -55,6 +55,8 @@ pub struct ClusterOptions {
     pub shard_count: u32,
     /// The configuration of every node.
     pub config: Config,
+    /// The errors with which the wall clocks of the first machines start.
+    pub initial_clock_skews_us: Vec<i64>,
 }
 
 impl ClusterOptions {
@@ -65,7 +67,7 @@ impl ClusterOptions {
         config.nvme.scrub_interval = Duration::from_secs(20);
         config.cluster.failure_timeout = Duration::from_secs(4);
         config.cluster.log_retention = ByteSize::kib(8);
-        Self { seed, node_count: 5, shard_count: 1, config }
+        Self { seed, node_count: 5, shard_count: 1, config, initial_clock_skews_us: Vec::new() }
     }
 }
 
@@ -180,6 +182,9 @@ impl Cluster {
         let (seed, start) = (self.draw_seed(), *self.start_time.get_or_init(Instant::now));
         let mut machines = self.machines.lock();
         let machine = Arc::new(Machine::new(machines.len(), seed, start));
+        if let Some(skew_us) = self.options.initial_clock_skews_us.get(machine.index) {
+            machine.set_clock_skew(*skew_us);
+        }
         machines.push(machine.clone());
         drop(machines);
         self.power_on(machine.index);
