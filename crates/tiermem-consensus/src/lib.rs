@@ -19,6 +19,8 @@ mod message;
 mod peers;
 pub mod quorum;
 mod replica;
+#[cfg(test)]
+mod scripts;
 mod state;
 
 pub use message::{Envelope, Standing};

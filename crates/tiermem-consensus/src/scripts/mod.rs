@@ -1,0 +1,67 @@
+//! Runs the golden scripts in `scripts/`. `UPDATE_GOLDENFILES=1 cargo test` rewrites their output.
+//!
+//! | Command | Effect |
+//! |---|---|
+//! | `campaign NODE` | Starts an election |
+//! | `propose NODE` | Proposes a command |
+//! | `read NODE` | Begins a linearizable read |
+//! | `tick NODE... [count=N]` | Advances the clock of these nodes, or of all |
+//! | `cut NODE...`, `heal` | Separates these nodes from the others; ends that |
+//! | `save NODE...` | Copies the disks for a later `restart disk=saved` |
+//! | `restart NODE... [disk=saved\|empty]` | Starts a new boot |
+//! | `status` | Describes all replicas |
+//!
+//! After each command, messages are delivered until none remains. The tag `[trace]` prints them.
+
+mod group;
+
+use std::error::Error;
+
+use goldenscript::{Command, Runner};
+use tiermem_proto::NodeId;
+
+use group::{Group, NODES};
+
+impl Runner for Group {
+    fn run(&mut self, command: &Command) -> Result<String, Box<dyn Error>> {
+        let mut arguments = command.consume_args();
+        let count = arguments.lookup_parse("count")?.unwrap_or(1);
+        let disk = arguments.lookup("disk").map(|argument| argument.value.as_str());
+        let nodes = arguments.rest_pos().into_iter().map(|argument| argument.parse().map(NodeId));
+        let mut nodes = nodes.collect::<Result<Vec<_>, _>>()?;
+        arguments.reject_rest()?;
+        if nodes.is_empty() {
+            nodes = NODES.to_vec();
+        }
+        self.is_tracing = command.tags.contains("trace");
+        for _ in 0..count {
+            for &node in &nodes {
+                match command.name.as_str() {
+                    "campaign" => self.get_replica(node).campaign(),
+                    "propose" => self.propose_command(node),
+                    "read" => self.begin_read(node),
+                    // Without desired voters, a leader neither changes members nor becomes idle.
+                    "tick" => self.get_replica(node).tick(&[]),
+                    "cut" => self.cut_nodes.push(node),
+                    "heal" => self.cut_nodes.clear(),
+                    "save" => self.save_disk(node),
+                    "restart" => self.restart_node(node, disk)?,
+                    "status" => self.print_status(node),
+                    name => return Err(format!("unknown command {name:?}").into()),
+                }
+            }
+            self.deliver_messages();
+        }
+        Ok(std::mem::take(&mut self.lines).join("\n"))
+    }
+}
+
+#[test]
+fn scripts_have_their_golden_output() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/scripts");
+    let paths: Vec<_> = std::fs::read_dir(directory).unwrap().map(|e| e.unwrap().path()).collect();
+    assert!(!paths.is_empty(), "{directory} has no script");
+    for path in paths {
+        goldenscript::run(&mut Group::new(), &path).unwrap();
+    }
+}
