@@ -1,11 +1,12 @@
 //! The data directory of a local cluster: its lock and the files that the launcher owns.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
+use tiermem_proto::durable_fs;
 
 use crate::error::{LaunchError, Result, describe_io};
 
@@ -66,7 +67,7 @@ impl Directory {
                 (directory.path().to_owned(), Some(directory))
             }
         };
-        fs::create_dir_all(path.join(LOG_DIRECTORY))
+        durable_fs::create_directory(&path.join(LOG_DIRECTORY), 0o777)
             .map_err(describe_io("create the data directory", &path))?;
         let path = resolve_path("resolve the data directory", &path)?;
         let lock_path = path.join("lock");
@@ -86,14 +87,8 @@ impl Directory {
     pub fn write_file(&self, name: &str, content: &str) -> Result<()> {
         let path = self.path.join(name);
         let staging_path = self.path.join(format!(".{name}.tmp"));
-        let write = || {
-            let mut file = File::create(&staging_path)?;
-            file.write_all(content.as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&staging_path, &path)?;
-            File::open(&self.path)?.sync_all()
-        };
-        write().map_err(describe_io("write", &path))
+        durable_fs::replace_file(&path, &staging_path, content, 0o666)
+            .map_err(describe_io("write", &path))
     }
 
     pub fn write_json(&self, name: &str, content: impl Serialize) -> Result<()> {

@@ -3,10 +3,10 @@
 //! `ca.key` is the root secret of the servers. Each process issues its own certificate from it and
 //! derives the other server secrets, so a copy of the directory works on any host.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use rcgen::{
@@ -64,7 +64,7 @@ impl Credentials {
             (ARCHIVE_KEYS_FILE, archive_keys),
         ];
         let write_files = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+            tiermem_proto::durable_fs::create_directory(directory, 0o700)?;
             for (name, content) in files {
                 let path = directory.join(name);
                 let mut file =

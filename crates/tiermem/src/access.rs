@@ -214,6 +214,8 @@ async fn create_token(
     })?;
     let id = token.get_parts().id;
     writeln!(file, "{}", token.expose())
+        .and_then(|()| file.sync_all())
+        .and_then(|()| tiermem_proto::durable_fs::sync_parent(&path))
         .with_context(|| format!("cannot write token {id} to {path:?}"))?;
     print_diagnostic(format_args!("wrote token {id} to {}", path.display()));
     Ok(())

@@ -9,10 +9,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use tiermem_proto::durable_fs::{create_directory, replace_file, sync_directory};
 
 use super::object_file::read_record;
 use super::{Bucket, ObjectIndex};
@@ -26,23 +28,11 @@ pub(super) struct Layout {
     _lock_file: File,
 }
 
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}
-
-/// Creates `directory` and its missing ancestors durably.
-fn create_directory(directory: &Path) -> io::Result<()> {
-    let directory = std::path::absolute(directory)?;
-    let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(&directory)?;
-    directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
-}
-
 impl Layout {
     /// Locks `directory`, checks its format, removes unfinished uploads and reads the buckets.
     pub fn open(directory: &Path) -> Result<(Self, BTreeMap<String, Bucket>), ArchiveError> {
         let create_error = |cause| ArchiveError::Open { directory: directory.into(), cause };
-        create_directory(directory).map_err(create_error)?;
+        create_directory(directory, 0o777).map_err(create_error)?;
         let lock_file = File::create(directory.join("ARCHIVE_LOCK")).map_err(create_error)?;
         lock_file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => ArchiveError::DirectoryLocked(directory.into()),
@@ -72,12 +62,7 @@ impl Layout {
                 Ok(String::new())
             }
             Err(_) => {
-                let temporary_path = path.with_extension("new");
-                let mut file = File::create(&temporary_path)?;
-                writeln!(file, "{FORMAT}")?;
-                file.sync_all()?;
-                fs::rename(temporary_path, path)?;
-                sync_directory(directory)?;
+                replace_file(&path, &path.with_extension("new"), &format!("{FORMAT}\n"), 0o666)?;
                 Ok(FORMAT.to_owned())
             }
         }

@@ -1,8 +1,8 @@
 //! The last step of a pass: rewrites the index and the Raft log without what has been removed.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 
+use tiermem_proto::durable_fs::remove_directory;
 use tiermem_proto::{Error, Result};
 use tiermem_storage::StorageError;
 use tiermem_storage::log::LogWrite;
@@ -48,12 +48,10 @@ pub(super) async fn erase_metadata(node: &Node) -> Result<()> {
     stop_unless_transient(node, environment.log.purge().await)?;
 
     let Some(path) = &environment.quarantine_path else { return Ok(()) };
-    match tokio::fs::remove_dir_all(path).await {
-        Err(error) if error.kind() != ErrorKind::NotFound => {
-            Err(Error::unavailable(format!("cannot delete {}: {error}", path.display())))
-        }
-        _ => Ok(()),
-    }
+    let directory = path.clone();
+    let removal = tokio::task::spawn_blocking(move || remove_directory(&directory)).await;
+    (removal.unwrap_or_else(|error| Err(error.into())))
+        .map_err(|error| Error::unavailable(format!("cannot delete {}: {error}", path.display())))
 }
 
 fn stop_unless_transient(node: &Node, result: Result<(), StorageError>) -> Result<()> {

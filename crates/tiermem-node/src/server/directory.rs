@@ -13,9 +13,11 @@
 //! Invariant: the index and the log are discarded together, even across a crash.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+
+use tiermem_proto::durable_fs::{self, sync_directory};
 
 use super::ServerError;
 
@@ -42,7 +44,7 @@ impl DataDirectory {
     /// Creates or opens the directory of the node `node_name`.
     pub fn open(path: &Path, node_name: &str) -> Result<Self, ServerError> {
         let map_error = |cause| ServerError::DirectoryIo { directory: path.into(), cause };
-        fs::create_dir_all(path).map_err(map_error)?;
+        durable_fs::create_directory(path, 0o777).map_err(map_error)?;
         let mut options = File::options();
         let lock =
             options.append(true).create(true).open(path.join(LOCK_FILE)).map_err(map_error)?;
@@ -158,11 +160,7 @@ impl DataDirectory {
 
     fn replace_file(&self, name: &str, content: &str) -> io::Result<()> {
         let temporary_path = self.path.join(format!("{name}.new"));
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(content.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(temporary_path, self.path.join(name))?;
-        sync_directory(&self.path)
+        durable_fs::replace_file(&self.path.join(name), &temporary_path, content, 0o666)
     }
 
     /// Completes a quarantine that has begun, and creates the missing subdirectories.
@@ -172,8 +170,8 @@ impl DataDirectory {
             for name in [LOG, INDEX] {
                 ignore_not_found(fs::rename(self.path.join(name), new_quarantine.join(name)))?;
             }
-            ignore_not_found(fs::remove_dir_all(self.path.join(QUARANTINE)))?;
-            sync_directory(&self.path)?;
+            sync_directory(&new_quarantine)?;
+            durable_fs::remove_directory(&self.path.join(QUARANTINE))?;
             fs::rename(new_quarantine, self.path.join(QUARANTINE))?;
             sync_directory(&self.path)?;
         }
@@ -200,10 +198,6 @@ impl DataDirectory {
 
 fn format_identity(node_name: &str) -> String {
     format!("format_version={FORMAT_VERSION}\nnode_name={node_name}\n")
-}
-
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

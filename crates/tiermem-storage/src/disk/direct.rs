@@ -35,11 +35,7 @@ impl DirectDisk {
     pub fn open(directory: &Path) -> Result<Self> {
         let open_directory = || {
             let path = std::path::absolute(directory)?;
-            let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
-            fs::create_dir_all(&path)?;
-            for parent in path.ancestors().skip(1).take(missing_count) {
-                File::open(parent)?.sync_all()?;
-            }
+            tiermem_proto::durable_fs::create_directory(&path, 0o700)?;
             io::Result::Ok(Directory { handle: File::open(&path)?, path, cache: Mutex::default() })
         };
         let opened = open_directory().map_err(|error| {

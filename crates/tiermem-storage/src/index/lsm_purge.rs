@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use lsm_tree::file::TABLES_FOLDER;
 use lsm_tree::{AbstractTree, SeqNo, Tree};
+use tiermem_proto::durable_fs::sync_directory;
 
+use super::lsm_files::classify_error;
 use crate::Result;
 use crate::blocking::run_blocking;
 
@@ -34,6 +36,12 @@ pub(super) async fn wait_for_deletion(tree: &Tree, mut paths: BTreeSet<PathBuf>)
             let version = tree.current_version();
             let is_live = |path: &PathBuf| version.iter_tables().any(|t| *t.path == *path);
             paths.retain(|path| path.exists() && !is_live(path));
+            if paths.is_empty() {
+                // lsm-tree does not sync a deletion, so a power loss could restore erased rows.
+                let directory = &tree.tree_config().path;
+                sync_directory(&directory.join(TABLES_FOLDER))
+                    .map_err(|error| classify_error(directory, error.into()))?;
+            }
             Ok(paths)
         })
         .await?;

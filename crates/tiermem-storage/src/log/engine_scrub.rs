@@ -15,13 +15,12 @@ use parking_lot::Mutex;
 use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt, LogQueue};
 
 use super::engine_files::Engine;
+use super::engine_headers::{FILE_HEADER, strip_header};
 use crate::blocking::run_blocking;
 use crate::scheduler::Scheduler;
 use crate::scrub::read_file;
 use crate::{Result, StorageError};
 
-const FILE_HEADER: &[u8] =
-    b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
 const BATCH_HEADER_BYTES: usize = 16;
 
 /// The written bytes of each file. The last file of a queue is longer: it is preallocated or reused.
@@ -89,9 +88,9 @@ pub(super) async fn verify_file(
 
 /// Returns the offset of the first invalid part of `content`.
 fn find_damage(content: &[u8], id: FileId) -> Option<usize> {
-    let Some(mut remainder) = content.strip_prefix(FILE_HEADER) else { return Some(0) };
+    let Some((mut remainder, signature)) = strip_header(content, id) else { return Some(0) };
     while !remainder.is_empty() {
-        match measure_valid_batch(remainder, id.seq as u32) {
+        match measure_valid_batch(remainder, signature) {
             Some(length) => remainder = &remainder[length..],
             None => return Some(content.len() - remainder.len()),
         }

@@ -21,9 +21,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use raft::eraftpb::{Entry, HardState};
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize};
-use tiermem_proto::{ShardId, codec};
+use tiermem_proto::{ShardId, codec, durable_fs};
 
 use super::engine_files::{Engine, LogFileSystem};
+use super::engine_headers::{check_rewrite_headers, sync_log_files};
 use super::engine_scrub::FileLengths;
 use super::{LogWrite, StoredLog};
 use crate::failure::classify_io_error;
@@ -63,7 +64,8 @@ pub(super) fn open_engine(
     file_bytes: u64,
     lengths: &Arc<FileLengths>,
 ) -> Result<Engine, Error> {
-    std::fs::create_dir_all(directory)?;
+    durable_fs::create_directory(Path::new(directory), 0o700)?;
+    check_rewrite_headers(Path::new(directory))?;
     let config = Config {
         dir: directory.to_owned(),
         // Entries are mostly random IDs and checksums, and live for seconds.
@@ -196,7 +198,8 @@ pub(super) struct EngineWriter {
 }
 
 impl EngineWriter {
-    /// Checks that `engine` has recovered every batch that is known to have been synced.
+    /// Checks that `engine` has recovered every batch that is known to have been synced, and syncs
+    /// its files.
     pub fn open(engine: Arc<Engine>) -> Result<Self, Error> {
         let path = Path::new(engine.path()).join(SYNC_MARKER_FILE);
         let sync_marker = File::options().write(true).create(true).truncate(false).open(&path)?;
@@ -210,6 +213,7 @@ impl EngineWriter {
                 "the log ends at batch {batch_number}, but batch {synced_number} was synced"
             )));
         }
+        sync_log_files(Path::new(engine.path()))?;
         let groups = read_group_states(&engine)?;
         Ok(Self { engine, groups, batch_number, sync_marker, purge_lock: Arc::default() })
     }

@@ -2,10 +2,13 @@
 
 mod engine;
 mod engine_files;
+mod engine_headers;
 mod engine_purge;
 mod engine_scrub;
 mod engine_store;
 mod memory;
+#[cfg(test)]
+mod power_loss_tests;
 #[cfg(test)]
 mod tests;
 

@@ -204,5 +204,7 @@ async fn save_download(download: Download, path: &Path) -> Result<()> {
         result = write_download(download, temporary.as_file()) => result?,
         signal = interrupted => return Err(signal.into()),
     }
-    Ok(temporary.persist(path).map(drop).map_err(|failure| failure.error)?)
+    temporary.as_file().sync_all()?;
+    temporary.persist(&path).map_err(|failure| failure.error)?;
+    Ok(tiermem_proto::durable_fs::sync_parent(&path)?)
 }

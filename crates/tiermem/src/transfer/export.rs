@@ -4,8 +4,7 @@
 //! whatever follows them, and exports the other groups.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -174,7 +173,7 @@ impl ExportArguments {
 
 /// Creates `directory` if necessary, and excludes other exports until the result is dropped.
 fn lock_directory(directory: &Path) -> Result<File> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    let created = tiermem_proto::durable_fs::create_directory(directory, 0o700);
     let handle = created.and_then(|()| File::open(directory));
     let handle = handle.with_context(|| format!("cannot create the directory {directory:?}"))?;
     handle.try_lock().with_context(|| format!("another export may be writing to {directory:?}"))?;

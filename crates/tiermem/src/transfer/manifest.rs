@@ -3,9 +3,7 @@
 //! Invariant: `files` is set only after all data files are durable.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -93,16 +91,13 @@ impl Manifest {
         });
         let (temporary_path, path) =
             (directory.join(TEMPORARY_FILE_NAME), directory.join(FILE_NAME));
-        let write_file = || {
-            let mut options = File::options();
-            options.write(true).create(true).truncate(true).mode(0o600);
-            let mut file = options.open(&temporary_path)?;
-            file.write_all(format!("{document:#}\n").as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, &path)?;
-            File::open(directory)?.sync_all()
-        };
-        write_file().with_context(|| format!("cannot write {path:?}"))
+        tiermem_proto::durable_fs::replace_file(
+            &path,
+            &temporary_path,
+            &format!("{document:#}\n"),
+            0o600,
+        )
+        .with_context(|| format!("cannot write {path:?}"))
     }
 
     fn compute_checksum(&self) -> Result<u32> {

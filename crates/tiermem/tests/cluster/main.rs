@@ -5,6 +5,7 @@ mod archive_latency;
 mod capacity;
 mod command_line;
 mod demo;
+mod durability;
 mod erasure;
 mod errors;
 mod failures;
