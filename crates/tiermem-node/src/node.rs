@@ -164,6 +164,9 @@ impl Node {
     /// The replica of `id`, if this node believes that it leads; otherwise `NotLeader`.
     pub fn get_led_shard(&self, id: ShardId) -> Result<Arc<Shard>> {
         let shard = self.get_shard(id).ok_or_else(|| Error::not_leader(None))?;
+        if let Some(cause) = shard.get_halt_cause() {
+            return Err(Error::new(ErrorKind::NotLeader, cause));
+        }
         match shard.get_leader() {
             Some(leader) if leader == self.id => Ok(shard),
             leader => {
@@ -184,10 +187,13 @@ impl Node {
         self.get_led_shard(self.get_map().find_shard(key))
     }
 
-    /// Passes on the result of an index read. An error stops the node. After `Corrupt`, it
-    /// discards its metadata and catches up from its peers.
+    /// Passes on the result of an index read. `Invariant` fails only the caller. Any other error
+    /// stops the node; after `Corrupt`, it discards its metadata and catches up from its peers.
     pub fn check_index<T>(&self, result: Result<T, StorageError>) -> Result<T> {
         result.map_err(|error| {
+            if let StorageError::Invariant(violation) = &error {
+                return raft_host::report_failed_query(&self.warnings, violation);
+            }
             self.tasks.fail(error.clone());
             Error::unavailable(format!("the index of node {:?} failed: {error}", self.info.name))
         })

@@ -29,10 +29,16 @@ pub enum Bug {
     VoteAfterRestart,
     /// A retry is applied again.
     NoDeduplication,
+    /// The deletion of a group subtracts too much from a counter.
+    MiscountedDeletion,
+    /// The deletion of a group panics.
+    PanickingDeletion,
+    /// The lookup of a payload row finds nothing.
+    MissedPayloadRow,
 }
 
 impl Bug {
-    /// Every bug, with its name on the command line.
+    /// The bugs of the protocols, with their names on the command line.
     pub const ALL: [(Self, &str); 8] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
@@ -62,6 +68,7 @@ pub type FailpointHandler = Box<dyn Fn(NodeId, &str) -> Option<Suspension>>;
 
 #[cfg(debug_assertions)]
 thread_local! {
+    static VIOLATION: std::cell::Cell<Option<String>> = const { std::cell::Cell::new(None) };
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
     static HANDLER: std::cell::RefCell<Option<FailpointHandler>> =
         const { std::cell::RefCell::new(None) };
@@ -101,6 +108,21 @@ const _: () = {
         index += 1;
     }
 };
+
+/// Keeps the first violated invariant of this thread. A node survives it, but a simulation fails.
+#[cfg_attr(not(debug_assertions), allow(unused_variables))]
+pub fn record_violation(cause: &str) {
+    #[cfg(debug_assertions)]
+    VIOLATION.set(VIOLATION.take().or_else(|| Some(cause.to_owned())));
+}
+
+/// Returns and clears the cause that [`record_violation`] has kept.
+pub fn take_violation() -> Option<String> {
+    #[cfg(debug_assertions)]
+    return VIOLATION.take();
+    #[cfg(not(debug_assertions))]
+    None
+}
 
 /// Replaces the failpoint handler of this thread.
 #[cfg_attr(not(debug_assertions), allow(unused_variables))]

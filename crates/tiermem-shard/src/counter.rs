@@ -1,5 +1,5 @@
-//! Counters that summarize other rows. If the rows disagree, a subtraction fails and the index counts
-//! as damaged; a counter never wraps below zero.
+//! Counters that summarize other rows. If the rows disagree, a subtraction fails and the replica
+//! halts; a counter never wraps below zero.
 
 use std::panic::Location;
 
@@ -16,7 +16,7 @@ impl Counter for u64 {
     fn decrease(&mut self, amount: Self) -> Result<()> {
         let caller = Location::caller();
         *self = self.checked_sub(amount).ok_or_else(|| {
-            StorageError::Corrupt(format!(
+            StorageError::Invariant(format!(
                 "the rows of a shard disagree: {caller} subtracts {amount} from a counter of {self}"
             ))
         })?;

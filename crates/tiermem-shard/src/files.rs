@@ -66,7 +66,7 @@ impl Writer<'_> {
         let record = self.load_file(location.file)?.current.as_mut();
         let Some(record) = record.filter(|record| record.live_bytes >= size.into()) else {
             let message = format!("the row of {location:?} does not count a copy of {size} bytes");
-            return Err(StorageError::Corrupt(message));
+            return Err(StorageError::Invariant(message));
         };
         record.live_bytes -= u64::from(size);
         Ok(())

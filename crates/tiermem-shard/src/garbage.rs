@@ -5,6 +5,7 @@
 //! count rows and never tombstones, so all replicas remove the same rows.
 
 use bytes::Bytes;
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, GroupKey, codec, limits};
 use tiermem_storage::{Result, StorageError};
 
@@ -43,8 +44,12 @@ impl Writer<'_> {
     pub fn delete_group(&mut self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
         let key = keys::encode_namespace(group.as_bytes());
         let mut namespace: NamespaceRow = get_row(&self.rows, &key)?.ok_or_else(|| {
-            StorageError::Corrupt(format!("group {group:?} has no namespace row"))
+            StorageError::Invariant(format!("group {group:?} has no namespace row"))
         })?;
+        assert!(!is_planted(Bug::PanickingDeletion), "planted panic");
+        if is_planted(Bug::MiscountedDeletion) {
+            namespace.group_count = 0;
+        }
         namespace.group_count.decrease(1)?;
         self.shard.group_count.decrease(1)?;
         self.put_namespace(&key, &namespace);
@@ -239,7 +244,7 @@ impl Writer<'_> {
             let sequence = self.collector.queue_head;
             let key = keys::encode_garbage(sequence);
             let mut garbage: Garbage = get_row(&self.rows, &key)?.ok_or_else(|| {
-                StorageError::Corrupt(format!("the garbage queue has no entry {sequence}"))
+                StorageError::Invariant(format!("the garbage queue has no entry {sequence}"))
             })?;
             let mut freed = Usage::default();
             if self.collect_rows(&mut garbage, &mut freed)? {

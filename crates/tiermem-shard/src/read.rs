@@ -237,7 +237,7 @@ impl Planner<'_> {
             {
                 let key = encode_prefix().with_integer(start);
                 let create_error =
-                    || StorageError::Corrupt(format!("the chunk {key:?} is absent or empty"));
+                    || StorageError::Invariant(format!("the chunk {key:?} is absent or empty"));
                 // An empty chunk would be its own predecessor.
                 let chunk = get_row::<ChunkRow>(self.index, &key)?
                     .filter(|chunk| !chunk.record_sizes.is_empty());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{AgingTime, GroupKey, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
 
@@ -250,7 +251,7 @@ pub(crate) fn get_shard_row(index: &dyn IndexRead) -> Result<ShardRow> {
         Some(version) => Err(StorageError::Fatal(format!(
             "the shard has format version {version}, but this build supports {FORMAT_VERSION}"
         ))),
-        None => Err(StorageError::Corrupt("the keyspace has no shard row".to_owned())),
+        None => Err(StorageError::Invariant("the keyspace has no shard row".to_owned())),
     }
 }
 
@@ -280,8 +281,8 @@ pub(crate) fn get_object(
 
 /// Reads a payload to which a live object refers.
 pub(crate) fn get_referenced_payload(index: &dyn IndexRead, key: &Key) -> Result<PayloadRecord> {
-    get_row(index, key)?.ok_or_else(|| {
-        StorageError::Corrupt(format!("an object refers to the absent payload row {key:?}"))
+    get_row(index, key)?.filter(|_| !is_planted(Bug::MissedPayloadRow)).ok_or_else(|| {
+        StorageError::Invariant(format!("an object refers to the absent payload row {key:?}"))
     })
 }
 

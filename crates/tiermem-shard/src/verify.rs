@@ -37,7 +37,7 @@ pub fn list_live_payloads(index: &dyn IndexRead) -> Result<Vec<(GroupKey, Slot, 
 }
 
 /// Recomputes all counters, indexes and file references from the rows, and checks the copy rule.
-/// A violation is a [`StorageError::Corrupt`] that describes it.
+/// A violation is a [`StorageError::Invariant`] that describes it.
 pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Result<Audit> {
     let shard_row = rows::get_shard_row(index)?;
     let shard = &shard_row.record;
@@ -87,7 +87,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
 }
 
 fn check(is_valid: bool, violation: impl Display) -> Result<()> {
-    if is_valid { Ok(()) } else { Err(StorageError::Corrupt(violation.to_string())) }
+    if is_valid { Ok(()) } else { Err(StorageError::Invariant(violation.to_string())) }
 }
 
 fn check_equal<T: PartialEq + Debug>(quantity: impl Display, stored: T, computed: T) -> Result<()> {

@@ -24,6 +24,10 @@ pub enum StorageError {
     /// The device failed, or the data has an unknown format. The node must stop.
     #[error("{0}")]
     Fatal(String),
+    /// Records with valid checksums do not decode or contradict each other, or the code that
+    /// processes them has panicked. Every replica may find the same, so no file may be discarded.
+    #[error("{0}")]
+    Invariant(String),
 }
 
 impl StorageError {
@@ -31,7 +35,7 @@ impl StorageError {
     ///
     /// It is not `Corrupt`: every replica would find the same record, and discard its metadata.
     pub fn undecodable(cause: impl std::fmt::Display) -> Self {
-        Self::Fatal(format!(
+        Self::Invariant(format!(
             "cannot decode a stored record with a valid checksum: {cause}. Another version of \
              tiermem may have written it; start that version. No file was discarded"
         ))

@@ -1,5 +1,6 @@
-//! Failures of the embedded storage engines of the index and the log.
+//! Failures of the embedded storage engines of the index and the log, and caught panics.
 
+use std::cell::Cell;
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -27,10 +28,24 @@ pub(crate) fn catch_recovery_panic<T>(operation: impl FnOnce() -> T) -> Result<T
     result
 }
 
-/// Whether an index or a log is being opened, which turns a panic into `Corrupt`. A panic hook
-/// that ends the process must let such a panic unwind.
-pub fn is_recovering_metadata() -> bool {
-    RECOVERY_COUNT.load(Ordering::SeqCst) > 0
+thread_local! {
+    /// Whether this thread is inside [`catch_violation`].
+    static IS_CATCHING_VIOLATION: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `operation`, which must not leave shared state half changed, and turns its panic into
+/// `Invariant`.
+pub fn catch_violation<T>(operation: impl FnOnce() -> crate::Result<T>) -> crate::Result<T> {
+    let was_catching = IS_CATCHING_VIOLATION.replace(true);
+    let result = catch_panic(operation);
+    IS_CATCHING_VIOLATION.set(was_catching);
+    result.map_err(|message| StorageError::Invariant(format!("panic: {message}")))?
+}
+
+/// Whether a panic becomes an error, because an index or a log is being opened or this thread is
+/// inside [`catch_violation`]. A panic hook that ends the process must let such a panic unwind.
+pub fn is_catching_panics() -> bool {
+    RECOVERY_COUNT.load(Ordering::SeqCst) > 0 || IS_CATCHING_VIOLATION.get()
 }
 
 /// Classifies an I/O error of `subject`, whose files must all exist and be complete.

@@ -23,7 +23,7 @@ pub mod segment;
 mod tasks;
 
 pub use error::{Result, StorageError};
-pub use failure::is_recovering_metadata;
+pub use failure::{catch_violation, is_catching_panics};
 pub use pacer::BatchPacer;
 pub use payload::{DirectoryEntry, Extent, Payload};
 pub use tasks::Tasks;

@@ -196,12 +196,12 @@ fn announce_readiness(address: SocketAddr) -> Result<impl Future<Output = ()> + 
 
 /// A panic is a violated invariant. The cluster tolerates a crashed server, but not one that
 /// keeps running without one of its tasks. A panic on corrupt metadata files is left to the node,
-/// which then catches up from its peers.
+/// which then catches up from its peers, and a panic in apply halts only its replica.
 fn exit_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
         print_panic(information);
-        if !tiermem_node::server::is_recovering_metadata() {
+        if !tiermem_node::server::is_catching_panics() {
             std::process::exit(101);
         }
     }));

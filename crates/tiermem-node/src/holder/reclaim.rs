@@ -47,7 +47,10 @@ pub(super) async fn run(node: Arc<Node>) {
     let mut candidates = BTreeMap::<SegmentId, Candidate>::new();
     loop {
         let segments = node.segments.list_segments();
-        let Ok(references) = collect_references(&node) else { return };
+        let Ok(references) = collect_references(&node) else {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            continue;
+        };
         let unreferenced: BTreeSet<SegmentId> = (segments.iter())
             .filter(|segment| is_settled(segment) && !references.contains_key(&segment.id))
             .map(|segment| segment.id)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tiermem_consensus::{AppliedState, Envelope, Tombstone};
+use tiermem_consensus::{AppliedState, CommittedCommand, Envelope, Tombstone};
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
 use tiermem_storage::Result;
@@ -84,11 +84,12 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
         if row.applied.index > 0 {
             let mut hosted =
                 HostedReplica::open(node, id, row, logs.remove(&id).unwrap_or_default());
-            hosted.load_range(node)?;
+            let result = hosted.load_range(node);
             if map.shards.get(&id).is_some_and(|shard| shard.replicas[0] == node.id) {
                 hosted.replica.campaign();
             }
             event_loop.replicas.insert(id, hosted);
+            event_loop.halt_on_violation(id, result)?;
         }
     }
     for (id, log) in logs {
@@ -138,7 +139,7 @@ impl EventLoop {
     }
 
     fn is_idle(&self) -> bool {
-        self.replicas.values().all(|hosted| hosted.replica.is_idle())
+        self.replicas.values().all(|hosted| hosted.is_halted() || hosted.replica.is_idle())
     }
 
     /// Drops the remaining ticks once a replica has woken, because it would count them in full.
@@ -159,15 +160,16 @@ impl EventLoop {
             let log = StoredLog { hard_state: hosted.replica.hard_state(), entries: Vec::new() };
             self.closed_logs.insert(id, log);
         }
-        for (id, hosted) in &mut self.replicas {
+        for (id, hosted) in self.replicas.iter_mut().filter(|(_, hosted)| !hosted.is_halted()) {
             hosted.tick(&self.node, &map);
             self.changed.insert(*id);
         }
     }
 
+    /// Returns the replica `id` unless it has halted, and polls it at the end of the round.
     pub fn get_replica(&mut self, id: ShardId) -> Option<&mut HostedReplica> {
         self.changed.insert(id);
-        self.replicas.get_mut(&id)
+        self.replicas.get_mut(&id).filter(|hosted| !hosted.is_halted())
     }
 
     pub fn create_empty_replica(&mut self, id: ShardId) {
@@ -237,7 +239,8 @@ impl EventLoop {
                     hosted.is_downloading = false;
                     match result {
                         Ok(state) => {
-                            unused = hosted.install_snapshot(&node, keyspace.into(), state)?
+                            let result = hosted.install_snapshot(&node, keyspace.into(), state);
+                            unused = self.halt_on_violation(id, result)?.unwrap_or_default();
                         }
                         Err(error) => tracing::debug!(shard = %id, %error, "cannot get a snapshot"),
                     }
@@ -274,9 +277,12 @@ impl EventLoop {
 
     /// Polls a replica, and queues its messages and its log update.
     fn collect_output(&mut self, id: ShardId) -> Result<Option<tiermem_consensus::Output>> {
-        let Some(hosted) = self.replicas.get_mut(&id) else { return Ok(None) };
+        let Some(hosted) = self.replicas.get_mut(&id).filter(|hosted| !hosted.is_halted()) else {
+            return Ok(None);
+        };
         hosted.submit_proposals(&self.node);
-        let mut output = hosted.replica.poll()?;
+        let output = hosted.replica.poll().map_err(Into::into);
+        let Some(mut output) = self.halt_on_violation(id, output)? else { return Ok(None) };
         for (to, envelope) in output.messages.drain(..) {
             self.outgoing.entry(to).or_default().push((id, envelope));
         }
@@ -286,14 +292,20 @@ impl EventLoop {
         Ok(Some(output))
     }
 
-    fn complete_output(&mut self, id: ShardId, output: tiermem_consensus::Output) -> Result<()> {
-        let mut commands = output.commands;
+    fn apply_commands(&mut self, id: ShardId, mut commands: Vec<CommittedCommand>) -> Result<()> {
         loop {
             let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
             let Some(split) = hosted.apply(&self.node, std::mem::take(&mut commands))? else {
-                break;
+                return Ok(());
             };
             self.split_replica(id, split)?;
+        }
+    }
+
+    fn complete_output(&mut self, id: ShardId, output: tiermem_consensus::Output) -> Result<()> {
+        let result = self.apply_commands(id, output.commands);
+        if self.halt_on_violation(id, result)?.is_none() {
+            return Ok(());
         }
         if self.replicas[&id].replica.has_output() {
             self.changed.insert(id);

@@ -6,13 +6,15 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tiermem_consensus::{AppliedState, CommittedCommand, Replica, ReplicaOptions, TICK_INTERVAL};
+use tiermem_consensus::{
+    AppliedState, CommittedCommand, Replica, ReplicaOptions, Standing, TICK_INTERVAL,
+};
 use tiermem_control::ClusterMap;
 use tiermem_proto::{Error, ShardId, codec};
 use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::log::StoredLog;
-use tiermem_storage::{Result, StorageError};
+use tiermem_storage::{Result, StorageError, catch_violation};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -76,6 +78,7 @@ impl HostedReplica {
             index: node.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, None)),
             final_snapshot: OnceLock::new(),
+            halt_cause: OnceLock::new(),
         });
         node.shards.write().insert(id, shard.clone());
         node.holder.request_check();
@@ -214,6 +217,21 @@ impl HostedReplica {
         }
     }
 
+    pub fn is_halted(&self) -> bool {
+        self.shard.get_halt_cause().is_some()
+    }
+
+    /// Releases all callers, and publishes that the replica takes no more part in its group.
+    pub fn halt(&mut self, node: &Node, cause: String) {
+        let _ = self.shard.halt_cause.set(cause);
+        self.queued_proposals.clear();
+        self.deferred_commands.clear();
+        self.replies.clear();
+        self.stop_leading(node);
+        let mut view = self.shard.view.write();
+        (view.leader, view.standing, view.active_voter_count) = (None, Standing::Recovering, 0);
+    }
+
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
     /// they are applied together. A change of the members or a split ends the wait. Each replica has
     /// its own deadline, because all batches together would stall the reads of the node.
@@ -241,8 +259,9 @@ impl HostedReplica {
             let index = &node.environment.index;
             let rows = self.row.layers.open(index.snapshot());
             let mut transaction = Transaction::new(&rows);
-            let (outcomes, split) =
-                apply_commands(node, self.shard.id, &mut transaction, &commands)?;
+            let (outcomes, split) = catch_violation(|| {
+                apply_commands(node, self.shard.id, &mut transaction, &commands)
+            })?;
             self.deferred_commands = commands.split_off(outcomes.len());
             for (command, outcome) in commands.iter().zip(outcomes) {
                 if self.led_term == Some(command.term)
@@ -390,7 +409,7 @@ fn apply_control(
     transaction: &mut Transaction<'_>,
     data: &[u8],
 ) -> Result<Result<Outcome, Error>> {
-    let missing = || StorageError::Corrupt("the control group has no cluster map".to_owned());
+    let missing = || StorageError::Invariant("the control group has no cluster map".to_owned());
     let mut map: ClusterMap = codec::decode(&transaction.get(MAP_KEY)?.ok_or_else(missing)?)?;
     let result = map.apply(codec::decode(data)?);
     transaction.put(MAP_KEY, codec::encode(&map));

@@ -4,6 +4,7 @@
 //! together with the applied position, and the log is truncated only through a flushed position.
 
 mod event_loop;
+mod halt;
 mod hosted;
 mod layers;
 mod layout;
@@ -13,6 +14,7 @@ mod snapshot;
 mod split;
 
 pub(crate) use event_loop::{Inbox, Input, start};
+pub(crate) use halt::report_failed_query;
 pub use layout::load_replica_snapshots;
 pub(crate) use layout::{create_initial_rows, has_surplus_keyspaces};
 pub(crate) use shard::Shard;

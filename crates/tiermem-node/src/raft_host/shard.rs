@@ -51,6 +51,7 @@ pub(crate) struct Shard {
     pub(super) view: RwLock<ShardView>,
     /// The last state of a removed replica, for tasks that still have this handle.
     pub(super) final_snapshot: OnceLock<ShardSnapshot>,
+    pub(super) halt_cause: OnceLock<String>,
 }
 
 impl Shard {
@@ -71,6 +72,11 @@ impl Shard {
     /// Fails with `NotLeader` if a split has taken the encoded `key` away.
     pub fn check_ownership(&self, key: &[u8]) -> Result<()> {
         if self.owns(key) { Ok(()) } else { Err(Error::not_leader(None)) }
+    }
+
+    /// The violated invariant because of which the replica has halted, if it has.
+    pub fn get_halt_cause(&self) -> Option<&str> {
+        self.halt_cause.get().map(String::as_str)
     }
 
     pub fn get_leader(&self) -> Option<NodeId> {

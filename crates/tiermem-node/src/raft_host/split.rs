@@ -13,8 +13,8 @@ use bytes::Bytes;
 use tiermem_consensus::{AppliedState, Tombstone};
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_shard::{Command, Half};
-use tiermem_storage::Result;
 use tiermem_storage::index::{Transaction, WriteBatch};
+use tiermem_storage::{Result, catch_violation};
 use tokio::sync::oneshot;
 
 use super::Input;
@@ -44,25 +44,31 @@ impl EventLoop {
         let node = self.node.clone();
         let frozen = self.replicas[&id].row.layers.clone();
         let state = frozen.open(node.environment.index.snapshot());
-        if !tiermem_shard::can_split(&state, &applied.membership, &key)? {
+        if !catch_violation(|| tiermem_shard::can_split(&state, &applied.membership, &key))? {
             return Ok(());
         }
         tracing::info!(shard = %id, %child, index = applied.index, "splitting");
-        let mut batch = WriteBatch::new();
-        let mut create_half = |event_loop: &mut Self, id, half| -> Result<ReplicaRow> {
+        let compute_writes = |half| {
             let (mut transaction, key) = (Transaction::new(&state), key.clone());
             let command = Command::KeepHalf { half, key };
             tiermem_shard::apply(&mut transaction, &applied.membership, command)?;
+            Ok(transaction.into_batch())
+        };
+        // A violated invariant must halt the parent before the child has changed.
+        let lower_writes = catch_violation(|| compute_writes(Half::Lower))?;
+        let upper_writes = catch_violation(|| compute_writes(Half::Upper))?;
+        let mut batch = WriteBatch::new();
+        let mut create_half = |event_loop: &mut Self, id, writes| {
             let layers = frozen.fork(event_loop.allocate_keyspace());
             let tombstone = event_loop.replicas[&id].row.tombstone;
             let row = ReplicaRow { layers, applied: applied.clone(), tombstone };
-            batch.extend(row.layers.qualify(transaction.into_batch()));
+            batch.extend(row.layers.qualify(writes));
             batch.push(row.to_row(id));
-            Ok(row)
+            row
         };
-        let mut rows = vec![(id, create_half(self, id, Half::Lower)?)];
+        let mut rows = vec![(id, create_half(self, id, lower_writes))];
         if self.install_child(child, &applied) {
-            rows.push((child, create_half(self, child, Half::Upper)?));
+            rows.push((child, create_half(self, child, upper_writes)));
         }
         // One write, so that no crash separates the halves. A reader that still has the frozen
         // layers sees the state before the split.
@@ -89,7 +95,7 @@ impl EventLoop {
         if !self.replicas.contains_key(&child) {
             self.create_empty_replica(child);
         }
-        let hosted = self.get_replica(child).expect("the replica exists");
+        let Some(hosted) = self.get_replica(child) else { return false };
         hosted.row.applied.index == 0 && hosted.replica.install_snapshot(applied.clone())
     }
 
@@ -167,7 +173,10 @@ pub(super) async fn run_layer_merges(node: Arc<Node>) -> Result<()> {
         for shard in node.list_shards() {
             while shard.view.read().layers.has_base()
                 && node.get_shard(shard.id).is_some_and(|current| Arc::ptr_eq(&current, &shard))
-                && !tiermem_shard::is_trimming(&shard.take_snapshot().rows)?
+                && matches!(
+                    node.check_index(tiermem_shard::is_trimming(&shard.take_snapshot().rows)),
+                    Ok(false)
+                )
             {
                 let (reply, completion) = oneshot::channel();
                 let _ = node.inbox.send(Input::MergeLayers(shard.id, reply));

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_storage::StorageError;
-pub use tiermem_storage::is_recovering_metadata;
+pub use tiermem_storage::is_catching_panics;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;

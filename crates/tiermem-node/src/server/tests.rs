@@ -14,6 +14,9 @@ use tonic::transport::Channel;
 
 use super::*;
 
+#[cfg(debug_assertions)]
+mod halts;
+
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct TestNode {

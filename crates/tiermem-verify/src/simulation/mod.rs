@@ -34,7 +34,7 @@ use tiermem_proto::fault;
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
 
 /// Starts a cluster, runs `scenario` on it, and fails on the first violation that the auditor
-/// finds, or if a task panics.
+/// or a node finds, or if a task panics.
 pub fn run_scenario<T>(
     options: ClusterOptions,
     scenario: impl AsyncFnOnce(Arc<Cluster>) -> Result<T>,
@@ -59,7 +59,7 @@ pub fn run_scenario<T>(
             result = tokio::time::timeout(TIME_LIMIT, run) => result?,
         }
     });
-    let failure = cluster.get_failure();
+    let failure = fault::take_violation().or(cluster.get_failure());
     fault::set_failpoint_handler(None);
     runtime.block_on(async { cluster.shut_down() });
     failure.map_or(result, |failure| Err(anyhow!(failure)))

@@ -8,8 +8,9 @@ use tiermem_control::NodeState;
 use tiermem_proto::BootId;
 
 use crate::NodeService;
+use crate::raft_host::Shard;
 
-/// A boot becomes ready once all its replicas have rejoined. A replica that moves here later, or a
+/// A boot becomes ready once all its replicas have rejoined or halted. A replica that moves here later, or a
 /// shard without a quorum, does not revoke that: the node still serves or forwards all other
 /// requests, and a load balancer would otherwise drop all members of that shard at once.
 #[derive(Default)]
@@ -32,7 +33,11 @@ impl Readiness {
         if *self.ready_boot.lock() != Some(node.boot) {
             let assigned = map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&node.id));
             let mut replicas = assigned.map(|(id, _)| node.get_shard(*id));
-            if !replicas.all(|r| r.is_some_and(|r| r.get_view().standing == Standing::Active)) {
+            let is_settled = |replica: &Shard| {
+                replica.get_view().standing == Standing::Active
+                    || replica.get_halt_cause().is_some()
+            };
+            if !replicas.all(|replica| replica.as_deref().is_some_and(is_settled)) {
                 return Err("replicas of the node are catching up");
             }
             *self.ready_boot.lock() = Some(node.boot);
