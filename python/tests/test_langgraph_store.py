@@ -2,15 +2,19 @@
 
 import asyncio
 import functools
+import math
 import random
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from typing import Any
 
+import ormsgpack
 import pytest
 from cluster import wait_until
 from langgraph.store.base import GetOp, PutOp
 from langgraph.store.memory import InMemoryStore
+from secure_cluster import SecureCluster
 
 import tiermem
 from tiermem import Client
@@ -187,3 +191,75 @@ def test_invalid_input_is_named_and_changes_nothing(
             ("a",), "key", {"text": "x"}
         )
     assert list(client.list_groups(namespace)) == []
+
+
+@pytest.mark.parametrize(
+    ("values", "condition", "expected"),
+    [
+        ([18 * 10**17, 18 * 10**17 + 1], {"$gt": 18 * 10**17}, [18 * 10**17 + 1]),
+        (["12e345", "12f000"], {"$lt": "200000"}, ["12e345", "12f000"]),
+        ([5, True, "Infinity", "7", None, math.nan], {"$gt": 0}, [5]),
+        ([5, 5.5, 10**400], {"$lte": 5.5}, [5, 5.5]),
+        ([5, "5"], {"$gte": "5"}, ["5"]),
+        ([5], {"$gt": False}, []),
+    ],
+)
+def test_ordering_filter_converts_no_value(
+    store: TiermemStore, values: list[Any], condition: Any, expected: list[Any]
+) -> None:
+    store.batch([PutOp(("a",), str(index), {"x": value}) for index, value in enumerate(values)])
+    assert [item.value["x"] for item in store.search((), filter={"x": condition})] == expected
+
+
+def test_extreme_embeddings_do_not_corrupt_the_ranking(client: Client, namespace: str) -> None:
+    index: Any = {"dims": 2, "embed": lambda texts: [[1, float(t)] for t in texts], "fields": ["x"]}
+    store = TiermemStore(client, namespace=namespace, index=index)
+    for text in ("nan", "inf"):
+        with pytest.raises(tiermem.InvalidArgumentError, match=f"{text} at index 1"):
+            store.put(("user",), "refused", {"x": text})
+        with pytest.raises(tiermem.InvalidArgumentError, match=f"{text} at index 1"):
+            store.search((), query=text)
+    for key, text in {"a": "9", "c": "0", "d": "1e200"}.items():
+        store.put(("user",), key, {"x": text})
+    format_1_item = b"\x01" + ormsgpack.packb(["{}", [struct.pack("<2f", math.nan, math.nan)]])
+    put = tiermem.Put(format_1_item, "vector", metadata={"created": "0", "updated": "0"})
+    client.group(namespace, "user.").commit({"i/b": put})
+    assert [item.key for item in store.search((), query="0")] == ["c", "a", "d", "b"]
+    assert store.search((), query="1e200")[0].key == "d"
+
+
+def test_reads_and_deletions_work_over_the_quota(secure: SecureCluster) -> None:
+    client = secure.connect(secure.create_tenant("full"))
+    store = TiermemStore(client, index=INDEX, ttl={"default_ttl": 60})
+    store.batch([PutOp(("user",), str(n), {"text": str(n)}, ttl=60) for n in range(200)])
+    secure.run_command("tenant", "set", "full", "--max-bytes", "1B")
+
+    def is_quota_enforced() -> bool:
+        try:
+            store.put(("user",), "other", {})
+        except tiermem.QuotaExceededError:
+            return True
+        return False
+
+    wait_until(is_quota_enforced)
+    assert summarize_items([store.get(("user",), "7")]) == [(("user",), "7", {"text": "7"})]
+    store.delete(("user",), "8")
+    assert store.search(("user",), query="7")[0].key == "7"
+    assert store.search(("user",), query="8")[0].key != "8"
+
+
+def test_sweep_keeps_the_overrides_of_an_empty_group(
+    store: TiermemStore, client: Client, namespace: str, clock: SimpleNamespace
+) -> None:
+    store.put(("a",), "key", {}, ttl=1)
+    client.group(namespace, "a.").set_target("nvme")
+    clock.minutes = 2
+    assert store.sweep_ttl() == 1
+    assert client.group(namespace, "a.").get_overrides().target == "nvme"
+
+
+def test_sweeper_reports_its_end(store: TiermemStore) -> None:
+    future = store.start_ttl_sweeper()
+    assert not future.done()
+    assert store.stop_ttl_sweeper(timeout=60)
+    assert future.result(0) is None

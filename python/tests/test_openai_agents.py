@@ -6,8 +6,9 @@ from typing import Any
 
 import pytest
 from agents import SessionSettings, SQLiteSession
+from traffic import measure_traffic
 
-from tiermem import Client
+from tiermem import Client, Group, TiermemError
 from tiermem.openai_agents import TiermemSession
 
 
@@ -65,3 +66,52 @@ def test_session_longer_than_a_page(client: Client, namespace: str) -> None:
     asyncio.run(session.add_items(items[9000:]))
     assert asyncio.run(session.get_items()) == items
     assert asyncio.run(session.get_items(10_001)) == items[-10_001:]
+
+
+@pytest.mark.parametrize("data", [b"\x01{truncated", b"\x01null", b"\x01\xff", b"text", b""])
+def test_objects_that_are_no_items_are_skipped(client: Client, group: Group, data: bytes) -> None:
+    session = TiermemSession(group.name, client, namespace=group.namespace)
+    first, second = create_item("first"), create_item("second")
+    asyncio.run(session.add_items([first]))
+    group.commit(dict.fromkeys([f"{1:012}", f"{2:012}", "9 notes", "notes"], data))
+    assert asyncio.run(session.get_items(1)) == [first]
+    asyncio.run(session.add_items([second]))
+    assert asyncio.run(session.get_items()) == [first, second]
+    assert [asyncio.run(session.pop_item()) for _ in range(3)] == [second, first, None]
+    assert set(group.read(["9 notes", "notes", f"{1:012}"]).objects) == {"9 notes", "notes"}
+
+
+def test_item_of_a_later_format_is_neither_skipped_nor_popped(client: Client, group: Group) -> None:
+    session = TiermemSession(group.name, client, namespace=group.namespace)
+    group.commit({f"{0:012}": b"\x09{}"})
+    for method in (session.get_items, session.pop_item):
+        with pytest.raises(TiermemError, match="format version 09"):
+            asyncio.run(method())
+    assert group.stat().object_count == 1
+
+
+def test_concurrent_appends_of_one_client_do_not_conflict(client: Client, namespace: str) -> None:
+    items = [create_item(str(index)) for index in range(100)]
+    sessions = [TiermemSession("session", client, namespace=namespace) for _ in items]
+
+    async def add_items() -> None:
+        await asyncio.gather(*(s.add_items([i]) for s, i in zip(sessions, items, strict=True)))
+
+    with measure_traffic() as traffic:
+        asyncio.run(add_items())
+    assert traffic.commit_count == len(items)
+    assert asyncio.run(sessions[0].get_items()) == items
+
+
+def test_concurrent_appends_of_many_clients_back_off(client: Client, namespace: str) -> None:
+    clients = [client.with_timeout(60) for _ in range(100)]
+    sessions = [TiermemSession("session", other, namespace=namespace) for other in clients]
+
+    async def add_items() -> None:
+        await asyncio.gather(*(session.add_items([create_item("x")]) for session in sessions))
+
+    with measure_traffic() as traffic:
+        asyncio.run(add_items())
+    assert len(asyncio.run(sessions[0].get_items())) == 100
+    # Without delays, each round has one winner, which takes 5,050 commits.
+    assert traffic.commit_count < 2500

@@ -1,22 +1,29 @@
-"""What the framework adapters share: group handles, paged reads and the format version."""
+"""What the framework adapters share: group handles, retries, paged reads and format versions."""
 
 from __future__ import annotations
 
+import random
+import time
 from collections.abc import Sequence
 from dataclasses import replace
 
 from . import _group
 from ._arguments import check_string, create_type_error
 from ._client import ClientBase
-from ._errors import TiermemError
+from ._errors import ConflictError, NotFoundError, TiermemError
 from ._group import GroupBase
-from ._operation import Operation, run_call
-from ._types import Object, RangeRead
+from ._operation import Delay, Operation, run_call
+from ._types import Object, Overrides, RangeRead
 
 MAX_COUNT = 10_000
 """The limit for the operations of a commit, the selections of a read and the length of a page."""
 
-_FORMAT_VERSION = 1
+MAX_ATTEMPT_COUNT = 100
+
+_MAX_DELAY_FACTOR = 32
+_MAX_DELAY_SECONDS = 1.0
+# Forked workers and programs that seed the global generator must not draw equal delays.
+_jitter = random.SystemRandom()
 
 
 class Namespace:
@@ -42,17 +49,59 @@ class Namespace:
                 return names
 
 
-def add_format_version(data: bytes) -> bytes:
-    return bytes([_FORMAT_VERSION]) + data
+class Backoff:
+    """Bounds and delays the attempts of one optimistic operation on `group`.
+
+    A delay is a random multiple of the duration of the failed attempt, which is the time that a
+    competitor needs to finish, whatever the network and the size of the data.
+    """
+
+    def __init__(self, group: GroupBase) -> None:
+        self._group = group
+        self._failure_count = 0
+        self._start_time = time.monotonic()
+
+    def wait(self) -> Operation[None]:
+        """Wait after a failed attempt, or raise `ConflictError` after the last one."""
+        self._failure_count += 1
+        if self._failure_count >= MAX_ATTEMPT_COUNT:
+            raise ConflictError(
+                f"other writes to {self._group!r} preceded all {MAX_ATTEMPT_COUNT} attempts"
+            )
+        factor = min(2 ** (self._failure_count - 1) - 1, _MAX_DELAY_FACTOR)
+        max_seconds = min(factor * (time.monotonic() - self._start_time), _MAX_DELAY_SECONDS)
+        yield Delay(_jitter.uniform(0, max_seconds))
+        self._start_time = time.monotonic()
 
 
-def strip_format_version(item: Object) -> bytes:
-    if item.data[:1] != bytes([_FORMAT_VERSION]):
+def add_format_version(data: bytes, version: int) -> bytes:
+    return bytes([version]) + data
+
+
+def has_format_version(stored: Object) -> bool:
+    """Return whether the first byte is in the range that is reserved for format versions."""
+    return b"\x01" <= stored.data[:1] < b" "
+
+
+def strip_format_version(stored: Object, max_version: int) -> bytes:
+    check_format_version(stored, stored.data[0] if stored.data else 0, max_version)
+    return stored.data[1:]
+
+
+def check_format_version(stored: Object, version: int, max_version: int) -> None:
+    if not 1 <= version <= max_version:
         raise TiermemError(
-            f"object {item.name!r} has format version {item.data[:1].hex() or 'none'}, but this "
-            f"adapter reads version {_FORMAT_VERSION:02x}; upgrade tiermem or use another namespace"
+            f"object {stored.name!r} has format version {version:02x}, but this adapter reads the "
+            f"versions 01 to {max_version:02x}; upgrade tiermem or use another namespace"
         )
-    return item.data[1:]
+
+
+def has_overrides(group: GroupBase) -> Operation[bool]:
+    """Return whether a deletion of `group` would also remove a TTL or a target."""
+    try:
+        return (yield from _group.get_overrides(group)) != Overrides(None, None)
+    except NotFoundError:
+        return False
 
 
 def read_ranges(
@@ -62,6 +111,7 @@ def read_ranges(
 
     A commit between two pages restarts the read.
     """
+    backoff = Backoff(group)
     while True:
         snapshot = yield from _group.read(group, ranges=ranges, touch=touch)
         version = snapshot.version
@@ -74,6 +124,7 @@ def read_ranges(
                 cursor, version = later.ranges[0].next_cursor, later.version
         if snapshot.version == version:
             return version, [page.objects for page in snapshot.ranges]
+        yield from backoff.wait()
 
 
 def select_prefix(prefix: str, *, metadata_only: bool = False) -> RangeRead:

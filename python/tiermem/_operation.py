@@ -1,8 +1,8 @@
 """Runs one definition of an operation either blocking or on an event loop.
 
-An operation is a generator. It yields native calls and method calls, is resumed with their results,
-and returns the result of the operation. The `ConflictError` of a native call is raised inside the
-generator, which may retry. If a step fails in any other way, the generator is closed.
+An operation is a generator. It yields native calls, method calls and delays, is resumed with their
+results, and returns the result of the operation. The `TiermemError` of a native call is raised
+inside the generator, which may handle it. Any other failure of a step closes the generator.
 """
 
 from __future__ import annotations
@@ -11,12 +11,13 @@ import asyncio
 import functools
 import inspect
 import itertools
+import time
 import weakref
 from collections.abc import Callable, Coroutine, Generator, Sequence
 from typing import Any, NamedTuple, ParamSpec, TypeAlias, TypeVar
 
 from . import _native
-from ._errors import ConflictError
+from ._errors import TiermemError
 
 _Result = TypeVar("_Result")
 _Parameters = ParamSpec("_Parameters")
@@ -29,7 +30,14 @@ class MethodCall(NamedTuple):
     argument: object
 
 
-Operation: TypeAlias = Generator["_native.Call[Any] | MethodCall", Any, _Result]
+class Delay(NamedTuple):
+    """A pause of the operation."""
+
+    seconds: float
+
+
+_Step: TypeAlias = "_native.Call[Any] | MethodCall | Delay"
+Operation: TypeAlias = Generator[_Step, Any, _Result]
 
 
 def run_call(call: _native.Call[_Result]) -> Operation[_Result]:
@@ -39,26 +47,30 @@ def run_call(call: _native.Call[_Result]) -> Operation[_Result]:
 
 
 def run_concurrently(operations: Sequence[Operation[_Result]]) -> Operation[list[_Result]]:
-    """Start the first call of each operation at once, then finish the operations in order.
+    """Advance all operations in rounds, and start the native calls of each round together."""
+    results: dict[int, _Result] = {}
+    step_results: dict[int, object] = dict.fromkeys(range(len(operations)))
+    while step_results:
+        steps = {}
+        for index, step_result in step_results.items():
+            try:
+                step = steps[index] = _resume_operation(operations[index], step_result)
+            except StopIteration as stop:
+                results[index] = stop.value
+                continue
+            if not isinstance(step, (MethodCall, Delay)):
+                step.start()
+        step_results = {}
+        for index, step in steps.items():
+            try:
+                step_results[index] = yield step
+            except TiermemError as error:
+                step_results[index] = error
+    return [results[index] for index in range(len(operations))]
 
-    Each operation must begin with a native call, and none may handle a `ConflictError`.
-    """
-    first_steps = [next(operation) for operation in operations]
-    for step in first_steps:
-        assert not isinstance(step, MethodCall), f"the first step is {step!r}, not a native call"
-        step.start()
-    results = []
-    for operation, step in zip(operations, first_steps, strict=True):
-        try:
-            while True:
-                step = operation.send((yield step))
-        except StopIteration as stop:
-            results.append(stop.value)
-    return results
 
-
-def _resume_operation(operation: Operation[Any], result: object) -> _native.Call[Any] | MethodCall:
-    return operation.throw(result) if isinstance(result, ConflictError) else operation.send(result)
+def _resume_operation(operation: Operation[Any], result: object) -> _Step:
+    return operation.throw(result) if isinstance(result, TiermemError) else operation.send(result)
 
 
 def run_blocking(operation: Operation[_Result]) -> _Result:
@@ -70,10 +82,13 @@ def run_blocking(operation: Operation[_Result]) -> _Result:
             except StopIteration as stop:
                 value: _Result = stop.value
                 return value
-            if not isinstance(step, MethodCall):
+            if isinstance(step, Delay):
+                time.sleep(step.seconds)
+                result = None
+            elif not isinstance(step, MethodCall):
                 try:
                     result = step.wait()
-                except ConflictError as error:
+                except TiermemError as error:
                     result = error
             elif inspect.iscoroutinefunction(step.method):
                 raise TypeError(f"{step.method!r} is a coroutine function; use AsyncClient")
@@ -92,10 +107,13 @@ async def run_async(operation: Operation[_Result]) -> _Result:
             except StopIteration as stop:
                 value: _Result = stop.value
                 return value
-            if not isinstance(step, MethodCall):
+            if isinstance(step, Delay):
+                await asyncio.sleep(step.seconds)
+                result = None
+            elif not isinstance(step, MethodCall):
                 try:
                     result = await _await_call(step)
-                except ConflictError as error:
+                except TiermemError as error:
                     result = error
             elif inspect.iscoroutinefunction(step.method):
                 result = await step.method(step.argument)

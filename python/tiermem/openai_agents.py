@@ -1,40 +1,31 @@
 """A session for the OpenAI Agents SDK. It needs the extra `tiermem[openai-agents]`.
 
-A session is one group, and an item is one object named by its index. A trace would not do, because
-the SDK pops items. Every change is conditional on the group version that it read, so the order of
-items is the order of commits and depends on no clock.
+The methods with a leading underscore that this module never calls are hooks. The wrappers of the
+SDK look them up on a session, and without them fall back to sequences of calls that lose items.
 """
 
 from __future__ import annotations
 
-import json
-from contextlib import suppress
-from typing import Any
+import asyncio
+import weakref
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
-from agents.memory.session import await_session_mutation
+from agents.memory.session import _CompactionSnapshot, await_session_mutation
 from agents.memory.session_settings import coerce_session_settings, resolve_session_limit
 
-from . import _group
-from ._adapter import (
-    MAX_COUNT,
-    Namespace,
-    add_format_version,
-    read_ranges,
-    select_prefix,
-    strip_format_version,
-)
+from . import _session_items as session_items
+from ._adapter import Namespace
 from ._client import AsyncClient, Client
-from ._errors import ConflictError
 from ._operation import Operation, run_async
-from ._types import Object, RangeRead
 
 __all__ = ["TiermemSession"]
 
+_Result = TypeVar("_Result")
 
-def _decode_item(stored: Object) -> TResponseInputItem:
-    item: TResponseInputItem = json.loads(strip_format_version(stored))
-    return item
+_mutation_locks: weakref.WeakValueDictionary[tuple[object, ...], asyncio.Lock]
+_mutation_locks = weakref.WeakValueDictionary()
 
 
 class TiermemSession(SessionABC):
@@ -51,56 +42,89 @@ class TiermemSession(SessionABC):
         self.session_id = session_id
         self.session_settings = coerce_session_settings(session_settings or {})
         self._group = Namespace(client, namespace).get_group(session_id)
+        self._client = client
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         """Return the newest `limit` items, oldest first. A negative `limit` returns all."""
         limit = resolve_session_limit(limit, self.session_settings)
+        # The runner needs the applied limit to drop a tool output whose call was cut off.
+        if history_window := self._take_history_window():
+            history_window.limit = limit
         if limit == 0:
             return []
-        return [_decode_item(stored) for stored in await run_async(self._read_items(limit))]
+        item_count = None if limit is None or limit < 0 else limit
+        tail = await run_async(session_items.read_tail(self._group, item_count))
+        return tail.items
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
-        values = [add_format_version(json.dumps(item).encode()) for item in items]
-        if values:
-            await await_session_mutation(run_async(self._append_values(values)))
+        if values := session_items.encode_items(items):
+            await self._run_mutation(session_items.append_values(self._group, values))
 
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
-        return await await_session_mutation(run_async(self._pop_item()))
+        return await self._pop_item_with_validation()
 
     async def clear_session(self) -> None:
-        """Delete the group."""
-        await await_session_mutation(run_async(_group.delete(self._group)))
+        """Delete all items. The group is deleted too, unless it has a TTL or a target."""
+        await self._run_mutation(session_items.clear_items(self._group))
 
-    def _read_items(self, limit: int | None) -> Operation[list[Object]]:
-        if limit is not None and 0 < limit <= MAX_COUNT:
-            return (yield from self._read_tail(limit))[1]
-        _, (objects,) = yield from read_ranges(self._group, [select_prefix("")])
-        return objects if limit is None or limit < 0 else objects[-limit:]
+    # The SDK compares these with the methods of a subclass before it uses the matching hook.
+    _windowed_get_items = get_items
+    _validatable_pop = pop_item
 
-    def _read_tail(
-        self, item_count: int, *, metadata_only: bool = False
-    ) -> Operation[tuple[int, list[Object]]]:
-        selection = RangeRead(reverse=True, limit=item_count, metadata_only=metadata_only)
-        snapshot = yield from _group.read(self._group, ranges=[selection])
-        return snapshot.version, snapshot.ranges[0].objects[::-1]
+    async def _pop_item_with_validation(
+        self, validate: Callable[[TResponseInputItem], None] | None = None
+    ) -> TResponseInputItem | None:
+        """Pop the newest item, unless `validate` raises an exception for it."""
+        return await self._run_mutation(session_items.pop_item(self._group, validate))
 
-    def _append_values(self, values: list[bytes]) -> Operation[None]:
-        while True:
-            version, tail = yield from self._read_tail(1, metadata_only=True)
-            first_index = int(tail[0].name) + 1 if tail else 0
-            puts = {f"{index:012}": value for index, value in enumerate(values, first_index)}
-            with suppress(ConflictError):
-                yield from _group.commit(self._group, puts, if_version=version)
-                return
+    async def _get_compaction_snapshot(
+        self, limit: int, *, prune_prefix: Callable[[TResponseInputItem], bool] | None = None
+    ) -> _CompactionSnapshot | None:
+        """Read the newest `limit` items, with a replacement that fails after any other write."""
+        if self._has_custom_storage():
+            return None
+        tail = await run_async(session_items.read_tail(self._group, limit))
 
-    def _pop_item(self) -> Operation[TResponseInputItem | None]:
-        while True:
-            version, tail = yield from self._read_tail(1)
-            if not tail:
-                return None
-            item = _decode_item(tail[0])
-            with suppress(ConflictError):
-                yield from _group.commit(self._group, deletes=[tail[0].name], if_version=version)
-                return item
+        async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
+            values = session_items.encode_items(output)
+            return await self._run_mutation(
+                session_items.replace_suffix(self._group, tail, start, values, prune_prefix)
+            )
+
+        return _CompactionSnapshot(tail.items, tail.is_complete, replace_suffix)
+
+    async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
+        """Replace the whole history in one commit."""
+        if self._has_custom_storage():
+            return False
+        values = session_items.encode_items(items)
+        await self._run_mutation(session_items.replace_values(self._group, values))
+        return True
+
+    def _has_custom_storage(self) -> bool:
+        """Return whether a subclass overrides a method that a compaction hook would bypass."""
+        return any(
+            getattr(type(self), name) is not getattr(TiermemSession, name)
+            for name in ("get_items", "add_items", "clear_session")
+        )
+
+    async def _run_mutation(self, operation: Operation[_Result]) -> _Result:
+        """Run the mutations of one session and event loop in turn, so that they do not conflict."""
+        key = asyncio.get_running_loop(), self._client, self._group.namespace, self._group.name
+        lock = _mutation_locks.setdefault(key, asyncio.Lock())
+
+        async def run_with_lock() -> _Result:
+            try:
+                await asyncio.wait_for(lock.acquire(), self._client._timeout.total_seconds())
+            except asyncio.TimeoutError:
+                # Commits are conditional, so they are also correct without the lock. During an
+                # outage, a mutation thus does not wait for the timeouts of all earlier ones.
+                return await run_async(operation)
+            try:
+                return await run_async(operation)
+            finally:
+                lock.release()
+
+        return await await_session_mutation(run_with_lock())

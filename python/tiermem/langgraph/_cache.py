@@ -18,10 +18,25 @@ _OVERHEAD_BYTES_PER_ITEM = 500
 
 
 class Head(NamedTuple):
-    """A record and, by ID, the logs to which it refers."""
+    """A record and, by ID, the logs to which it refers.
+
+    Attributes:
+        read_time: The time of the first `get_tuple` since the last `put`, like `Checkpoint.ts`.
+        run_token: Identifies the run that read or wrote the record among those in progress.
+    """
 
     record: Record
     logs: dict[str, Log]
+    read_time: str | None = None
+    run_token: int | None = None
+
+    @classmethod
+    def create_empty(cls, name: str, checkpoint_ns: str, object_version: int) -> Head:
+        """Return an entry without content, which only serves as the condition of a commit."""
+        no_data = ("", b"")
+        return cls(
+            Record(name, checkpoint_ns, None, no_data, no_data, {}, {}, "", object_version), {}
+        )
 
     def estimate_bytes(self) -> int:
         # An item is held twice: serialized and as its fingerprint.
@@ -53,9 +68,14 @@ class HeadCache:
                 self._remove_head(next(iter(self._heads)))
 
     def remove_thread(self, thread_id: str) -> None:
+        """Drop the content. The version of the root record stays, to stop a run in progress."""
         with self._lock:
+            root = self._heads.get((thread_id, ""))
             for key in [key for key in self._heads if key[0] == thread_id]:
                 self._remove_head(key)
+        if root:
+            empty = Head.create_empty(root.record.name, "", root.record.object_version)
+            self.set_head(thread_id, empty._replace(read_time=root.read_time))
 
     def _remove_head(self, key: tuple[str, str]) -> None:
         if head := self._heads.pop(key, None):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from typing import Any
 
 from langgraph.checkpoint.base import ChannelVersions, Checkpoint, CheckpointMetadata
@@ -10,7 +11,7 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from .._types import Put
 from . import _layout as layout
 from ._cache import Head
-from ._layout import Channel, Record
+from ._layout import Channel, Record, TranscriptPosition
 from ._lists import Log, encode_list, is_item_list
 
 _MAX_INLINE_BYTES = 256
@@ -31,7 +32,9 @@ class CheckpointEncoder:
         checkpoint_ns: str,
         checkpoint: Checkpoint,
         parent: Head | None,
+        transcripts: Mapping[str, TranscriptPosition],
     ) -> None:
+        self._transcripts = transcripts
         self._serde, self._checkpoint_ns, self._checkpoint = serde, checkpoint_ns, checkpoint
         self._parent_channels = parent.record.channels if parent else {}
         self._parent_logs = parent.logs if parent else {}
@@ -62,6 +65,8 @@ class CheckpointEncoder:
         return record
 
     def _encode_channel(self, name: str, version: str | int | float, is_new: bool) -> Channel:
+        if name in self._transcripts:
+            return Channel(version, transcript=self._transcripts[name])
         previous = self._parent_channels.get(name)
         if previous and previous.version == version and not is_new:
             if previous.log_id:

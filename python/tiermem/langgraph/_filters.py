@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import numbers
 import operator
 from collections.abc import Callable, Mapping
+from decimal import Decimal
 from typing import Any
 
 from langgraph.store.base import MatchCondition
@@ -46,13 +48,17 @@ def _compile_comparison(name: str, operand: Any) -> Callable[[Any], bool]:
         raise InvalidArgumentError(f"filter has the operator {name!r}, but supports only {names}")
 
     def compare_value(value: Any) -> bool:
-        try:
-            return bool(_ORDERINGS[name](float(value), float(operand)))
-        except (TypeError, ValueError):
-            are_strings = isinstance(value, str) and isinstance(operand, str)
-            return are_strings and bool(_ORDERINGS[name](value, operand))
+        are_strings = isinstance(value, str) and isinstance(operand, str)
+        are_numbers = _is_number(value) and _is_number(operand)
+        return (are_strings or are_numbers) and bool(_ORDERINGS[name](value, operand))
 
     return compare_value
+
+
+def _is_number(value: Any) -> bool:
+    """Exclude booleans, and NaN, which is the only number that differs from itself."""
+    is_real = isinstance(value, (numbers.Real, Decimal))
+    return is_real and not isinstance(value, bool) and bool(value == value)
 
 
 def matches_condition(labels: tuple[str, ...], condition: MatchCondition) -> bool:

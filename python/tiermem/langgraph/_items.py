@@ -8,6 +8,7 @@ vectors are the data, and its times are the metadata, which a read gets without 
 from __future__ import annotations
 
 import json
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime, timezone
@@ -45,6 +46,11 @@ def is_live(stored: Object, now: float) -> bool:
 def encode_vector(vector: Sequence[float]) -> bytes:
     """Scale `vector` to unit length, so that a dot product is the cosine similarity."""
     array = np.asarray(vector, dtype=np.float64)
+    if not np.isfinite(array).all():
+        index = int(np.isfinite(array).argmin())
+        raise InvalidArgumentError(f"an embedding has the value {array[index]} at index {index}")
+    # The squares of very large or very small values would overflow or underflow in the norm.
+    array = array / (np.abs(array).max(initial=0) or 1)
     return bytes((array / (np.linalg.norm(array) or 1)).astype(_VECTOR_TYPE).tobytes())
 
 
@@ -91,7 +97,9 @@ class StoredItem:
                 f"query has {sizes[1]}; put the item again after changing the embedding model"
             )
         matrix = np.frombuffer(b"".join(self.vectors), _VECTOR_TYPE).reshape(len(self.vectors), -1)
-        return float((matrix @ np.frombuffer(query, _VECTOR_TYPE)).max())
+        scores: list[float] = (matrix @ np.frombuffer(query, _VECTOR_TYPE)).tolist()
+        # Format 1 accepted embeddings with NaN, which has no order.
+        return max(filter(math.isfinite, scores), default=None)
 
     def create_item(self) -> Item:
         return Item(**self._collect_fields())

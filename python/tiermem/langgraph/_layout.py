@@ -4,6 +4,10 @@
     w/SCOPE/CHECKPOINT_ID NUL DIGEST    the pending writes of one call
     v/SCOPE/CHANNEL/CHECKPOINT_ID/ID    a channel value that is too large for the record
     l/LOG_ID/INDEX                      the list items from INDEX that one checkpoint added
+    t/SCOPE/TRANSCRIPT/SEQ              a part of a transcript; see `_transcripts`
+    h/SCOPE/                            the ID of the last checkpoint of a graph; see `_order`
+    h/skew                              exists if the ID of a checkpoint precedes that of its parent
+    pruned                              exists if checkpoints were deleted, but not the thread
 
 SCOPE and CHANNEL are digests of the checkpoint namespace and the channel name. Invariants:
 - Everything that a stored record refers to exists. A commit that is conditional on the version of
@@ -15,7 +19,7 @@ from __future__ import annotations
 
 import hashlib
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain, starmap
 from typing import Any, NamedTuple, TypeAlias
@@ -23,24 +27,39 @@ from typing import Any, NamedTuple, TypeAlias
 import ormsgpack
 from langgraph.checkpoint.base import writes_sort_key
 
-from .._adapter import add_format_version, strip_format_version
+from .._adapter import add_format_version, check_format_version, strip_format_version
 from .._errors import InvalidArgumentError
 from .._types import Object, Put
 
 RECORDS, WRITES, VALUES, LOGS = "c/", "w/", "v/", "l/"
+TRANSCRIPTS, POINTERS = "t/", "h/"
+SKEW_MARKER, PRUNE_MARKER = "h/skew", "pruned"
 RUN_KEY = "run"
 """The metadata key of a record that holds the digest of its run ID."""
+
+_FORMAT_VERSION = 2
+_FORMAT_KEY = "format"
 
 Serialized: TypeAlias = tuple[str, bytes]
 """The result of `SerializerProtocol.dumps_typed`."""
 
 
 def encode_fields(fields: object) -> bytes:
-    return add_format_version(ormsgpack.packb(fields))
+    return add_format_version(ormsgpack.packb(fields), _FORMAT_VERSION)
 
 
 def decode_fields(stored: Object) -> Any:
-    return ormsgpack.unpackb(strip_format_version(stored))
+    return ormsgpack.unpackb(strip_format_version(stored, _FORMAT_VERSION))
+
+
+def encode_marker(fields: Mapping[str, str]) -> Put:
+    """Return an object without data. It lives in the index, so no read of it waits for a tier."""
+    return Put(b"", metadata={_FORMAT_KEY: str(_FORMAT_VERSION), **fields})
+
+
+def decode_marker(stored: Object) -> Mapping[str, str]:
+    check_format_version(stored, int(stored.metadata.get(_FORMAT_KEY, 0)), _FORMAT_VERSION)
+    return stored.metadata
 
 
 def compute_digest(text: str) -> str:
@@ -90,6 +109,18 @@ def parse_log_id(chunk_name: str) -> str:
     return chunk_name.split("/")[1]
 
 
+class TranscriptPosition(NamedTuple):
+    """The entries of a transcript up to `head`.
+
+    Attributes:
+        is_chunk_end: A chunk ends at `head`, so a later entry exists only if a chunk starts there.
+    """
+
+    transcript_id: str
+    head: int
+    is_chunk_end: bool
+
+
 class Channel(NamedTuple):
     """The version of a channel and at most one location of its value.
 
@@ -102,9 +133,24 @@ class Channel(NamedTuple):
     value_name: str | None = None
     log_id: str | None = None
     runs: Sequence[Sequence[int]] = ()
+    transcript: TranscriptPosition | None = None
+
+    @classmethod
+    def decode(cls, fields: list[Any]) -> Channel:
+        channel = cls(*fields)
+        if channel.transcript:
+            return channel._replace(transcript=TranscriptPosition(*channel.transcript))
+        return channel
+
+    def encode(self) -> list[Any]:
+        """Return the fields without the unused ones at the end."""
+        fields = [*self[:5], self.transcript and list(self.transcript)]
+        while len(fields) > 1 and not fields[-1]:
+            fields.pop()
+        return fields
 
     def has_value(self) -> bool:
-        return bool(self.inline or self.value_name or self.log_id)
+        return bool(self.inline or self.value_name or self.log_id or self.transcript)
 
     def list_indexes(self) -> list[int]:
         return list(chain.from_iterable(starmap(range, self.runs)))
@@ -140,13 +186,13 @@ class Record:
             tuple(body),
             tuple(metadata),
             delta_steps,
-            {name: Channel(*fields) for name, fields in channels.items()},
+            {name: Channel.decode(fields) for name, fields in channels.items()},
             stored.metadata.get(RUN_KEY, ""),
             stored.version,
         )
 
     def encode(self) -> Put:
-        channels = {name: list(channel) for name, channel in self.channels.items()}
+        channels = {name: channel.encode() for name, channel in self.channels.items()}
         fields = [self.checkpoint_ns, self.parent_id, self.body, self.metadata, self.delta_steps]
         metadata = {RUN_KEY: self.run_digest} if self.run_digest else None
         return Put(encode_fields([*fields, channels]), metadata=metadata)

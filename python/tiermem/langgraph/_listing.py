@@ -13,8 +13,9 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from .. import _group
 from .._adapter import Namespace, read_ranges, select_prefix
 from .._operation import Operation
-from .._types import RangeRead
+from .._types import ObjectRead, RangeRead
 from . import _layout as layout
+from . import _order as order
 from ._layout import Record
 from ._reads import Reader, RecordChangedError
 
@@ -41,6 +42,8 @@ class Listing:
         self._filter = metadata_filter or {}
         self._remaining_count = limit
         self._thread_ids = deque([str(fields["thread_id"])]) if "thread_id" in fields else None
+        # A listing of all threads is a scan, which must not keep them on the faster tiers.
+        self._touch = self._thread_ids is not None
         self._reader: Reader | None = None
         self._cursor: str | None = None
         self._records: deque[Record] = deque()
@@ -59,7 +62,7 @@ class Listing:
                 yield from self._read_page(self._reader)
             elif self._thread_ids:
                 group = self._namespace.get_group(self._thread_ids.popleft())
-                self._reader = Reader(group, self._serde)
+                self._reader = Reader(group, self._serde, touch=self._touch)
                 yield from self._read_page(self._reader)
             else:
                 break
@@ -67,25 +70,50 @@ class Listing:
 
     def _read_page(self, reader: Reader) -> Operation[None]:
         if self._checkpoint_ns is None:
-            _, (objects,) = yield from read_ranges(reader.group, [select_prefix(layout.RECORDS)])
-            objects.sort(key=lambda stored: layout.parse_checkpoint_id(stored.name), reverse=True)
-        else:
-            prefix = layout.format_prefix(layout.RECORDS, self._checkpoint_ns)
-            start = prefix + (self._checkpoint_id or "")
-            end_id = f"{self._checkpoint_id}\0" if self._checkpoint_id else self._before_id
-            end = prefix + end_id if end_id else ""
-            selection = RangeRead(
-                prefix, start, end, reverse=True, limit=_PAGE_LENGTH, cursor=self._cursor
-            )
-            (page,) = (yield from _group.read(reader.group, ranges=[selection])).ranges
-            objects, self._cursor = page.objects, page.next_cursor
-        self._records.extend(filter(self._is_selected, map(Record.decode, objects)))
+            return (yield from self._read_all_records(reader, layout.RECORDS))
+        prefix = layout.format_prefix(layout.RECORDS, self._checkpoint_ns)
+        start = prefix + (self._checkpoint_id or "")
+        end_id = f"{self._checkpoint_id}\0" if self._checkpoint_id else self._before_id
+        end = prefix + end_id if end_id else ""
+        selection = RangeRead(
+            prefix, start, end, reverse=True, limit=_PAGE_LENGTH, cursor=self._cursor
+        )
+        pointer_name = layout.format_prefix(layout.POINTERS, self._checkpoint_ns)
+        snapshot = yield from _group.read(
+            reader.group,
+            [ObjectRead(name, metadata_only=True) for name in (pointer_name, layout.SKEW_MARKER)],
+            ranges=[selection, RangeRead(prefix, reverse=True, limit=1)],
+            touch=self._touch,
+        )
+        page, greatest = snapshot.ranges
+        pointer = snapshot.objects.get(pointer_name)
+        is_skewed = layout.SKEW_MARKER in snapshot.objects or any(
+            order.find_later_id(Record.decode(stored), pointer) for stored in greatest.objects
+        )
+        if is_skewed and not self._cursor:
+            return (yield from self._read_all_records(reader, prefix))
+        self._cursor = page.next_cursor
+        records = self._select_earlier(list(map(Record.decode, page.objects)))
+        self._records.extend(filter(self._is_selected, records))
+
+    def _read_all_records(self, reader: Reader, prefix: str) -> Operation[None]:
+        """Read the records with `prefix` at once, because their names do not give their order."""
+        ranges = [select_prefix(prefix), select_prefix(layout.POINTERS, metadata_only=True)]
+        _, (objects, markers) = yield from read_ranges(reader.group, ranges, touch=self._touch)
+        records = order.sort_records(list(map(Record.decode, objects)), markers)[::-1]
+        self._records.extend(filter(self._is_selected, self._select_earlier(records)))
+
+    def _select_earlier(self, records: list[Record]) -> list[Record]:
+        """Apply the argument `before` to `records`, which are newest first."""
+        if not self._before_id:
+            return records
+        ids = [layout.parse_checkpoint_id(record.name) for record in records]
+        if self._before_id in ids:
+            return records[ids.index(self._before_id) + 1 :]
+        return [record for record, key in zip(records, ids, strict=True) if key < self._before_id]
 
     def _is_selected(self, record: Record) -> bool:
-        checkpoint_id = layout.parse_checkpoint_id(record.name)
-        if self._checkpoint_id and checkpoint_id != self._checkpoint_id:
-            return False
-        if self._before_id and checkpoint_id >= self._before_id:
+        if self._checkpoint_id and layout.parse_checkpoint_id(record.name) != self._checkpoint_id:
             return False
         metadata = self._serde.loads_typed(record.metadata) if self._filter else {}
         return all(metadata.get(key) == value for key, value in self._filter.items())

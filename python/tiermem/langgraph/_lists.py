@@ -5,13 +5,16 @@ Items are matched by content and never by identity, because a node may change on
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+import io
+import pickle
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
 import ormsgpack
 from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, SystemMessage, ToolMessage
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
 from .._types import Object
 from ._layout import Serialized, create_random_id, decode_fields
@@ -97,14 +100,35 @@ def _compute_fingerprints(serde: SerializerProtocol, items: Iterable[Any]) -> li
     Every put runs this loop over the whole history, so it calls no Python function.
     """
     fingerprints: list[_Fingerprint] = []
+    serialize = None
     for item in items:
         name = _MESSAGE_NAMES.get(type(item))
         fields = [name, item.__dict__, item.__pydantic_extra__] if name else [item]
         try:
             fingerprints.append(ormsgpack.packb(fields, option=_EXACT_TYPES_ONLY))
         except ormsgpack.MsgpackEncodeError:
-            fingerprints.append(serde.dumps_typed(item))
+            serialize = serialize or _select_deterministic_serializer(serde)
+            fingerprints.append(serialize(item))
     return fingerprints
+
+
+def _select_deterministic_serializer(serde: SerializerProtocol) -> Callable[[Any], Serialized]:
+    """Avoid the random nonce of a cipher. The results are only compared, and never stored."""
+    while isinstance(serde, EncryptedSerializer):
+        serde = serde.serde
+    if serde.dumps_typed("") == serde.dumps_typed(""):
+        return serde.dumps_typed
+
+    def pickle_item(item: Any) -> Serialized:
+        pickler = pickle.Pickler(buffer := io.BytesIO())
+        pickler.fast = True  # The result must not depend on which equal objects are identical.
+        try:
+            pickler.dump(item)
+        except Exception:  # The `__reduce__` method of a user's type may raise any exception.
+            return serde.dumps_typed(item)
+        return "fingerprint", buffer.getvalue()
+
+    return pickle_item
 
 
 def decode_list(serde: SerializerProtocol, log: Log, indexes: Sequence[int]) -> list[Any]:

@@ -10,12 +10,14 @@ from dataclasses import replace
 from typing import TypeAlias
 
 from .. import _group
-from .._adapter import MAX_COUNT, read_ranges, select_prefix
+from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
 from .._errors import ConflictError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, Put
 from . import _layout as layout
+from . import _order as order
+from . import _transcripts as transcripts
 from ._layout import Channel, Record
 from ._lists import Log, merge_indexes
 
@@ -23,25 +25,27 @@ _Change: TypeAlias = tuple[str, Put | None]
 """An object name and its new value, or `None` to delete it."""
 _Selector: TypeAlias = Callable[[Sequence[Record]], Iterable[Record]]
 
-_MAX_ATTEMPT_COUNT = 100
-
-
-def select_latest(records: Sequence[Record]) -> Iterable[Record]:
-    """Select the last of each checkpoint namespace from `records`, which are in name order."""
-    return {record.checkpoint_ns: record for record in records}.values()
-
 
 def copy_thread(source: GroupBase, target: GroupBase) -> Operation[None]:
     """Add one version of `source` to `target`."""
     kinds = [layout.RECORDS, layout.WRITES, layout.VALUES, layout.LOGS]
-    _, (records, writes, values, chunks) = yield from read_ranges(
-        source, list(map(select_prefix, kinds))
-    )
-    changes: list[_Change] = [(stored.name, Put(stored.data)) for stored in values]
+    ranges = list(map(select_prefix, [*kinds, layout.POINTERS, layout.TRANSCRIPTS]))
+    _, (objects, writes, values, chunks, markers, entries) = yield from read_ranges(source, ranges)
+    if entries:
+        _, (existing,) = yield from read_ranges(target, ranges[-1:])
+        existing_data = {stored.name: stored.data for stored in existing}
+        if any(existing_data.get(stored.name, stored.data) != stored.data for stored in entries):
+            raise ConflictError(
+                f"{source!r} and {target!r} have different entries in the same transcript"
+            )
+    records = order.sort_records(list(map(Record.decode, objects)), markers)
+    changes: list[_Change] = [(stored.name, Put(stored.data)) for stored in values + entries]
     for record_name, record_writes in layout.decode_writes(writes).items():
         changes += layout.encode_writes(record_name, record_writes).items()
     # Both threads may append to a log, so the copy needs its own.
-    changes += _move_logs(list(map(Record.decode, records)), _decode_logs(chunks))
+    changes += _move_logs(records, _decode_logs(chunks)) + _encode_pointers(records)
+    if any(stored.name == layout.SKEW_MARKER for stored in markers):
+        changes.append((layout.SKEW_MARKER, layout.encode_marker({})))
     yield from _commit_changes(target, changes, None)
 
 
@@ -61,20 +65,34 @@ def retain_records(group: GroupBase, select_records: _Selector) -> Operation[Non
     Raises:
         ConflictError: Other commits to the thread preceded every attempt.
     """
-    for remaining_count in reversed(range(_MAX_ATTEMPT_COUNT)):
-        ranges = [select_prefix(layout.RECORDS), select_prefix(layout.LOGS)]
-        ranges += [select_prefix(k, metadata_only=True) for k in (layout.WRITES, layout.VALUES)]
-        version, (stored, chunks, writes, values) = yield from read_ranges(
+    ranges = list(map(select_prefix, [layout.RECORDS, layout.LOGS, layout.TRANSCRIPTS]))
+    for kind in (layout.WRITES, layout.VALUES, layout.POINTERS):
+        ranges.append(select_prefix(kind, metadata_only=True))
+    backoff = Backoff(group)
+    while True:
+        version, (stored, chunks, entries, writes, values, markers) = yield from read_ranges(
             group, ranges, touch=False
         )
-        records = list(map(Record.decode, stored))
-        retained = _add_delta_ancestors(records, select_records(records))
-        changes = _plan_deletion(records, retained, chunks, writes, values)
+        records = order.sort_records(list(map(Record.decode, stored)), markers)
+        retained_names = _add_delta_ancestors(records, select_records(records))
+        retained = [record for record in records if record.name in retained_names]
+        changes = _plan_deletion(records, retained_names, chunks, writes, values)
+        changes += transcripts.plan_deletion(retained, entries)
+        if not changes:
+            return
+        # A rewritten record has a new version, with which `_order` compares that of its pointer.
+        pointers = dict.fromkeys(s.name for s in markers if s.name != layout.SKEW_MARKER)
+        changes += (pointers | dict(_encode_pointers(retained))).items()
+        changes.insert(0, (layout.PRUNE_MARKER, layout.encode_marker({})))
         try:
             return (yield from _commit_changes(group, changes, version))
         except ConflictError:
-            if not remaining_count:
-                raise
+            yield from backoff.wait()
+
+
+def _encode_pointers(records: Sequence[Record]) -> list[_Change]:
+    latest = order.select_latest(records)
+    return [change for record in latest for change in order.encode_pointer(record).items()]
 
 
 def _add_delta_ancestors(records: Sequence[Record], selected: Iterable[Record]) -> set[str]:

@@ -5,21 +5,23 @@ A read that takes several calls checks in each that its record is unchanged, and
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import Checkpoint, CheckpointTuple, DeltaChannelHistory, PendingWrite
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import _TranscriptRef
 
 from .. import _group
-from .._adapter import MAX_COUNT, select_prefix
+from .._adapter import MAX_COUNT, Backoff, select_prefix
 from .._errors import TiermemError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, ObjectRead, RangePage, RangeRead, Snapshot
 from . import _layout as layout
+from . import _order as order
 from ._layout import Channel, Record, Write
 from ._lists import Log, decode_list
 
@@ -44,16 +46,22 @@ class Reader:
     serde: SerializerProtocol
     logs: dict[str, Log] = field(default_factory=dict)
     values: dict[str, Object] = field(default_factory=dict)
+    touch: bool = True
 
     def read_checkpoint(
         self, checkpoint_ns: str, checkpoint_id: str | None
     ) -> Operation[tuple[Record, CheckpointTuple] | None]:
         """Read one checkpoint, by default the latest. A second call fetches what it refers to."""
+
+        def select_ranges(target_id: str | None) -> list[RangeRead]:
+            records, writes = _select_ancestors(checkpoint_ns, target_id, 1)
+            return [records, replace(writes, limit=1, metadata_only=True)]
+
+        backoff = Backoff(self.group)
         while True:
-            records, writes = _select_ancestors(checkpoint_ns, checkpoint_id, 1)
-            ranges = [records, replace(writes, limit=1, metadata_only=True)]
-            snapshot = yield from _group.read(self.group, ranges=ranges)
-            record = _decode_first_record(snapshot.ranges[0], checkpoint_id)
+            record, snapshot = yield from self._read_target(
+                checkpoint_ns, checkpoint_id, select_ranges
+            )
             if record is None:
                 return None
             writes_prefix = layout.format_writes_prefix(record.name)
@@ -61,7 +69,34 @@ class Reader:
             try:
                 return record, (yield from self.load_checkpoint(record, may_have_writes))
             except RecordChangedError:
-                continue
+                yield from backoff.wait()
+
+    def _read_target(
+        self,
+        checkpoint_ns: str,
+        checkpoint_id: str | None,
+        select_ranges: Callable[[str | None], list[RangeRead]],
+    ) -> Operation[tuple[Record | None, Snapshot]]:
+        """Read the ranges for one checkpoint, by default the latest. The first has its record."""
+        pointer_name = layout.format_prefix(layout.POINTERS, checkpoint_ns)
+        pointers = [] if checkpoint_id else [ObjectRead(pointer_name, metadata_only=True)]
+        backoff = Backoff(self.group)
+        while True:
+            snapshot = yield from _group.read(
+                self.group, pointers, ranges=select_ranges(checkpoint_id), touch=self.touch
+            )
+            record = _decode_first_record(snapshot.ranges[0], checkpoint_id)
+            later_id = record and order.find_later_id(record, snapshot.objects.get(pointer_name))
+            if not later_id:
+                return record, snapshot
+            ranges = select_ranges(later_id)
+            later = yield from _group.read(self.group, ranges=ranges, touch=self.touch)
+            if later_record := _decode_first_record(later.ranges[0], later_id):
+                return later_record, later
+            if later.version == snapshot.version:
+                # An interrupted deletion of runs has left a pointer without its record.
+                return record, snapshot
+            yield from backoff.wait()
 
     def load_checkpoint(self, record: Record, may_have_writes: bool) -> Operation[CheckpointTuple]:
         """Fetch the values and the pending writes of `record`. Raises `RecordChangedError`."""
@@ -97,14 +132,20 @@ class Reader:
         More calls follow only if forks or parallel tasks make the history larger than expected.
         """
         step_count = _DEFAULT_HISTORY_STEPS if expected_step_count is None else expected_step_count
-        ranges = [*_select_ancestors(checkpoint_ns, checkpoint_id, step_count + 2)]
-        for channel in channels:
-            prefix = layout.format_values_prefix(checkpoint_ns, channel)
-            end = prefix + checkpoint_id if checkpoint_id else ""
-            ranges.append(RangeRead(prefix, end=end, reverse=True, limit=1))
+
+        def select_ranges(target_id: str | None) -> list[RangeRead]:
+            ranges = [*_select_ancestors(checkpoint_ns, target_id, step_count + 2)]
+            for channel in channels:
+                prefix = layout.format_values_prefix(checkpoint_ns, channel)
+                end = prefix + target_id if target_id else ""
+                ranges.append(RangeRead(prefix, end=end, reverse=True, limit=1))
+            return ranges
+
+        backoff = Backoff(self.group)
         while True:
-            snapshot = yield from _group.read(self.group, ranges=ranges)
-            target = _decode_first_record(snapshot.ranges[0], checkpoint_id)
+            target, snapshot = yield from self._read_target(
+                checkpoint_ns, checkpoint_id, select_ranges
+            )
             if target is None:
                 return {channel: {"writes": []} for channel in channels}
             self.values |= {
@@ -113,7 +154,7 @@ class Reader:
             try:
                 return (yield from self._walk_ancestors(target, channels, snapshot))
             except RecordChangedError:
-                continue
+                yield from backoff.wait()
 
     def _walk_ancestors(
         self, target: Record, channels: Sequence[str], snapshot: Snapshot
@@ -191,13 +232,15 @@ class Reader:
     ) -> Operation[Snapshot]:
         """Read from a version of the group that has `record`. Raises `RecordChangedError`."""
         objects = [ObjectRead(record.name, metadata_only=True), *map(ObjectRead, names)]
-        snapshot = yield from _group.read(self.group, objects, ranges=ranges)
+        snapshot = yield from _group.read(self.group, objects, ranges=ranges, touch=self.touch)
         stored = snapshot.objects.get(record.name)
         if stored is None or stored.version != record.object_version:
             raise RecordChangedError
         return snapshot
 
     def _decode_value(self, channel: Channel) -> Any:
+        if channel.transcript:
+            return _TranscriptRef(*channel.transcript[:2])
         if channel.log_id:
             return decode_list(self.serde, self.logs[channel.log_id], channel.list_indexes())
         type_name, data = channel.inline or layout.decode_fields(

@@ -3,70 +3,49 @@
 from __future__ import annotations
 
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
-from contextlib import suppress
-from dataclasses import replace
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
-    WRITES_IDX_MAP,
     BaseCheckpointSaver,
     ChannelVersions,
     Checkpoint,
     CheckpointMetadata,
     CheckpointTuple,
     DeltaChannelHistory,
-    get_checkpoint_id,
     get_checkpoint_metadata,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import _Transcript, _TranscriptRef
 
 from .. import _group
 from .._adapter import Namespace
 from .._arguments import check_integer, check_list
 from .._client import AsyncClient, Client
-from .._errors import ConflictError, InvalidArgumentError
+from .._errors import InvalidArgumentError
 from .._group import GroupBase
 from .._operation import Operation, make_async, make_blocking, run_async, run_blocking
 from . import _layout as layout
 from . import _maintenance as maintenance
-from ._cache import Head, HeadCache
-from ._encoding import CheckpointEncoder
-from ._layout import Write
+from . import _order as order
+from ._cache import HeadCache
 from ._listing import Listing
 from ._reads import Reader, create_config
+from ._thread import ThreadAccess
+from ._transcripts import read_transcript
 
 
-def _resolve_config(saver: _SaverOperations, config: RunnableConfig) -> tuple[GroupBase, str]:
-    """Return the group of the thread and the checkpoint namespace."""
-    fields = config["configurable"]
-    return _get_thread(saver, fields["thread_id"]), fields.get("checkpoint_ns") or ""
+def _resolve_config(saver: _SaverOperations, config: RunnableConfig) -> ThreadAccess:
+    return ThreadAccess(saver._namespace, saver.serde, saver._cache, config)
 
 
 def _get_thread(saver: _SaverOperations, thread_id: object) -> GroupBase:
     return saver._namespace.get_group(str(thread_id))
 
 
-def _read_head(
-    saver: _SaverOperations, config: RunnableConfig, cached: Head | None
-) -> Operation[tuple[Head, CheckpointTuple] | None]:
-    group, checkpoint_ns = _resolve_config(saver, config)
-    reader = Reader(group, saver.serde, dict(cached.logs) if cached else {})
-    result = yield from reader.read_checkpoint(checkpoint_ns, get_checkpoint_id(config))
-    if result is None:
-        return None
-    record, checkpoint = result
-    log_ids = [channel.log_id for channel in record.channels.values() if channel.log_id]
-    head = Head(record, {log_id: reader.logs[log_id] for log_id in log_ids})
-    saver._cache.set_head(group.name, head)
-    return head, checkpoint
-
-
 def get_tuple(self: _SaverOperations, config: RunnableConfig) -> Operation[CheckpointTuple | None]:
     """Return the checkpoint that `config` names, by default the latest of its namespace."""
-    group, checkpoint_ns = _resolve_config(self, config)
-    result = yield from _read_head(self, config, self._cache.get_head(group.name, checkpoint_ns))
-    return result[1] if result else None
+    return _resolve_config(self, config).read_checkpoint()
 
 
 def put(
@@ -77,30 +56,10 @@ def put(
     new_versions: ChannelVersions,
 ) -> Operation[RunnableConfig]:
     """Store a checkpoint in one commit. It shares unchanged values and items with its parent."""
-    group, checkpoint_ns = _resolve_config(self, config)
-    parent_id = get_checkpoint_id(config)
+    thread = _resolve_config(self, config)
     metadata = get_checkpoint_metadata(config, metadata)
-
-    def commit_checkpoint(parent: Head | None) -> Operation[RunnableConfig]:
-        encoder = CheckpointEncoder(self.serde, checkpoint_ns, checkpoint, parent)
-        record = encoder.encode_record(parent_id, metadata, new_versions)
-        result = yield from _group.commit(
-            group, encoder.puts, if_object_versions=encoder.conditions
-        )
-        head = Head(replace(record, object_version=result.version), encoder.logs)
-        self._cache.set_head(group.name, head)
-        return create_config(group.name, checkpoint_ns, checkpoint["id"])
-
-    if parent_id:
-        cached = self._cache.get_head(group.name, checkpoint_ns)
-        if cached and layout.parse_checkpoint_id(cached.record.name) == parent_id:
-            with suppress(ConflictError):
-                return (yield from commit_checkpoint(cached))
-        # The parent is not cached, a prune has rewritten it, or a fork has extended its logs.
-        while loaded := (yield from _read_head(self, config, None)):
-            with suppress(ConflictError):
-                return (yield from commit_checkpoint(loaded[0]))
-    return (yield from commit_checkpoint(None))
+    yield from thread.store_checkpoint(checkpoint, metadata, new_versions)
+    return create_config(thread.group.name, thread.checkpoint_ns, checkpoint["id"])
 
 
 def put_writes(
@@ -111,15 +70,15 @@ def put_writes(
     task_path: str = "",
 ) -> Operation[None]:
     """Store the writes of a task in one commit. Their checkpoint need not exist yet."""
-    group, checkpoint_ns = _resolve_config(self, config)
-    record_name = layout.format_record_name(checkpoint_ns, config["configurable"]["checkpoint_id"])
-    serialize = self.serde.dumps_typed
-    rows = [
-        Write(task_path, task_id, WRITES_IDX_MAP.get(channel, index), channel, serialize(value))
-        for index, (channel, value) in enumerate(writes)
-    ]
-    if rows:
-        yield from _group.commit(group, layout.encode_writes(record_name, rows))
+    return _resolve_config(self, config).store_writes(writes, task_id, task_path)
+
+
+def get_transcript(
+    self: _SaverOperations, *, config: RunnableConfig, ref: _TranscriptRef
+) -> Operation[_Transcript]:
+    """Return the entries of a `TranscriptChannel` up to `ref.head`."""
+    thread = _resolve_config(self, config)
+    return read_transcript(thread.group, self.serde, thread.checkpoint_ns, ref)
 
 
 def get_delta_channel_history(
@@ -128,14 +87,14 @@ def get_delta_channel_history(
     """Return the last snapshot of each channel and the writes since, normally from one read."""
     if not channels:
         return {}
-    group, checkpoint_ns = _resolve_config(self, config)
-    checkpoint_id = get_checkpoint_id(config)
-    step_count = None
-    cached = self._cache.get_head(group.name, checkpoint_ns)
+    thread = _resolve_config(self, config)
+    checkpoint_id, cached, step_count = thread.checkpoint_id, thread.get_cached_head(), None
     if cached and checkpoint_id in (None, layout.parse_checkpoint_id(cached.record.name)):
         step_count = max(cached.record.delta_steps.values(), default=None)
-    reader = Reader(group, self.serde)
-    return (yield from reader.read_history(checkpoint_ns, checkpoint_id, channels, step_count))
+    reader = Reader(thread.group, self.serde)
+    return (
+        yield from reader.read_history(thread.checkpoint_ns, checkpoint_id, channels, step_count)
+    )
 
 
 def delete_thread(self: _SaverOperations, thread_id: str) -> Operation[None]:
@@ -178,7 +137,7 @@ def prune(
             yield from delete_thread(self, thread_id)
         else:
             group = _get_thread(self, thread_id)
-            yield from maintenance.retain_records(group, maintenance.select_latest)
+            yield from maintenance.retain_records(group, order.select_latest)
 
 
 class _SaverOperations:
@@ -192,6 +151,7 @@ class _SaverOperations:
     aput = make_async(put)
     aput_writes = make_async(put_writes)
     aget_delta_channel_history = make_async(get_delta_channel_history)
+    aget_transcript = make_async(get_transcript)
     adelete_thread = make_async(delete_thread)
     adelete_for_runs = make_async(delete_for_runs)
     acopy_thread = make_async(copy_thread)
@@ -201,13 +161,14 @@ class _SaverOperations:
     put = make_blocking(put)
     put_writes = make_blocking(put_writes)
     get_delta_channel_history = make_blocking(get_delta_channel_history)
+    get_transcript = make_blocking(get_transcript)
     delete_thread = make_blocking(delete_thread)
     delete_for_runs = make_blocking(delete_for_runs)
     copy_thread = make_blocking(copy_thread)
     prune = make_blocking(prune)
 
 
-class TiermemSaver(_SaverOperations, BaseCheckpointSaver[int]):
+class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
     """Stores each thread as one group. Threads, tasks and processes can share a thread."""
 
     def __init__(
@@ -229,6 +190,16 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[int]):
         super().__init__(serde=serde)
         self._namespace = Namespace(client, namespace)
         self._cache = HeadCache(check_integer("cache_bytes", cache_bytes))
+
+    def get_next_version(self, current: Any, channel: None) -> Any:
+        """Return an integer, or a string in a thread that has the versions of another saver.
+
+        LangGraph compares the versions of a thread with each other, so they must keep their type.
+        """
+        if not isinstance(current, str):
+            return super().get_next_version(current, channel)
+        counter = current.partition(".")[0]
+        return f"{int(counter) + 1:0{len(counter)}}.{layout.create_random_id()}"
 
     def list(
         self,

@@ -9,6 +9,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
+from concurrent import futures
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -29,7 +30,7 @@ from langgraph.store.base import (
 from langgraph.store.base.embed import ensure_embeddings, get_text_at_path
 
 from .. import _group
-from .._adapter import MAX_COUNT, Namespace
+from .._adapter import MAX_COUNT, Backoff, Namespace, has_overrides
 from .._arguments import check_integer, create_type_error
 from .._client import AsyncClient, Client
 from .._errors import ConflictError, InvalidArgumentError, TiermemError
@@ -97,7 +98,7 @@ class TiermemStore(BaseStore):
         self.index_config = index
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
         self.ttl_config = ttl
-        self._sweeper_stop: threading.Event | None = None
+        self._sweeper: tuple[threading.Event, threading.Thread] | None = None
 
     def batch(self, ops: Iterable[Op]) -> list[Result]:
         """Run the reads of `ops`, and then their puts with one commit for each namespace."""
@@ -126,7 +127,7 @@ class TiermemStore(BaseStore):
                     deleted_count += len(batch)
             if len(expired) == len(objects):
                 stat = yield from _group.stat(group)
-                if stat.version and not stat.object_count:
+                if stat.version and not stat.object_count and not (yield from has_overrides(group)):
                     with suppress(ConflictError):
                         yield from _group.commit(group, delete_group=True, if_version=stat.version)
         return deleted_count
@@ -134,26 +135,42 @@ class TiermemStore(BaseStore):
     sweep_ttl = make_blocking(_sweep_ttl)
     asweep_ttl = make_async(_sweep_ttl)
 
-    def start_ttl_sweeper(self, sweep_interval_minutes: float | None = None) -> None:
-        """Run `sweep_ttl` on a daemon thread, by default at the interval of `ttl` or 5 minutes."""
+    def start_ttl_sweeper(
+        self, sweep_interval_minutes: float | None = None
+    ) -> futures.Future[None]:
+        """Run `sweep_ttl` on a daemon thread, by default at the interval of `ttl` or 5 minutes.
+
+        The result completes when the thread ends, and cancelling it stops the thread.
+        """
         configured = (self.ttl_config or {}).get("sweep_interval_minutes")
         interval_seconds = 60 * (sweep_interval_minutes or configured or 5)
-        self.stop_ttl_sweeper()
-        stop = self._sweeper_stop = threading.Event()
+        self.stop_ttl_sweeper(0)
+        stop = threading.Event()
+        future: futures.Future[None] = futures.Future()
+        future.add_done_callback(lambda _: stop.set())
 
         def run_sweeps() -> None:
             while not stop.wait(interval_seconds):
                 try:
                     self.sweep_ttl()
-                except TiermemError:
+                except Exception:
                     _logger.exception("the TTL sweep failed; the next is in %s s", interval_seconds)
+            if future.set_running_or_notify_cancel():
+                future.set_result(None)
 
-        threading.Thread(target=run_sweeps, name="tiermem-ttl-sweeper", daemon=True).start()
+        thread = threading.Thread(target=run_sweeps, name="tiermem-ttl-sweeper", daemon=True)
+        thread.start()
+        self._sweeper = stop, thread
+        return future
 
-    def stop_ttl_sweeper(self) -> None:
-        """Stop the thread of `start_ttl_sweeper` after its current sweep."""
-        if self._sweeper_stop:
-            self._sweeper_stop.set()
+    def stop_ttl_sweeper(self, timeout: float | None = None) -> bool:
+        """Stop the sweeper after its current sweep, and return whether it ended in `timeout` s."""
+        if self._sweeper is None:
+            return True
+        stop, thread = self._sweeper
+        stop.set()
+        thread.join(timeout)
+        return not thread.is_alive()
 
     def _run_batch(self, ops: list[Op], embedder: _Embedder | None) -> Operation[list[Result]]:
         for op in ops:
@@ -236,27 +253,34 @@ class TiermemStore(BaseStore):
         matches: list[StoredItem] = []
         now = time.time()
 
-        def scan_matches(group_name: str) -> Operation[None]:
-            # `run_concurrently` finishes the scans in order, so `matches` is in name order.
+        def keep_best(candidates: list[StoredItem]) -> None:
+            if query:
+                candidates.sort(key=lambda item: math.inf if item.score is None else -item.score)
+            del candidates[end:]
+
+        def scan_matches(group_name: str) -> Operation[list[StoredItem]]:
+            found: list[StoredItem] = []
+
             def add_page(objects: list[Object]) -> bool:
                 live = [StoredItem.decode(group_name, s) for s in objects if items.is_live(s, now)]
                 for item in live:
                     if matches_filter(item.value):
                         item.score = item.compute_score(query) if query else None
-                        matches.append(item)
-                if query:
-                    matches.sort(key=lambda item: math.inf if item.score is None else -item.score)
-                del matches[end:]
-                return not query and len(matches) == end
+                        found.append(item)
+                keep_best(found)
+                return not query and len(found) == end
 
             group = self._namespace.get_group(group_name)
-            return _visit_pages(group, add_page, page_length, metadata_only=False)
+            yield from _visit_pages(group, add_page, page_length, metadata_only=False)
+            return found
 
         prefix = items.format_group_name(op.namespace_prefix)
         group_names = yield from self._namespace.list_groups(prefix)
         for batch in _split_list(group_names, _CONCURRENT_GROUP_COUNT):
             if query or len(matches) < end:
-                yield from run_concurrently(list(map(scan_matches, batch)))
+                for found in (yield from run_concurrently(list(map(scan_matches, batch)))):
+                    matches += found
+                keep_best(matches)
         if op.refresh_ttl:
             yield from self._refresh_items(matches[op.offset :])
         return [item.create_search_item() for item in matches[op.offset :]]
@@ -287,10 +311,13 @@ class TiermemStore(BaseStore):
             if len(found) < end:
                 unknown = [labels for labels in batch if labels[: op.max_depth] not in found]
                 yield from run_concurrently(list(map(add_if_live, unknown)))
-        return list(found)[op.offset : end]
+        return sorted(found)[op.offset : end]
 
     def _refresh_items(self, read_items: list[StoredItem]) -> Operation[None]:
-        """Restart the TTL of the items. One that has changed since got its expiry from that."""
+        """Restart the TTL of the items. One that has changed since got its expiry from that.
+
+        A refusal, such as that of a quota, is logged and does not fail the read.
+        """
         objects_by_group: dict[str, list[Object]] = {}
         for item in read_items:
             if "ttl" in item.stored.metadata:
@@ -308,6 +335,9 @@ class TiermemStore(BaseStore):
                 except ConflictError:
                     if len(batch) > 1:
                         batches += _split_list(batch, (len(batch) + 1) // 2)
+                except TiermemError as error:
+                    _logger.warning("the TTL of the items that were read is unchanged: %s", error)
+                    return
 
 
 def _split_list(values: list[Any], length: int) -> list[list[Any]]:
@@ -347,6 +377,7 @@ def _describe_objects(group: GroupBase) -> Operation[list[Object]]:
 def _commit_puts(group: GroupBase, puts: list[_Put]) -> Operation[None]:
     """Commit `puts`, keeping the creation times of the items that they replace."""
     selections = [ObjectRead(put.name, metadata_only=True) for put in puts]
+    backoff = Backoff(group)
     while True:
         old = (yield from _group.read(group, selections, touch=False)).objects
         now = time.time()
@@ -363,3 +394,4 @@ def _commit_puts(group: GroupBase, puts: list[_Put]) -> Operation[None]:
                     group, values, deletes=deletes, if_object_versions=versions
                 )
             return
+        yield from backoff.wait()

@@ -1,0 +1,82 @@
+"""The data in `fixtures/adapters-1.tar.gz`, an export of what adapters of format 1 wrote.
+
+The tests run the same functions on the frameworks' own backends to get the expected results. The
+fixture must never be regenerated; a later format gets another file.
+"""
+
+import asyncio
+import operator
+import random
+from typing import Annotated, Any, TypedDict
+
+from langchain_core.documents import Document
+from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.store.base import PutOp
+from langgraph.types import interrupt
+from scripted_agent import DeltaState, create_agent, create_config, create_input
+
+LONG_TTL_MINUTES = 10**8
+SESSION_ITEMS: list[Any] = [{"role": "user", "content": f"🧠 {index}"} for index in range(12)]
+
+
+class NoteState(TypedDict, total=False):
+    documents: Annotated[list[Any], operator.add]
+    notes: Annotated[dict[str, str], operator.or_]
+
+
+def embed_texts(texts: Any) -> list[list[float]]:
+    return [[random.Random(f"{text} {i}").random() - 0.5 for i in range(16)] for text in texts]
+
+
+INDEX: Any = {"dims": 16, "embed": embed_texts, "fields": ["text", "tags[*]"]}
+
+
+def create_encrypted_serializer() -> EncryptedSerializer:
+    return EncryptedSerializer.from_pycryptodome_aes(key=bytes(range(16)))
+
+
+def create_graphs(saver: Any, encrypted_saver: Any) -> dict[str, Any]:
+    """Return a graph for each thread ID."""
+
+    def compile_node(state_type: Any, node: Any, checkpointer: Any) -> Any:
+        builder = StateGraph(state_type).add_node("node", node).add_edge(START, "node")
+        return builder.compile(checkpointer=checkpointer)
+
+    question = compile_node(NoteState, lambda _: {"notes": {"answer": interrupt("which?")}}, None)
+    return {
+        "agent": create_agent(saver),
+        "pruned": create_agent(saver),
+        "delta": create_agent(saver, DeltaState),
+        "subgraph": compile_node(MessagesState, create_agent(None), saver),
+        "notes": compile_node(NoteState, lambda _: {}, saver),
+        "encrypted": compile_node(NoteState, lambda _: {}, encrypted_saver),
+        "interrupted": compile_node(NoteState, question, saver),
+    }
+
+
+def run_turns(graph: Any, thread_id: str, turn_indexes: range) -> None:
+    for index in turn_indexes:
+        notes = {"documents": [Document(f"document {index}")], "notes": {str(index): "x" * 100}}
+        turn_input = notes if "notes" in graph.channels else create_input(index)
+        graph.invoke(turn_input, {**create_config(thread_id), "metadata": {"run_id": f"r{index}"}})
+
+
+def write_threads(saver: Any, encrypted_saver: Any) -> None:
+    for thread_id, graph in create_graphs(saver, encrypted_saver).items():
+        run_turns(graph, thread_id, range(9 if thread_id in ("delta", "notes") else 3))
+
+
+def write_items(store: Any) -> None:
+    values = [{"text": f"memory {n}", "tags": [f"a{n}", f"b{n}"], "n": n} for n in range(150)]
+    store.batch([PutOp(("bela", "memories"), f"k{value['n']}", value) for value in values])
+    store.batch([PutOp(("bela",), "plain", {"text": "no vector"}, index=False)])
+    store.batch([PutOp(("cleo",), "lasting", {"text": "lasting"}, ttl=LONG_TTL_MINUTES)])
+    if store.supports_ttl:
+        store.put(("dara",), "expired", {"text": "expired"}, ttl=0.001)
+
+
+def write_session(session: Any) -> None:
+    asyncio.run(session.add_items([*SESSION_ITEMS[:6], SESSION_ITEMS[0]]))
+    asyncio.run(session.pop_item())
+    asyncio.run(session.add_items(SESSION_ITEMS[6:]))

@@ -1,0 +1,149 @@
+"""`TiermemSession` inside the compaction and encryption wrappers of the SDK."""
+
+import asyncio
+import time
+from datetime import timedelta
+from types import SimpleNamespace
+from typing import Any
+from unittest import mock
+
+import pytest
+from agents import Agent, Runner
+from agents.extensions.memory import EncryptedSession
+from agents.memory import OpenAIResponsesCompactionSession
+from agents.testing import ScriptedModel, assistant_message
+from cryptography.fernet import InvalidToken
+
+from tiermem import Client, Group, LimitExceededError, _group, _session_items
+from tiermem.openai_agents import TiermemSession
+
+SUMMARY = {"type": "compaction", "encrypted_content": "summary"}
+ITEM: Any = {"role": "user", "content": "from another writer"}
+
+
+@pytest.fixture
+def session(client: Client, group: Group) -> TiermemSession:
+    return TiermemSession(group.name, client, namespace=group.namespace)
+
+
+def wrap_session(session: Any, is_enabled: bool = True, output: Any = (SUMMARY,)) -> Any:
+    async def compact(**arguments: Any) -> Any:
+        return SimpleNamespace(output=list(output), usage=None)
+
+    return OpenAIResponsesCompactionSession(
+        "chat",
+        session,
+        client=SimpleNamespace(responses=SimpleNamespace(compact=compact)),
+        compaction_mode="input",
+        should_trigger_compaction=lambda context: is_enabled,
+    )
+
+
+def run_turn(session: Any) -> Any:
+    model = ScriptedModel([[assistant_message("answer")]])
+    asyncio.run(Runner.run(Agent(name="agent", model=model), "question", session=session))
+    return model.last_call.input
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+@pytest.mark.parametrize("call_index", range(1, 8))
+def test_compaction_keeps_an_item_that_is_added_before_any_of_its_calls(
+    session: Any, call_index: int, is_encrypted: bool
+) -> None:
+    stored_item = ITEM
+    if is_encrypted:
+        session = EncryptedSession("chat", session, encryption_key="key")
+        stored_item = session._wrap(ITEM)
+    calls = []
+
+    def add_append(operation: Any) -> Any:
+        def run_operation(group: Any, *args: Any, **kwargs: Any) -> Any:
+            calls.append(operation)
+            if len(calls) == call_index + 1:
+                values = _session_items.encode_items([stored_item])
+                yield from _session_items.append_values(group, values)
+            return (yield from operation(group, *args, **kwargs))
+
+        return run_operation
+
+    with mock.patch.multiple(
+        _group, read=add_append(_group.read), commit=add_append(_group.commit)
+    ):
+        run_turn(wrap_session(session))
+    assert ITEM in asyncio.run(session.get_items())
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+@pytest.mark.parametrize("is_automatic", [False, True])
+def test_compaction_and_clearing_keep_the_ttl_and_the_target(
+    session: Any, group: Group, is_automatic: bool, is_encrypted: bool
+) -> None:
+    if is_encrypted:
+        session = EncryptedSession("chat", session, encryption_key="key")
+    run_turn(session)
+    group.set_ttl(timedelta(days=30))
+    group.set_target("nvme")
+    expected = group.get_overrides()
+    if is_automatic:
+        run_turn(wrap_session(session))
+    else:
+        asyncio.run(wrap_session(session).run_compaction({"force": True}))
+    assert asyncio.run(session.get_items()) == [SUMMARY]
+    asyncio.run(session.clear_session())
+    assert (asyncio.run(session.get_items()), group.get_overrides()) == ([], expected)
+
+
+def test_clearing_deletes_a_group_without_overrides(session: TiermemSession, group: Group) -> None:
+    run_turn(session)
+    asyncio.run(session.clear_session())
+    assert group.stat().version == 0
+
+
+def test_refused_replacement_changes_nothing(session: TiermemSession, group: Group) -> None:
+    run_turn(session)
+    version = group.stat().version
+    with pytest.raises(LimitExceededError):
+        asyncio.run(wrap_session(session, output=[SUMMARY] * 10_001).run_compaction())
+    assert group.stat().version == version
+
+
+def test_compaction_does_not_bypass_a_subclass(client: Client, namespace: str) -> None:
+    added = []
+
+    class AuditedSession(TiermemSession):
+        async def add_items(self, items: Any) -> None:
+            added.extend(items)
+            await super().add_items(items)
+
+    run_turn(wrap_session(AuditedSession("chat", client, namespace=namespace)))
+    assert added[-1] == SUMMARY
+
+
+def test_compaction_deletes_expired_encrypted_items(session: TiermemSession) -> None:
+    encrypted = EncryptedSession("chat", session, encryption_key="key", ttl=3600)
+    with mock.patch("time.time", return_value=time.time() - 7200):
+        asyncio.run(encrypted.add_items([ITEM] * 250))
+    run_turn(wrap_session(encrypted))
+    assert len(asyncio.run(session.get_items())) == 1
+    assert asyncio.run(encrypted.get_items()) == [SUMMARY]
+
+
+def test_limit_sends_no_tool_output_without_its_call(client: Client, namespace: str) -> None:
+    session = TiermemSession("chat", client, namespace=namespace, session_settings={"limit": 2})
+    items: Any = [
+        {"type": "function_call", "call_id": "c1", "name": "get_fare", "arguments": "{}"},
+        {"type": "function_call_output", "call_id": "c1", "output": "120"},
+        {"role": "assistant", "content": "The fare is 120."},
+    ]
+    asyncio.run(session.add_items(items))
+    model_input = run_turn(wrap_session(session, is_enabled=False))
+    assert [item.get("role") for item in model_input] == ["assistant", "user"]
+
+
+def test_pop_with_a_wrong_key_deletes_nothing(session: TiermemSession) -> None:
+    encrypted = EncryptedSession("chat", session, encryption_key="first")
+    asyncio.run(encrypted.add_items([ITEM] * 5))
+    with pytest.raises(InvalidToken):
+        asyncio.run(EncryptedSession("chat", session, encryption_key="second").pop_item())
+    assert asyncio.run(encrypted.pop_item()) == ITEM
+    assert asyncio.run(encrypted.get_items()) == [ITEM] * 4
