@@ -241,7 +241,7 @@ def test_dashboard_follows_nodes_that_stop_restart_and_join(page: Page) -> None:
         page.goto(cluster.dashboard_urls[0])
         expect(page.locator("#health")).to_have_text("Healthy")
         os.kill(cluster.node_pids[4], signal.SIGSTOP)
-        expect(page.locator("#problems")).to_contain_text("Unreachable nodes: 1")
+        expect(page.locator("#problems")).to_contain_text("node node-5 is unreachable")
         expect(page.locator("#nodes tbody tr").first).to_contain_text("node-5")
         assert send_request(f"{cluster.dashboard_urls[0]}health/ready")[0] == 200
         os.kill(cluster.node_pids[4], signal.SIGKILL)

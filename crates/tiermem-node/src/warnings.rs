@@ -3,10 +3,13 @@
 //! The node includes the registered warnings in its `NodeStatus`, from which `tiermem status`, the
 //! dashboard and the metrics derive the health of the cluster. docs/monitoring.md lists the codes.
 
+mod devices;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use devices::run_device_checks;
 use parking_lot::Mutex;
 use tiermem_proto::api;
 use tokio::time::Instant;

@@ -52,6 +52,11 @@ pub struct History {
 }
 
 impl History {
+    /// Why the group is in the archive, if it is.
+    pub fn get_demotion_cause(&self) -> Option<DemotionCause> {
+        self.demotion.map(|demotion| demotion.cause)
+    }
+
     /// Decodes `Placement::history`, which is empty for a new group.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         match bytes.split_first() {

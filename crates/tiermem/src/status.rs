@@ -3,8 +3,8 @@
 use anyhow::Result;
 use serde_json::{Value, json};
 use tiermem_client::api::{
-    ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
-    ScrubCounters, ScrubStatus, TierStatus,
+    ArchiveTraffic, ClusterStatus, HealthCondition, MigrationFlow, MigrationStatus, NodeStatus,
+    ReplicaStatus, ScrubCounters, ScrubStatus, TierStatus,
 };
 
 use crate::connection::ReportArguments;
@@ -68,18 +68,21 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     let reachable_count = status.nodes.iter().filter(|node| node.reachable).count();
     let [fresh, warm, cold] =
         [status.fresh_bytes, status.warm_bytes, status.cold_bytes].map(format_bytes);
-    let health = match (status.healthy, status.warnings.is_empty()) {
-        (true, true) => "healthy",
-        (true, false) => "healthy, with a warning",
-        (false, _) => "not healthy",
+    let health = match status.health.as_str() {
+        "warning" => "needs attention",
+        "degraded" => "not healthy (degraded)",
+        health => health,
     };
+    // A shard counts at its leader, so these sums are incomplete while a shard is unavailable.
+    let is_complete = status.health != "unavailable";
+    let if_complete = |text: String| if is_complete { text } else { "unknown".into() };
     let rows = [
         ("cluster", status.cluster_id.clone()),
         ("health", health.into()),
         ("nodes", format!("{reachable_count} of {} reachable", status.nodes.len())),
         ("shards", format!("{} ({} splitting)", status.shard_count, status.pending_split_count)),
-        ("groups", status.group_count.to_string()),
-        ("payloads", format!("{fresh} fresh, {warm} warm, {cold} cold")),
+        ("groups", if_complete(status.group_count.to_string())),
+        ("payloads", if_complete(format!("{fresh} fresh, {warm} warm, {cold} cold"))),
         ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
         ("replicas", format!("{replica_moves} moving, {} copied", format_bytes(relocated_bytes))),
         ("scrub", format_scrub(status)),
@@ -91,6 +94,9 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     }
     for warning in &status.warnings {
         print_line(format_args!("warning: {}", escape_text(warning)))?;
+    }
+    if !is_complete {
+        return Ok(());
     }
     print_line("")?;
     print_costs(status)
@@ -145,8 +151,9 @@ fn describe_cluster(status: &ClusterStatus) -> Value {
     let tiers = list_tiers(status)
         .map(|(name, tier)| (name, describe_fields!(tier; physical_bytes, monthly_cost)));
     describe_fields!(status;
-        healthy, problems, warnings, cluster_id, group_count, fresh_bytes, warm_bytes, cold_bytes,
-        three_copy_monthly_cost, time_scale, shard_count, pending_split_count;
+        healthy, health, problems, warnings, cluster_id, group_count, fresh_bytes, warm_bytes,
+        cold_bytes, three_copy_monthly_cost, time_scale, shard_count, pending_split_count;
+        "conditions": describe_conditions(&status.conditions),
         "monthly_cost": sum_monthly_cost(status),
         "tiers": Value::from_iter(tiers),
         "migrations": describe_migrations(status.migrations.clone().unwrap_or_default()),
@@ -161,9 +168,17 @@ fn describe_node(node: &NodeStatus) -> Value {
         dram_capacity_bytes, nvme_bytes, nvme_capacity_bytes, index_bytes, log_bytes, cpu_time_us;
         "migrations": describe_migrations(node.migrations.clone().unwrap_or_default()),
         "archive_traffic": describe_traffic(node.archive_traffic.unwrap_or_default()),
+        "conditions": describe_conditions(&node.conditions),
         "scrub": describe_scrub(node.scrub.clone().unwrap_or_default()),
         "replicas": Value::from_iter(node.replicas.iter().map(describe_replica))
     )
+}
+
+fn describe_conditions(conditions: &[HealthCondition]) -> Value {
+    conditions
+        .iter()
+        .map(|c| describe_fields!(c; code, cause, remedy, is_problem, node_names))
+        .collect()
 }
 
 fn describe_replica(replica: &ReplicaStatus) -> Value {

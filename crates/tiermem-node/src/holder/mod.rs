@@ -38,6 +38,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(check::run_scrub(node.clone()));
     node.tasks.spawn(scrub::run_metadata_scrub(node.clone()));
     node.tasks.spawn(crate::erasure::run(node.clone()));
+    node.tasks.spawn(crate::warnings::run_device_checks(node.clone()));
     node.tasks.spawn(reclaim::run(node.clone()));
 }
 

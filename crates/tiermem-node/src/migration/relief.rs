@@ -1,5 +1,7 @@
 //! Space relief: uploads payloads and drops local copies early while the holders are nearly full.
 
+mod missed_target;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +11,7 @@ use tiermem_proto::{Result, SegmentId};
 use tiermem_shard::query;
 use tokio::time::Instant;
 
+use self::missed_target::MissedTargetMonitor;
 use super::engine::{Engine, TICK};
 use super::job_limits::MAINTENANCE_CONCURRENCY;
 use super::view::View;
@@ -26,8 +29,13 @@ const SEGMENT_EXPANSION: f64 = 1.1;
 impl Engine {
     pub(super) async fn run_space_relief(self: Arc<Self>) {
         let (mut previous_segments, mut progress_time) = (BTreeSet::new(), Instant::now());
+        let mut monitor = MissedTargetMonitor::new(self.node.warnings.clone(), self.shard.id);
         loop {
-            let has_space = self.take_view().is_ok_and(|view| view.get_pressure() < Pressure::High);
+            let pressure = self.take_view().and_then(|view| {
+                monitor.update_warning(&self, &view)?;
+                Ok(view.get_pressure())
+            });
+            let has_space = pressure.is_ok_and(|pressure| pressure < Pressure::High);
             // A writer may refill the space at once, so the used bytes do not show a deletion.
             let summaries = if has_space { Vec::new() } else { self.node.segments.list_segments() };
             let segments: BTreeSet<SegmentId> =
@@ -40,6 +48,9 @@ impl Engine {
                 true => Ok(true),
                 false => self.relieve_space(progress_time.elapsed() < RECLAIM_TIMEOUT).await,
             };
+            if !has_space && !matches!(result, Ok(false)) {
+                monitor.record_eviction();
+            }
             self.pause_after("space relief", result).await;
         }
     }

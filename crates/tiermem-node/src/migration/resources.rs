@@ -1,18 +1,15 @@
 //! What the engines of one node share: counters and a memory budget.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tiermem_proto::{Error, Tier, api};
+use tiermem_proto::{Tier, api};
+use tiermem_storage::pack::ArchiveOperation;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::Instant;
 
 use crate::node::Node;
 
 const REPAIR_BYTES: u64 = 16 << 20;
-/// Several times the longest pause between retries, so an error expires only if nothing is retried.
-const UPLOAD_ERROR_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Totals {
@@ -20,8 +17,6 @@ struct Totals {
     abandoned_count: u64,
     relocated_bytes: u64,
     flow_bytes: BTreeMap<(Tier, Tier), u64>,
-    /// The time and the message of the latest upload, if it failed.
-    upload_error: Option<(Instant, String)>,
 }
 
 /// The totals of all engines of a node.
@@ -38,8 +33,7 @@ impl Counters {
         let flows = flows.filter(|(_, bytes)| *bytes > 0).map(|((source, target), bytes)| {
             api::MigrationFlow { source: source.into(), target: target.into(), bytes }
         });
-        let upload_error =
-            totals.upload_error.as_ref().filter(|(time, _)| time.elapsed() < UPLOAD_ERROR_LIFETIME);
+        let upload_error = node.packs.get_health().get_failure(ArchiveOperation::Write);
         api::MigrationStatus {
             pending: 0,
             completed: totals.completed_count,
@@ -47,7 +41,7 @@ impl Counters {
             flows: flows.collect(),
             relocated_bytes: totals.relocated_bytes,
             replica_moves: 0,
-            upload_error: upload_error.map(|(_, message)| message.clone()).unwrap_or_default(),
+            upload_error: upload_error.map(|error| error.to_string()).unwrap_or_default(),
         }
     }
 
@@ -55,14 +49,6 @@ impl Counters {
         let mut totals = self.0.lock();
         totals.completed_count += completed_count as u64;
         totals.abandoned_count += abandoned_count as u64;
-    }
-
-    /// Records the result of a PUT, and converts its error.
-    pub(super) fn record_upload<T>(&self, result: tiermem_storage::Result<T>) -> Result<T, Error> {
-        let result = result.map_err(Error::from);
-        let error = result.as_ref().err().map(|error| (Instant::now(), error.message.clone()));
-        self.0.lock().upload_error = error;
-        result
     }
 
     pub(super) fn record_relocation(&self, bytes: u64) {

@@ -30,7 +30,7 @@ impl Engine {
         if open_requests.is_empty() {
             self.propose_upload_step(UploadStep::End(pack)).await?;
         }
-        self.node.migration_counters.record_upload(result)
+        Ok(result?)
     }
 
     /// Ensures that the uploads of closed attempts add no further pack to the archive.
@@ -41,8 +41,7 @@ impl Engine {
             return Ok(());
         }
         let requests = stream::iter(packs.clone()).map(|pack| self.node.packs.fence_upload(pack));
-        let result = requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await;
-        self.node.migration_counters.record_upload(result)?;
+        requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         // Some of the packs may have arrived before their fence.
         self.schedule_orphan_sweep();
         self.propose_upload_step(UploadStep::Fence(packs)).await.map(drop)

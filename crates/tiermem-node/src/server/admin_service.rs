@@ -7,18 +7,17 @@ use std::time::Duration;
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tiermem_client::ClientCredentials;
-use tiermem_control::{NodeRecord, NodeState};
+use tiermem_control::NodeState;
+use tiermem_proto::Error;
 use tiermem_proto::api::admin_server::Admin;
 use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
-use tiermem_proto::{Error, NodeId};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response};
 
 use super::grpc::{Effect, Gateway, Reply, run_until_stopped};
 use super::options::derive_peer_address;
-use super::status::summarize_cluster;
+use super::status::{describe_cluster, merge_node_status, summarize_cluster};
 use crate::NodeService;
-use crate::status::name_state;
 
 /// A node that takes longer to report its status counts as unreachable.
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -128,16 +127,7 @@ async fn collect_cluster_status(
         };
         merge_node_status(*id, record, cluster_id, reported)
     });
-    let shards = (map.shards.iter())
-        .map(|(id, shard)| (id.0, shard.replicas.iter().map(|node| node.0).collect()))
-        .collect();
-    Ok(ClusterStatus {
-        cluster_id: cluster_id.clone(),
-        time_scale: map.clock.scale,
-        shard_count: map.data_shards().count() as u32,
-        pending_split_count: map.split_requests.len() as u32,
-        ..summarize_cluster(join_all(nodes).await, &shards, prices)
-    })
+    Ok(describe_cluster(&map, join_all(nodes).await, prices))
 }
 
 fn compute_status_timeout(state: NodeState, node_count: usize) -> Duration {
@@ -153,31 +143,4 @@ async fn fetch_node_status(
 ) -> Option<NodeStatus> {
     let fetch = tiermem_client::probe_node_status(endpoint, credentials);
     tokio::time::timeout(timeout, fetch).await.ok().flatten()
-}
-
-/// Combines the registry entry of a node with what its endpoint has reported.
-fn merge_node_status(
-    id: NodeId,
-    record: &NodeRecord,
-    cluster_id: &str,
-    reported: Option<NodeStatus>,
-) -> NodeStatus {
-    // Another node may have taken over the endpoint. One that is rejoining has no cluster ID yet.
-    let is_same_node = |status: &NodeStatus| {
-        status.name == record.info.name && ["", cluster_id].contains(&status.cluster_id.as_str())
-    };
-    let reported = reported.filter(is_same_node).unwrap_or_default();
-    let state = match record.state {
-        NodeState::Draining if reported.state == "drained" => "drained",
-        state => name_state(state),
-    };
-    NodeStatus {
-        name: record.info.name.clone(),
-        node_id: id.0,
-        endpoint: record.info.endpoint.clone(),
-        peer_address: record.info.peer_address.clone(),
-        zone: record.info.zone.clone(),
-        state: state.to_owned(),
-        ..reported
-    }
 }

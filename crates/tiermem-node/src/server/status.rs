@@ -1,20 +1,67 @@
 //! Sums the status of all nodes into that of the cluster. There is no I/O here.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod health;
+
+use std::collections::BTreeMap;
 
 use tiermem_config::Prices;
-use tiermem_consensus::VOTER_COUNT;
-use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_proto::ShardId;
+use tiermem_control::{ClusterMap, NodeRecord, NodeState};
+use tiermem_proto::NodeId;
 use tiermem_proto::api::{
     ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
     TierStatus,
 };
 use tiermem_shard::LOCAL_COPY_COUNT;
 
+pub(super) use self::health::list_node_conditions;
+use crate::status::name_state;
+
 const BYTES_PER_GB: f64 = 1e9;
-/// A problem names at most this many of its shards.
-const MAX_LISTED_SHARDS: usize = 12;
+
+/// Combines the registry entry of a node with what its endpoint has reported.
+pub(super) fn merge_node_status(
+    id: NodeId,
+    record: &NodeRecord,
+    cluster_id: &str,
+    reported: Option<NodeStatus>,
+) -> NodeStatus {
+    // Another node may have taken over the endpoint. One that is rejoining has no cluster ID yet.
+    let is_same_node = |status: &NodeStatus| {
+        status.name == record.info.name && ["", cluster_id].contains(&status.cluster_id.as_str())
+    };
+    let reported = reported.filter(is_same_node).unwrap_or_default();
+    let state = match record.state {
+        NodeState::Draining if reported.state == "drained" => "drained",
+        state => name_state(state),
+    };
+    NodeStatus {
+        name: record.info.name.clone(),
+        node_id: id.0,
+        endpoint: record.info.endpoint.clone(),
+        peer_address: record.info.peer_address.clone(),
+        zone: record.info.zone.clone(),
+        state: state.to_owned(),
+        ..reported
+    }
+}
+
+/// `nodes` has the result of [`merge_node_status`] for each node of `map`.
+pub(super) fn describe_cluster(
+    map: &ClusterMap,
+    nodes: Vec<NodeStatus>,
+    prices: &Prices,
+) -> ClusterStatus {
+    let shards = (map.shards.iter())
+        .map(|(id, shard)| (id.0, shard.replicas.iter().map(|node| node.0).collect()))
+        .collect();
+    ClusterStatus {
+        cluster_id: map.cluster_id.to_string(),
+        time_scale: map.clock.scale,
+        shard_count: map.data_shards().count() as u32,
+        pending_split_count: map.split_requests.len() as u32,
+        ..summarize_cluster(nodes, &shards, prices)
+    }
+}
 
 /// Sums `nodes`, which includes the unreachable ones. `shards` has the replicas of each shard of
 /// the shard map, so that a shard is noticed even if none of them answers.
@@ -23,7 +70,6 @@ pub(super) fn summarize_cluster(
     shards: &BTreeMap<u32, Vec<u32>>,
     prices: &Prices,
 ) -> ClusterStatus {
-    let nodes_by_id: BTreeMap<_, _> = nodes.iter().map(|node| (node.node_id, node)).collect();
     let mut replicas_by_shard: BTreeMap<u32, Replicas> =
         shards.keys().map(|shard_id| (*shard_id, Replicas::new())).collect();
     for node in &nodes {
@@ -32,14 +78,9 @@ pub(super) fn summarize_cluster(
         }
     }
 
-    let mut status = ClusterStatus::default();
+    let mut status = health::assess_health(&nodes, shards, &replicas_by_shard);
     let mut pack_bytes = 0;
-    let mut shards_by_problem = BTreeMap::<Problem, Vec<u32>>::new();
-    for (shard_id, replicas) in &replicas_by_shard {
-        let mapped_voters = shards.get(shard_id).map_or(&[][..], Vec::as_slice);
-        for problem in find_problems(replicas, mapped_voters, &nodes_by_id) {
-            shards_by_problem.entry(problem).or_default().push(*shard_id);
-        }
+    for replicas in replicas_by_shard.values() {
         if let Some(leader) = find_leader(replicas) {
             status.group_count += leader.group_count;
             status.fresh_bytes += leader.fresh_bytes;
@@ -48,27 +89,6 @@ pub(super) fn summarize_cluster(
             pack_bytes += leader.pack_bytes;
         }
     }
-    status.problems = shards_by_problem
-        .iter()
-        .map(|(problem, shard_ids)| format!("{}: {problem}", format_shards(shard_ids)))
-        .collect();
-    let scrubs = nodes.iter().filter_map(|node| node.scrub.as_ref());
-    status.problems.extend(scrubs.flat_map(|scrub| scrub.problems.clone()));
-    status.warnings.extend(describe_upload_errors(&nodes));
-    for node in &nodes {
-        for condition in &node.conditions {
-            let lines =
-                if condition.is_problem { &mut status.problems } else { &mut status.warnings };
-            lines.push(format!("node {}: {}; {}", node.name, condition.cause, condition.remedy));
-        }
-    }
-    if shards.is_empty() {
-        status.problems = vec![
-            "this node belongs to no cluster yet: run `tiermem init` to create one, or wait until \
-             the node has joined"
-                .into(),
-        ];
-    }
 
     let price_tier = |physical_bytes: u64, price: f64| TierStatus {
         physical_bytes,
@@ -76,7 +96,6 @@ pub(super) fn summarize_cluster(
     };
     let live_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
     ClusterStatus {
-        healthy: status.problems.is_empty(),
         dram: Some(price_tier(nodes.iter().map(|node| node.dram_bytes).sum(), prices.dram)),
         nvme: Some(price_tier(nodes.iter().map(|node| node.nvme_bytes).sum(), prices.nvme)),
         archive: Some(price_tier(pack_bytes, prices.archive)),
@@ -96,104 +115,6 @@ type Replicas<'a> = BTreeMap<u32, &'a ReplicaStatus>;
 fn find_leader<'a>(replicas: &Replicas<'a>) -> Option<&'a ReplicaStatus> {
     let leaders = replicas.iter().filter(|(node_id, replica)| replica.leader_id == **node_id);
     leaders.map(|(_, replica)| *replica).max_by_key(|replica| replica.term)
-}
-
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-enum Problem {
-    #[error("no leader")]
-    NoLeader,
-    #[error(
-        "node {0} is unreachable; restart it, or if it will never return, run \
-         `tiermem node declare-lost {0}`"
-    )]
-    UnreachableVoter(String),
-    #[error(
-        "node {0} is lost and not yet replaced; if no other node is available, add one with \
-         `tiermem node run --join`"
-    )]
-    LostVoter(String),
-    #[error("node {0} is catching up")]
-    RecoveringVoter(String),
-    #[error(
-        "{0} voters are empty or lost, so acknowledged writes may be gone; restore their disks, or \
-         stop one of them and run `tiermem node declare-lost NAME --accept-data-loss`"
-    )]
-    TooManyMissingVoters(usize),
-    #[error("{0} of {VOTER_COUNT} voters are active")]
-    TooFewActiveVoters(usize),
-    #[error("copies await verification or repair")]
-    PendingRepair,
-}
-
-fn find_problems(
-    replicas: &Replicas,
-    mapped_voters: &[u32],
-    nodes_by_id: &BTreeMap<u32, &NodeStatus>,
-) -> BTreeSet<Problem> {
-    let leader = find_leader(replicas);
-    let newest = leader.or_else(|| replicas.values().copied().max_by_key(|r| r.applied_index));
-    let voters = newest.map(|replica| &replica.voter_ids[..]).filter(|voters| !voters.is_empty());
-    let voters = voters.unwrap_or(mapped_voters);
-
-    // The count of the leader lags a failure, so each voter must also answer for itself.
-    let find_voter_problem = |node_id: &u32| match nodes_by_id.get(node_id) {
-        None => Some(Problem::UnreachableVoter(node_id.to_string())),
-        Some(node) if node.state == "lost" => Some(Problem::LostVoter(node.name.clone())),
-        Some(node) if !node.reachable => Some(Problem::UnreachableVoter(node.name.clone())),
-        Some(_) if replicas.get(node_id).is_some_and(|replica| replica.active) => None,
-        Some(node) => Some(Problem::RecoveringVoter(node.name.clone())),
-    };
-    let mut problems: BTreeSet<_> = voters.iter().filter_map(find_voter_problem).collect();
-
-    let is_missing = |node_id: &&u32| {
-        nodes_by_id.get(node_id).is_some_and(|node| node.state == "lost")
-            || replicas.get(node_id).is_some_and(|replica| replica.applied_index == 0)
-    };
-    let missing_count = voters.iter().filter(is_missing).count();
-    if missing_count > MAX_MISSING_VOTERS {
-        problems.insert(Problem::TooManyMissingVoters(missing_count));
-    }
-
-    let is_current = |leader: &&ReplicaStatus| {
-        voters.iter().filter_map(|voter| replicas.get(voter)).all(|r| r.term <= leader.term)
-    };
-    let Some(leader) = leader.filter(is_current) else {
-        problems.insert(Problem::NoLeader);
-        return problems;
-    };
-    let active_count = voters.len().min(leader.active_voter_count as usize);
-    if problems.is_empty() && active_count < VOTER_COUNT {
-        problems.insert(Problem::TooFewActiveVoters(active_count));
-    }
-    if leader.pending_repair_count > 0 {
-        problems.insert(Problem::PendingRepair);
-    }
-    problems
-}
-
-fn format_shards(shard_ids: &[u32]) -> String {
-    let format_shard = |id: &u32| match ShardId(*id) {
-        ShardId::CONTROL => "0 (control)".to_owned(),
-        shard => shard.to_string(),
-    };
-    let listed: Vec<_> = shard_ids.iter().take(MAX_LISTED_SHARDS).map(format_shard).collect();
-    match (listed.join(", "), shard_ids.len()) {
-        (listed, 1) => format!("shard {listed}"),
-        (listed, ..=MAX_LISTED_SHARDS) => format!("shards {listed}"),
-        (listed, count) => format!("shards {listed} and {} more", count - MAX_LISTED_SHARDS),
-    }
-}
-
-/// It is no problem, because a rolling restart must not wait for the archive.
-fn describe_upload_errors(nodes: &[NodeStatus]) -> Option<String> {
-    let errors = nodes.iter().filter_map(|n| Some((&n.name, &n.migrations.as_ref()?.upload_error)));
-    let errors: Vec<_> = errors.filter(|(_, error)| !error.is_empty()).collect();
-    let ((name, error), failing_count) = (errors.first()?, errors.len());
-    Some(format!(
-        "uploads to the archive fail on {failing_count} of {} nodes, so new data stays on NVMe until \
-         that is full; node {name} reports: {error}",
-        nodes.len()
-    ))
 }
 
 fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {
@@ -316,6 +237,28 @@ mod tests {
                 "{problems:?}"
             );
         }
+    }
+
+    #[test]
+    fn health_is_unavailable_without_a_quorum_although_the_leader_answers() {
+        let mut nodes = create_nodes();
+        assert_eq!(summarize(nodes.clone()).health, "healthy");
+        for (index, expected) in [(1, "degraded"), (2, "degraded"), (3, "unavailable")] {
+            disconnect(&mut nodes[index]);
+            assert_eq!(summarize(nodes.clone()).health, expected);
+        }
+    }
+
+    #[test]
+    fn warning_of_several_nodes_takes_one_line_and_permits_restarts() {
+        let mut nodes = create_nodes();
+        for node in &mut nodes[1..4] {
+            let warning = crate::Warning::new("code", format!("cause {}", node.node_id), "remedy");
+            node.conditions = vec![warning.into(); 2];
+        }
+        let status = summarize(nodes);
+        assert_eq!((status.healthy, &*status.health), (true, "warning"));
+        assert_eq!(status.warnings, ["node node-2 (also nodes node-3, node-4): cause 2; remedy"]);
     }
 
     #[test]

@@ -7,14 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{
-    GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions, PutPayload,
-    path::Path,
+    GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions,
+    PutPayload, path::Path,
 };
 use parking_lot::Mutex;
 use tiermem_proto::api::ArchiveTraffic;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
+use super::health::{ArchiveHealth, ArchiveOperation};
 use super::latency::LatencyTracker;
 use super::overload::UploadLimiter;
 use super::retry::{AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, run_attempts};
@@ -47,16 +48,25 @@ pub(super) struct ArchiveClient {
     pub latency: Mutex<LatencyTracker>,
     pub traffic: Mutex<ArchiveTraffic>,
     pub upload_limiter: UploadLimiter,
+    pub health: ArchiveHealth,
     urgent_requests: Semaphore,
     background_requests: Semaphore,
 }
 
 impl ArchiveClient {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        let (latency, traffic, upload_limiter) = Default::default();
+        let (latency, traffic, upload_limiter, health) = Default::default();
         let urgent_requests = Semaphore::new(MAX_URGENT_REQUEST_COUNT);
         let background_requests = Semaphore::new(MAX_BACKGROUND_REQUEST_COUNT);
-        Self { store, latency, traffic, upload_limiter, urgent_requests, background_requests }
+        Self {
+            store,
+            latency,
+            traffic,
+            upload_limiter,
+            health,
+            urgent_requests,
+            background_requests,
+        }
     }
 
     /// Waits until a request may start. Its own timeouts begin afterwards.
@@ -90,7 +100,8 @@ impl ArchiveClient {
                 self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
                 self.attempt_get(path, range.clone(), &progress)
             })
-            .await?;
+            .await;
+        let fetched = self.health.record(ArchiveOperation::Read, fetched)?;
         if let Some(first_byte_time) = progress.get_first_time() {
             self.latency.lock().record_sample(Instant::now(), first_byte_time - start_time);
         }
@@ -105,15 +116,27 @@ impl ArchiveClient {
         if !self.latency.lock().try_start_probe(start_time) {
             return;
         }
-        self.traffic.lock().probe_requests += 1;
-        let options = GetOptions { range: Some(GetRange::Bounded(0..1)), ..GetOptions::default() };
-        let request = tokio::time::timeout(PROGRESS_TIMEOUT, self.store.get_opts(path, options));
-        if let Ok(Ok(response)) = request.await {
+        if let Ok(response) = self.send_probe(path).await {
             self.latency.lock().record_sample(Instant::now(), start_time.elapsed());
             self.upload_limiter.record_read(start_time.elapsed(), 0);
             // Reading the body keeps the connection reusable.
             let _ = tokio::time::timeout(PROGRESS_TIMEOUT, response.bytes()).await;
         }
+    }
+
+    /// Requests the first byte of `path` in one attempt.
+    pub async fn send_probe(&self, path: &Path) -> Result<GetResult> {
+        self.traffic.lock().probe_requests += 1;
+        let options = GetOptions { range: Some(GetRange::Bounded(0..1)), ..GetOptions::default() };
+        let request = tokio::time::timeout(PROGRESS_TIMEOUT, self.store.get_opts(path, options));
+        let result = match request.await {
+            Ok(result) => result.map_err(AttemptError::from),
+            Err(_) => Err(AttemptError::Transient(format!("no response for {PROGRESS_TIMEOUT:?}"))),
+        };
+        self.health.record_probe(result.map_err(|error| match error {
+            AttemptError::Transient(reason) => StorageError::Unavailable(reason),
+            AttemptError::Final(error) => error,
+        }))
     }
 
     async fn attempt_get(
@@ -183,6 +206,7 @@ impl ArchiveClient {
             result = run_attempts(&description, Overlap::default(), progress, start_attempt) => result,
             never = self.probe_liveness(path, progress) => match never {},
         };
+        let result = self.health.record(ArchiveOperation::Write, result);
         // An automatic upload has no client that would see the error.
         result.inspect_err(|error| tracing::warn!(%path, %error, "cannot upload a pack"))
     }
@@ -239,7 +263,9 @@ impl ArchiveClient {
             Ok(self.store.delete(path).await?)
         };
         let (overlap, progress) = (self.overlap_on_stall(), Progress::default());
-        match run_attempts(&|| format!("DELETE {path}"), overlap, &progress, start_attempt).await {
+        let result =
+            run_attempts(&|| format!("DELETE {path}"), overlap, &progress, start_attempt).await;
+        match self.health.record(ArchiveOperation::Delete, result) {
             Err(StorageError::NotFound(_)) => Ok(()),
             result => result,
         }
@@ -261,6 +287,8 @@ impl ArchiveClient {
             Ok(objects)
         };
         let overlap = self.overlap_on_stall();
-        run_attempts(&|| format!("LIST {prefix}"), overlap, &progress, start_attempt).await
+        let result =
+            run_attempts(&|| format!("LIST {prefix}"), overlap, &progress, start_attempt).await;
+        self.health.record(ArchiveOperation::List, result)
     }
 }

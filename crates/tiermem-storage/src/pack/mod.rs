@@ -9,6 +9,7 @@ mod connect;
 mod format;
 #[cfg(test)]
 mod fuzzing;
+mod health;
 mod latency;
 mod overload;
 mod pacing;
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{Attribute, GetRange, ObjectStore, PutMode, PutOptions};
 use tiermem_proto::codec::compute_checksum;
-use tiermem_proto::{BootId, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
+use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
 use tokio::sync::Semaphore;
 
 use self::client::{ArchiveClient, FetchedRange};
@@ -35,6 +36,7 @@ pub use self::connect::{PrivateService, connect, connect_private};
 pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
+pub use self::health::{ArchiveHealth, ArchiveOperation};
 pub use self::latency::PROBE_INTERVAL;
 pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
@@ -268,6 +270,18 @@ impl PackStore {
     /// without another GET.
     pub async fn probe_latency(&self, pack: PackId) {
         self.client.probe_latency(&format_pack_path(self.cluster_id, pack)).await;
+    }
+
+    /// Tests whether the archive answers. The control group has no packs, so it answers `NotFound`.
+    pub async fn probe_availability(&self) {
+        let pack =
+            PackId { shard: ShardId::CONTROL, epoch: Epoch(0), boot: self.cluster_id, ordinal: 0 };
+        let _ = self.client.send_probe(&format_pack_path(self.cluster_id, pack)).await;
+    }
+
+    /// Which kinds of requests fail.
+    pub fn get_health(&self) -> &ArchiveHealth {
+        &self.client.health
     }
 
     /// The smoothed p99 of the time to the first byte of a GET; `None` without enough samples.

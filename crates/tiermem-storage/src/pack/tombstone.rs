@@ -8,6 +8,7 @@ use object_store::{ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path};
 use tiermem_proto::PackId;
 
 use super::client::ArchiveClient;
+use super::health::ArchiveOperation;
 use super::retry::{AttemptError, Progress, run_attempts};
 use super::{PackStore, format_pack_path};
 use crate::{Result, StorageError};
@@ -62,7 +63,9 @@ impl ArchiveClient {
             }
         };
         let (overlap, progress) = (self.overlap_on_stall(), Progress::default());
-        run_attempts(&|| format!("PUT {path}"), overlap, &progress, start_attempt).await
+        let result =
+            run_attempts(&|| format!("PUT {path}"), overlap, &progress, start_attempt).await;
+        self.health.record(ArchiveOperation::Write, result)
     }
 }
 

@@ -326,6 +326,13 @@ impl SegmentStore {
         self.files.catalog.lock().get_available_bytes(Priority::Foreground)
     }
 
+    /// Whether the device, and not the configured capacity, limits [`Self::available_bytes`].
+    pub fn is_limited_by_device(&self) -> bool {
+        let catalog = self.files.catalog.lock();
+        let available_bytes = catalog.get_available_bytes(Priority::Foreground);
+        catalog.is_limited_by_device(available_bytes + 1, Priority::Foreground)
+    }
+
     /// The size at which a segment is closed. Its last batch and its directory come on top.
     pub fn segment_bytes(&self) -> u64 {
         self.segment_bytes

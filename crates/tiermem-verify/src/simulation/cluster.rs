@@ -1,6 +1,7 @@
 //! The simulated machines, and what an operator or a fault can do to them.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct ClusterOptions {
     pub shard_count: u32,
     /// The configuration of every node.
     pub config: Config,
+    /// Replaces `config` on the first machines.
+    pub initial_configs: Vec<Config>,
     /// The errors with which the wall clocks of the first machines start.
     pub initial_clock_skews_us: Vec<i64>,
 }
@@ -67,7 +70,14 @@ impl ClusterOptions {
         config.nvme.scrub_interval = Duration::from_secs(20);
         config.cluster.failure_timeout = Duration::from_secs(4);
         config.cluster.log_retention = ByteSize::kib(8);
-        Self { seed, node_count: 5, shard_count: 1, config, initial_clock_skews_us: Vec::new() }
+        Self {
+            seed,
+            node_count: 5,
+            shard_count: 1,
+            initial_configs: Vec::new(),
+            config,
+            initial_clock_skews_us: Vec::new(),
+        }
     }
 }
 
@@ -82,6 +92,8 @@ pub struct Cluster {
     /// The source of all randomness.
     pub random: Mutex<SmallRng>,
     pub(super) auditor: Mutex<Auditor>,
+    /// The machines whose configuration is not `options.config`.
+    configs: Mutex<BTreeMap<usize, Config>>,
     machines: Mutex<Vec<Arc<Machine>>>,
     start_time: OnceLock<Instant>,
     failure: OnceLock<String>,
@@ -91,11 +103,12 @@ impl Cluster {
     pub(super) fn new(options: ClusterOptions) -> Arc<Self> {
         let mut random = SmallRng::seed_from_u64(options.seed);
         Arc::new(Self {
-            options,
             archive: SimulatedArchive::new(random.random()),
             network: Mutex::default(),
             random: Mutex::new(random),
             auditor: Mutex::default(),
+            configs: Mutex::new(options.initial_configs.iter().cloned().enumerate().collect()),
+            options,
             machines: Mutex::default(),
             start_time: OnceLock::new(),
             failure: OnceLock::new(),
@@ -191,6 +204,11 @@ impl Cluster {
         machine
     }
 
+    /// Replaces the configuration file that a machine reads at its next start.
+    pub fn set_config(&self, index: usize, config: Config) {
+        self.configs.lock().insert(index, config);
+    }
+
     /// Starts the node of a machine that is off and not destroyed.
     pub fn power_on(self: &Arc<Self>, index: usize) {
         let machine = self.get_machine(index);
@@ -218,7 +236,7 @@ impl Cluster {
             seed_addresses: (0..self.options.node_count.max(self.list_machines().len()))
                 .map(|index| format!("node-{index}"))
                 .collect(),
-            config: self.options.config.clone(),
+            config: self.configs.lock().get(&index).unwrap_or(&self.options.config).clone(),
         };
         let (cluster, weak_boot) = (Arc::downgrade(self), Arc::downgrade(&boot));
         let environment = Environment {

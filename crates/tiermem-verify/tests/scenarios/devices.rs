@@ -1,5 +1,7 @@
 //! Recovery from faults of the disks and of the archive, and the collection of orphaned files.
 
+mod warnings;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};

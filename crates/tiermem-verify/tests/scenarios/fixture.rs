@@ -138,6 +138,24 @@ impl Scenario {
         replicas.into_iter().find(|replica| replica.shard_id == shard_id)
     }
 
+    /// The conditions that the running nodes report.
+    pub fn list_conditions(&self) -> Vec<api::HealthCondition> {
+        self.cluster.collect_statuses().into_iter().flat_map(|status| status.conditions).collect()
+    }
+
+    pub async fn wait_for_condition(&self, code: &str) -> Result<api::HealthCondition> {
+        let find_condition = || self.list_conditions().into_iter().find(|c| c.code == code);
+        let description = format!("a node reports {code}");
+        wait_until(&description, 120, async || find_condition().is_some()).await?;
+        find_condition().context(description)
+    }
+
+    pub async fn wait_for_no_conditions(&self) -> Result<()> {
+        let is_clear = async || self.list_conditions().is_empty();
+        let result = wait_until("no node reports a condition", 120, is_clear).await;
+        result.with_context(|| format!("conditions={:?}", self.list_conditions()))
+    }
+
     pub fn connect_directly(&self, machine: usize) -> Result<DirectClient> {
         Ok(DirectClient(self.get_service(machine)?))
     }

@@ -1,5 +1,7 @@
 //! Converts a sample into the Prometheus text format. docs/monitoring.md lists the metrics.
 
+use std::collections::BTreeSet;
+
 use prometheus::TextEncoder;
 use prometheus::proto::{LabelPair, Metric, MetricFamily, MetricType};
 use tiermem_placement::Policy;
@@ -7,6 +9,7 @@ use tiermem_proto::api::ScrubCounters;
 
 use super::requests::{RequestMetrics, get_tier_label};
 use super::sample::{Sample, TIERS};
+use crate::server::status::list_node_conditions;
 
 struct Families(Vec<MetricFamily>);
 
@@ -80,6 +83,20 @@ impl Families {
         ];
         for (name, help, value) in gauges {
             self.add_value((name, help), value as f64);
+        }
+    }
+
+    fn add_conditions(&mut self, Sample { status, .. }: &Sample) {
+        let conditions = list_node_conditions(status);
+        let labels: BTreeSet<_> = (conditions.iter())
+            .map(|c| [&*c.code, if c.is_problem { "problem" } else { "warning" }])
+            .collect();
+        if !labels.is_empty() {
+            self.add_series(
+                ("condition", "1 for each condition that the node reports to `tiermem status`."),
+                ["code", "kind"],
+                labels.into_iter().map(|labels| (labels, 1.0)),
+            );
         }
     }
 
@@ -188,6 +205,7 @@ impl Families {
 pub(super) fn encode_metrics(sample: &Sample, requests: &RequestMetrics) -> String {
     let mut families = Families(requests.collect_families());
     families.add_node(sample);
+    families.add_conditions(sample);
     families.add_storage(sample);
     families.add_migrations(sample);
     families.add_scrub(sample);
@@ -202,7 +220,9 @@ mod tests {
     fn labels_are_escaped_and_each_family_is_documented() {
         let mut sample = Sample::default();
         sample.status.zone = "a\"} 1\nb\\".into();
+        sample.status.conditions = vec![crate::Warning::new("disk_full", "", "").into(); 2];
         let text = encode_metrics(&sample, &RequestMetrics::default());
+        assert_eq!(text.matches(r#"condition{code="disk_full",kind="warning"} 1"#).count(), 1);
         assert!(text.contains(r#"zone="a\"} 1\nb\\""#), "{text}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/monitoring.md");
         let manual = std::fs::read_to_string(path).unwrap();

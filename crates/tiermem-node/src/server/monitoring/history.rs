@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::sample::{Counters, Gauges, NodeHealth, Sample};
@@ -33,6 +34,8 @@ pub(super) struct NodeReport {
     pub cluster_id: String,
     /// From the latest sample; absent before the first.
     pub latest: Option<(NodeHealth, Gauges)>,
+    /// The `NodeStatus` of the latest sample, in its Protobuf encoding.
+    pub status: Vec<u8>,
     pub points: Series,
 }
 
@@ -41,6 +44,7 @@ pub(super) struct History {
     /// Indexed like `RANGES`.
     series: [Series; RANGES.len()],
     latest: Option<(NodeHealth, Gauges)>,
+    latest_status: Vec<u8>,
     /// The time and the counters of the latest sample.
     totals: Option<(u64, Counters)>,
 }
@@ -78,6 +82,7 @@ impl History {
             point.counters.combine(increase.clone(), u64::saturating_add);
             trim_series(series, time, step_seconds);
         }
+        self.latest_status = sample.status.encode_to_vec();
         self.latest = Some((sample.health.clone(), sample.gauges.clone()));
     }
 
@@ -85,7 +90,12 @@ impl History {
     pub fn build_report(&self, range_index: usize, start_time: u64) -> NodeReport {
         let points = self.series[range_index].range(start_time..);
         let points = points.map(|(time, point)| (*time, point.clone())).collect();
-        NodeReport { latest: self.latest.clone(), points, ..NodeReport::default() }
+        NodeReport {
+            latest: self.latest.clone(),
+            status: self.latest_status.clone(),
+            points,
+            ..NodeReport::default()
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //! - No request changes the cluster, touches a group or wakes an idle replica.
 //! - No metric has a label whose values depend on shards, nodes, tenants or the names of users.
 //! - A node samples only itself. Nodes exchange samples only while a dashboard is open, and the
-//!   size of an exchange does not depend on the number of shards.
+//!   size of an exchange depends only on the replicas of one node.
 
 mod explain;
 mod exposition;

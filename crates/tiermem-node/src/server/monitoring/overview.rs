@@ -14,11 +14,14 @@ use hyper::Request;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{AUTHORIZATION, HOST};
 use hyper_util::rt::TokioIo;
+use prost::Message;
 use serde::Serialize;
 use serde_json::json;
+use tiermem_config::Prices;
 use tiermem_control::{ClusterMap, NodeRecord, NodeState};
 use tiermem_placement::Policy;
 use tiermem_proto::NodeId;
+use tiermem_proto::api::NodeStatus;
 use tiermem_security::{Connector, Token};
 use tokio::time::{Instant, timeout};
 
@@ -28,6 +31,7 @@ use super::requests::LATENCY_BOUNDS;
 use super::sample::{Gauges, NodeHealth};
 use crate::server::options::derive_http_address;
 use crate::server::security::Security;
+use crate::server::status::{describe_cluster, merge_node_status};
 use crate::status::name_state;
 
 const CACHE_DURATION: Duration = Duration::from_secs(2);
@@ -81,7 +85,12 @@ impl Collector {
     }
 
     /// The JSON document of the dashboard for `RANGES[range_index]`.
-    pub async fn get_overview(&mut self, map: &ClusterMap, range_index: usize) -> Bytes {
+    pub async fn get_overview(
+        &mut self,
+        map: &ClusterMap,
+        prices: &Prices,
+        range_index: usize,
+    ) -> Bytes {
         if let Some((time, response)) = &self.caches[range_index].response
             && time.elapsed() < CACHE_DURATION
         {
@@ -89,8 +98,10 @@ impl Collector {
         }
         let (now, step_seconds) = (get_unix_time().as_secs(), RANGES[range_index].1);
         let (nodes, points) = self.collect_reports(map, range_index).await;
+        let (nodes, statuses): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
+        let status = describe_cluster(map, statuses, prices);
         let cache = &mut self.caches[range_index];
-        merge_points(&mut cache.points, points);
+        merge_points(&mut cache.points, points, now);
         trim_series(&mut cache.points, now, step_seconds);
         cache.start_time = now.saturating_sub(OVERLAP_SECONDS);
 
@@ -105,7 +116,9 @@ impl Collector {
             "range_seconds": step_seconds * POINT_COUNT,
             "latency_bounds": LATENCY_BOUNDS,
             "latency_targets": Policy::DEFAULT_TARGETS.map(|target| target.as_secs_f64()),
-            "problems": list_problems(&nodes, map.shards.len() as u64),
+            "health": status.health,
+            "problems": status.problems,
+            "warnings": status.warnings,
             "totals": totals,
             "nodes": nodes,
             "points": cache.points,
@@ -115,12 +128,12 @@ impl Collector {
         response
     }
 
-    /// Returns a row for each node, and the sum of their new points.
+    /// Returns a row and a status for each node, and the sum of their new points.
     async fn collect_reports(
         &mut self,
         map: &ClusterMap,
         range_index: usize,
-    ) -> (Vec<NodeRow>, Series) {
+    ) -> (Vec<(NodeRow, NodeStatus)>, Series) {
         let (range, start_time) = (RANGES[range_index].0, self.caches[range_index].start_time);
         let path = format!("/api/node?range={range}&start_time={start_time}");
         let mut idle_connections = std::mem::take(&mut self.connections);
@@ -133,7 +146,8 @@ impl Collector {
         }
         let mut replies = stream::iter(calls).buffer_unordered(MAX_CONCURRENT_REPORTS);
         let cluster_id = map.cluster_id.to_string();
-        while let Some((id, NodeRecord { info, state, .. }, reply)) = replies.next().await {
+        while let Some((id, record @ NodeRecord { info, state, .. }, reply)) = replies.next().await
+        {
             let mut row = NodeRow {
                 name: info.name.clone(),
                 zone: info.zone.clone(),
@@ -141,6 +155,7 @@ impl Collector {
                 state: name_state(*state),
                 ..NodeRow::default()
             };
+            let mut status = None;
             // Another node may have taken over the address. One that rejoins has no cluster ID.
             match reply.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok((connection, report))
@@ -149,6 +164,8 @@ impl Collector {
                 {
                     connections.insert(*id, connection);
                     row.is_reachable = true;
+                    let reported = NodeStatus::decode(&*report.status).unwrap_or_default();
+                    status = Some(NodeStatus { reachable: true, ..reported });
                     (row.health, row.gauges) = report.latest.unzip();
                     for (time, point) in report.points {
                         points.entry(time).or_default().add(point);
@@ -157,7 +174,7 @@ impl Collector {
                 Ok(_) => tracing::debug!(node = info.name, "another node has this address"),
                 Err(error) => tracing::debug!(node = info.name, %error, "no dashboard report"),
             }
-            rows.insert(*id, row);
+            rows.insert(*id, (row, merge_node_status(*id, record, &cluster_id, status)));
         }
         drop(replies);
         self.connections = connections;
@@ -196,39 +213,14 @@ impl Collector {
     }
 }
 
-/// Replaces each cached point, unless the new one covers less.
-fn merge_points(cached: &mut Series, points: Series) {
+/// Replaces each cached point, unless its interval has ended by `now` and the new one covers less.
+fn merge_points(cached: &mut Series, points: Series, now: u64) {
     for (time, point) in points {
         let cached = cached.entry(time).or_default();
-        if point.node_seconds >= cached.node_seconds {
+        if time > now || point.node_seconds >= cached.node_seconds {
             *cached = point;
         }
     }
-}
-
-/// `raft_group_count` includes the control group.
-fn list_problems(nodes: &[NodeRow], raft_group_count: u64) -> Vec<String> {
-    let sum_health = |select: fn(&NodeHealth) -> u64| -> u64 {
-        nodes.iter().flat_map(|node| &node.health).map(select).sum()
-    };
-    // A drained node may have been switched off. Its replicas would show as a degraded shard.
-    let members = || nodes.iter().filter(|node| matches!(node.state, "up" | "down"));
-    let unreachable_count = members().filter(|node| !node.is_reachable).count() as u64;
-    let is_starting = |node: &&NodeRow| {
-        node.is_reachable && node.health.as_ref().is_none_or(|health| !health.is_ready)
-    };
-    let led_count = sum_health(|health| health.led_shard_count);
-    let counts = [
-        ("Unreachable nodes", unreachable_count),
-        ("Nodes that are not ready", members().filter(is_starting).count() as u64),
-        ("Shards without a reporting leader", raft_group_count.saturating_sub(led_count)),
-        ("Shards with fewer than five active voters", sum_health(|h| h.degraded_shard_count)),
-        ("Pending checks and repairs", sum_health(|health| health.pending_repair_count)),
-        ("Unrepaired scrub findings", sum_health(|health| health.scrub_problem_count)),
-        ("Nodes whose uploads to the archive fail", sum_health(|h| h.has_upload_error.into())),
-    ];
-    let problems = counts.into_iter().filter(|(_, count)| *count > 0);
-    problems.map(|(description, count)| format!("{description}: {count}")).collect()
 }
 
 #[cfg(test)]
@@ -241,20 +233,16 @@ mod tests {
         let create_point =
             |node_count| Point { node_count, node_seconds: 5 * node_count, ..Point::default() };
         let mut cached = Series::from([(5, create_point(5)), (10, create_point(2))]);
-        merge_points(&mut cached, [5, 10, 15].map(|time| (time, create_point(4))).into());
+        merge_points(&mut cached, [5, 10, 15].map(|time| (time, create_point(4))).into(), 15);
         assert_eq!(cached.values().map(|point| point.node_count).collect::<Vec<_>>(), [5, 4, 4]);
     }
 
     #[test]
-    fn problems_count_members_and_shards() {
-        let health = NodeHealth { is_ready: true, led_shard_count: 2, ..NodeHealth::default() };
-        let nodes = [
-            NodeRow { state: "up", is_reachable: true, health: Some(health), ..NodeRow::default() },
-            NodeRow { state: "lost", ..NodeRow::default() },
-            NodeRow { state: "down", ..NodeRow::default() },
-        ];
-        assert!(list_problems(&nodes[..2], 2).is_empty());
-        let expected = ["Unreachable nodes: 1", "Shards without a reporting leader: 3"];
-        assert_eq!(list_problems(&nodes, 5), expected);
+    fn open_interval_follows_the_nodes_after_a_restart() {
+        let create_series =
+            |node_seconds| Series::from([(720, Point { node_seconds, ..Point::default() })]);
+        let mut cached = create_series(3000);
+        merge_points(&mut cached, create_series(2425), 605);
+        assert_eq!(cached, create_series(2425));
     }
 }

@@ -182,11 +182,12 @@ impl RequestMetrics {
         self.failures.get()
     }
 
-    /// The latencies of reads from DRAM, NVMe and the archive, and then of commits.
+    /// The latencies of reads from DRAM, NVMe and the archive, and then of all commits.
     pub(super) fn count_latencies(&self) -> [BucketCounts; 4] {
         let reads = &self.histograms[Operation::Read as usize];
-        let commits = &self.histograms[Operation::Commit as usize];
-        [&reads[1], &reads[2], &reads[3], &commits[0]].map(|histogram| {
+        let [commits, streams] = [Operation::Commit, Operation::CommitStream]
+            .map(|operation| &self.histograms[operation as usize][0]);
+        let count_buckets = |histogram: &Histogram| -> BucketCounts {
             let metric = histogram.metric();
             let (buckets, mut previous_count) = (metric.get_histogram().get_bucket(), 0);
             std::array::from_fn(|index| {
@@ -194,7 +195,10 @@ impl RequestMetrics {
                 let count = count.unwrap_or(metric.get_histogram().get_sample_count());
                 count - std::mem::replace(&mut previous_count, count)
             })
-        })
+        };
+        let [dram, nvme, archive, commits, streams] =
+            [&reads[1], &reads[2], &reads[3], commits, streams].map(count_buckets);
+        [dram, nvme, archive, std::array::from_fn(|index| commits[index] + streams[index])]
     }
 }
 

@@ -140,18 +140,17 @@ pub(super) async fn handle_request(monitor: &Arc<Monitor>, request: &Parts) -> R
                 Err(reason) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, reason),
             }
         }
-        "/health/archive" if has_upload_error(monitor) => {
-            create_text_response(StatusCode::SERVICE_UNAVAILABLE, "uploads to the archive fail")
+        "/health/archive" if has_archive_failure(monitor) => {
+            create_text_response(StatusCode::SERVICE_UNAVAILABLE, "requests to the archive fail")
         }
-        "/health/archive" => create_text_response(StatusCode::OK, "no upload has failed"),
+        "/health/archive" => create_text_response(StatusCode::OK, "no request has failed"),
         _ => handle_admin_request(monitor, request).await.unwrap_or_else(convert_error),
     }
 }
 
-fn has_upload_error(monitor: &Monitor) -> bool {
+fn has_archive_failure(monitor: &Monitor) -> bool {
     let Ok(service) = monitor.gateway.get_service() else { return false };
-    let node = service.get_node();
-    node.is_ok_and(|node| !node.migration_counters.get_status(node).upload_error.is_empty())
+    service.get_node().is_ok_and(|node| node.packs.get_health().has_failure())
 }
 
 async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result<Response> {
@@ -166,8 +165,9 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
         "/api/overview" => {
             let range_index = parse_query::<HistoryQuery>(request)?.find_range_index()?;
             let mut collector = monitor.collector.lock().await;
-            let map = service.get_node()?.get_map();
-            Ok(create_response(JSON, collector.get_overview(&map, range_index).await))
+            let map = service.get_map()?;
+            let prices = &service.config().prices;
+            Ok(create_response(JSON, collector.get_overview(&map, prices, range_index).await))
         }
         "/api/node" => {
             let query: HistoryQuery = parse_query(request)?;

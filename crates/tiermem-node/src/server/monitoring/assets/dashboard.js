@@ -16,6 +16,13 @@ const TIERS = [
 const [DRAM, NVME, ARCHIVE] = TIERS.keys();
 /** In the order of `counters.latencies`. */
 const REQUESTS = [...TIERS, { name: "Commit", color: "other" }];
+/** The text and the class of the badge, by the `health` of the status. */
+const HEALTH_BADGES = {
+  healthy: ["Healthy", "good"],
+  warning: ["Needs attention", "warning"],
+  degraded: ["Degraded", "bad"],
+  unavailable: ["Unavailable", "bad"],
+};
 
 const getElement = (id) => document.getElementById(id);
 const state = { range: "10m", overview: null, timer: null, refreshCount: 0, explainCount: 0 };
@@ -56,11 +63,14 @@ function listPoints({ points, nodes }) {
   }));
 }
 
-function renderTiles({ totals }, points) {
+function renderTiles({ totals, health }, points) {
   const createTile = (title, value, note) => createElement("div", "card",
     title, createElement("div", "value", value), createElement("div", "muted", note));
   const createTitle = (text) => createElement("div", "muted", text);
-  const tiers = TIERS.map(({ name, color }, tier) => createTile(
+  // A shard counts at its leader, so these totals are incomplete while a shard is unavailable.
+  const createShardTile = (title, ...content) =>
+    createTile(title, ...(health === "unavailable" ? ["–", "unknown while unavailable"] : content));
+  const tiers = TIERS.map(({ name, color }, tier) => (tier === ARCHIVE ? createShardTile : createTile)(
     createElement("div", `muted key ${color}`, name),
     formatBytes(totals.tier_bytes[tier]),
     `${formatDollars(totals.monthly_costs[tier])} a month`,
@@ -70,9 +80,9 @@ function renderTiles({ totals }, points) {
     sumValues(recent.map(({ counters }) => counters[key])) / sumValues(recent.map((p) => p.seconds)) || 0);
   getElement("tiles").replaceChildren(
     ...tiers,
-    createTile(createTitle("Monthly cost"), formatDollars(sumValues(totals.monthly_costs)),
+    createShardTile(createTitle("Monthly cost"), formatDollars(sumValues(totals.monthly_costs)),
       `three copies: ${formatDollars(totals.three_copy_monthly_cost)}`),
-    createTile(createTitle("Groups"), formatCount(totals.group_count),
+    createShardTile(createTitle("Groups"), formatCount(totals.group_count),
       `${formatCount(totals.pending_migration_count)} to migrate`),
     createTile(createTitle("Requests a second"), formatRate("success_count"),
       `${formatRate("failure_count")} failures a second`),
@@ -100,10 +110,11 @@ function renderCharts(overview, points) {
   draw("latency-chart", { scale: "latency", format: formatDuration, series: latencies });
 
   const flows = [
-    ["To archive", "archive", [[NVME, ARCHIVE], [DRAM, ARCHIVE], [ARCHIVE, ARCHIVE]]],
-    ["To NVMe", "nvme", [[ARCHIVE, NVME], [NVME, NVME]]],
+    ["To archive", "archive", [[NVME, ARCHIVE], [DRAM, ARCHIVE]]],
+    ["To NVMe", "nvme", [[ARCHIVE, NVME]]],
     ["To DRAM", "dram", [[NVME, DRAM], [ARCHIVE, DRAM]]],
     ["Out of DRAM", "neutral", [[DRAM, NVME]]],
+    ["Compaction and repair", "other", [[NVME, NVME], [ARCHIVE, ARCHIVE]]],
   ].map(([name, color, pairs]) => ({
     name,
     color,
@@ -176,16 +187,17 @@ function renderNodes({ nodes }) {
 function renderOverview() {
   const { overview } = state;
   if (!overview) return;
-  const { problems, nodes, time_scale: timeScale } = overview;
-  const [text, className] = problems.length ? ["Degraded", "bad"] : ["Healthy", "good"];
+  const { health, problems, warnings, nodes, time_scale: timeScale } = overview;
+  const [text, className] = HEALTH_BADGES[health];
   Object.assign(getElement("health"), { textContent: text, className: `badge ${className}` });
   getElement("summary").textContent = [
     `${nodes.length} nodes`, `${overview.shard_count} shards`, `cluster ${overview.cluster_id.slice(0, 8)}`,
     ...(timeScale === 1 ? [] : [`aging clock ×${formatCount(timeScale)}`]),
   ].join(" · ");
-  const lines = [...problems, "Run `tiermem status` for the details."];
-  getElement("problems").replaceChildren(...lines.map((line) => createElement("li", "", line)));
-  getElement("problems").hidden = problems.length === 0;
+  getElement("problems").replaceChildren(
+    ...problems.map((line) => createElement("li", "", escapeName(line))),
+    ...warnings.map((line) => createElement("li", "warning", escapeName(line))));
+  Object.assign(getElement("problems"), { className: `alert ${className}`, hidden: health === "healthy" });
   const points = listPoints(overview);
   renderTiles(overview, points);
   renderCharts(overview, points);
