@@ -91,6 +91,14 @@ impl ClusterArguments {
         timeout: Duration,
         benchmark: impl AsyncFnOnce(&mut Cluster) -> Result<T>,
     ) -> Result<T> {
+        // A benchmark writes data and changes the aging clock, so it never selects a cluster
+        // implicitly.
+        if self.endpoints.is_none() && std::env::var_os("TIERMEM_ENDPOINTS").is_some() {
+            eprintln!(
+                "warning: TIERMEM_ENDPOINTS is ignored; without --endpoints, the benchmark \
+                 starts its own cluster"
+            );
+        }
         let cpus = self.assign_cpus()?;
         create_generator_runtime(&cpus)?.block_on(async {
             let mut cluster = run_until_signal(self.open_cluster(config, &cpus, timeout)).await?;

@@ -19,6 +19,7 @@ fn invalid_input_is_rejected_with_a_message() {
         ("turn --peers=mysql", "possible values: postgresql, valkey"),
         ("turn --peers --endpoints 127.0.0.1:1", "cannot be used with"),
         ("turn --valkey-shards 2", "--peers"),
+        ("turn --tiermem-binary absent", "TIERMEM_ENDPOINTS is ignored"),
         ("turn --groups 0", "--groups"),
         ("turn --server-cpus 100000", "--server-cpus is 100000"),
         ("turn --config config.toml", "capactiy"),
@@ -28,6 +29,7 @@ fn invalid_input_is_rejected_with_a_message() {
     for (arguments, expected) in cases {
         let output = Command::new(env!("CARGO_BIN_EXE_tiermem-bench"))
             .args(arguments.split(' '))
+            .env("TIERMEM_ENDPOINTS", "unused")
             .current_dir(&directory)
             .output()
             .unwrap();

@@ -230,5 +230,11 @@ mod tests {
             let name = line.split(' ').next().unwrap();
             assert!(manual.contains(&format!("`{name}`")), "{name} is not in {path}");
         }
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+        for suffix in std::fs::read_to_string(path).unwrap().split("tiermem_").skip(1) {
+            let name = suffix.split(|c: char| !c.is_ascii_lowercase() && c != '_').next().unwrap();
+            let name = name.trim_end_matches("_bucket").trim_end_matches("_count");
+            assert!(manual.contains(&format!("`{name}`")), "{path} uses the unknown metric {name}");
+        }
     }
 }
