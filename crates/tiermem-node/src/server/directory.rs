@@ -21,7 +21,9 @@ use tiermem_proto::durable_fs::{self, sync_directory};
 
 use super::ServerError;
 
-const FORMAT_VERSION: &str = "3";
+const FORMAT_VERSION: &str = "4";
+/// Its files are valid in [`FORMAT_VERSION`] as they are.
+const PREVIOUS_FORMAT_VERSION: &str = "3";
 const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
@@ -131,11 +133,17 @@ impl DataDirectory {
         let get_field = |key| identity.lines().find_map(|line| line.strip_prefix(key));
         Ok(match (get_field("format_version="), get_field("node_name=")) {
             (Some(FORMAT_VERSION), Some(name)) if name == node_name => None,
-            (Some(FORMAT_VERSION), Some(name)) => {
+            (Some(PREVIOUS_FORMAT_VERSION), Some(name)) if name == node_name => {
+                // The previous release must refuse the directory before it holds any newer record.
+                self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
+                None
+            }
+            (Some(FORMAT_VERSION | PREVIOUS_FORMAT_VERSION), Some(name)) => {
                 Some(format!("belongs to node {name:?}, but the node name is {node_name:?}"))
             }
             (Some(version), _) if version != FORMAT_VERSION => Some(format!(
-                "has format version {version}, but this program supports version {FORMAT_VERSION}"
+                "has format version {version}, but this program supports versions \
+                 {PREVIOUS_FORMAT_VERSION} and {FORMAT_VERSION}"
             )),
             _ => Some(format!(
                 "has a damaged file `{IDENTITY_FILE}`; if it is the directory of node \
@@ -215,7 +223,8 @@ mod tests {
     fn open_refuses_directories_of_others() {
         let cases = [
             (IDENTITY_FILE, "format_version=3\nnode_name=b\n", "belongs to node \"b\""),
-            (IDENTITY_FILE, "format_version=4\n", "has format version 4"),
+            (IDENTITY_FILE, "format_version=5\n", "has format version 5"),
+            (IDENTITY_FILE, "format_version=2\nnode_name=a\n", "has format version 2"),
             (IDENTITY_FILE, "", "damaged file `identity`"),
             ("log/messages", "text", "has files in `log`"),
         ];

@@ -6,6 +6,7 @@
 mod addresses;
 mod expected;
 mod generator;
+mod interruptions;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -33,15 +34,19 @@ fn run_tar(directory: &Path, fixture_path: &Path, arguments: &[&str]) {
     assert!(command.status().unwrap().success(), "{command:?} failed");
 }
 
+fn configure_directory(options: &mut ClusterOptions, directory: &Path, addresses: &Addresses) {
+    options.data_directory = Some(directory.into());
+    options.credentials_directory = Some(directory.join(CREDENTIALS_DIRECTORY));
+    addresses.configure(options);
+}
+
 async fn start_cluster(
     directory: &Path,
     addresses: &Addresses,
     configure: impl FnOnce(&mut ClusterOptions),
 ) -> TestCluster {
     TestCluster::start_with_options(|options| {
-        options.data_directory = Some(directory.into());
-        options.credentials_directory = Some(directory.join(CREDENTIALS_DIRECTORY));
-        addresses.configure(options);
+        configure_directory(options, directory, addresses);
         configure(options);
     })
     .await
@@ -72,6 +77,9 @@ async fn verify_cluster(cluster: &TestCluster, expected: &Expected) {
         // Such a node would have its state from its peers instead of from the fixture.
         let is_quarantined = node.data_directory().join("quarantine").exists();
         assert!(!is_quarantined, "{} has discarded its index and log", node.name());
+        // An earlier release refuses the directory because of this line.
+        let identity = std::fs::read_to_string(node.data_directory().join("identity")).unwrap();
+        assert!(identity.starts_with("format_version=4\n"), "{identity:?}");
     }
 }
 
@@ -105,13 +113,15 @@ async fn wait_for_collection(client: &Client, expected: &Expected) {
     }
 }
 
-async fn verify_fixture(format_version: u32) {
+/// Extracts a fixture, runs `prepare` on its directory, and then starts and checks its cluster.
+async fn verify_fixture(format_version: u32, prepare: impl AsyncFnOnce(&Path, &Addresses)) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();
     run_tar(directory, &get_fixture_path(format_version), &["--extract"]);
     let expected_json = std::fs::read(directory.join(EXPECTED_FILE)).unwrap();
     let mut expected: Expected = serde_json::from_slice(&expected_json).unwrap();
     let addresses = Addresses::rewrite_layout(directory);
+    prepare(directory, &addresses).await;
     // Without a configuration, the launcher reads the stored one.
     let mut cluster = start_cluster(directory, &addresses, |options| options.config = None).await;
     assert_eq!(cluster.nodes().len(), MIN_NODE_COUNT);
@@ -129,11 +139,16 @@ async fn verify_fixture(format_version: u32) {
 
 #[tokio::test]
 async fn format_3_fixture_is_readable_and_writable() {
-    verify_fixture(3).await;
+    verify_fixture(3, async |_, _| {}).await;
 }
 
 #[tokio::test]
-#[ignore = "writes tests/fixtures/format-3.tar.gz"]
-async fn generate_format_3_fixture() {
-    generator::generate_fixture(3).await;
+async fn format_4_fixture_is_readable_and_writable() {
+    verify_fixture(4, async |_, _| {}).await;
+}
+
+#[tokio::test]
+#[ignore = "writes tests/fixtures/format-4.tar.gz"]
+async fn generate_format_4_fixture() {
+    generator::generate_fixture(4).await;
 }
