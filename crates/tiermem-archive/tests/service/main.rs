@@ -1,6 +1,8 @@
 //! Tests of a real service on a loopback port.
 
 mod fixture;
+mod mock_bucket;
+mod other_services;
 mod pack_store;
 mod protocol;
 mod recovery;

@@ -104,7 +104,10 @@ impl ServerOptions {
                 };
                 pack::connect_private(url, service)
             }
-            (Some(address), None) => pack::connect(url, Some(&format!("http://{address}"))),
+            // The `AWS_*` variables are meant for other services than the bundled one.
+            (Some(address), None) => {
+                pack::connect_with_variables(url, Some(&format!("http://{address}")), [])
+            }
             (None, _) => pack::connect(url, archive.endpoint.as_deref()),
         };
         let store = match &self.archive_addresses[..] {

@@ -260,7 +260,7 @@ impl ArchiveClient {
         let _permit = self.admit_request(false).await?;
         let start_attempt = |_| async {
             self.traffic.lock().delete_requests += 1;
-            Ok(self.store.delete(path).await?)
+            Ok(self.count_version_requests(self.store.delete(path)).await?)
         };
         let (overlap, progress) = (self.overlap_on_stall(), Progress::default());
         let result =

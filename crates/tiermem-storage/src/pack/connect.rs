@@ -3,13 +3,15 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
-use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use object_store::{path::Path, prefix::PrefixStore};
 use reqwest::Url;
 
 use super::pacing::PacingConnector;
+use super::settings::{Settings, VIRTUAL_HOSTED_STYLE};
+use super::versions::{BucketAccess, VersionConnector};
 use crate::{Result, StorageError};
 
 /// Supplies one configured client to `object_store`.
@@ -22,27 +24,54 @@ impl HttpConnector for FixedConnector {
     }
 }
 
-/// Opens `url` (`s3://bucket/prefix`) without sending a request.
-///
-/// For AWS itself, the credentials come from the `AWS_*` environment variables or else from the
-/// instance role. With an `endpoint`, or `AWS_ENDPOINT_URL`, they come only from the environment,
-/// and requests are unsigned if it has none. A loopback endpoint never uses a proxy.
+/// Opens `url` (`s3://bucket/prefix`) with the `AWS_*` variables of the process. It sends no request.
 pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>> {
+    let variables = std::env::vars_os()
+        .map(|(name, value)| (name.to_string_lossy().into(), value.to_string_lossy().into()));
+    connect_with_variables(url, endpoint, variables)
+}
+
+/// As [`connect`], with `variables` in place of the environment.
+///
+/// If they name no credentials, requests to AWS itself use the instance role, and those to an
+/// `endpoint` or `AWS_ENDPOINT_URL` are unsigned. A loopback endpoint never uses a proxy.
+pub fn connect_with_variables(
+    url: &str,
+    endpoint: Option<&str>,
+    variables: impl IntoIterator<Item = (String, String)>,
+) -> Result<Arc<dyn ObjectStore>> {
     install_crypto_provider();
-    let mut builder = AmazonS3Builder::from_env();
+    let settings = Settings::new(variables);
+    let mut builder = settings.create_builder()?;
     let endpoint = endpoint
         .map(str::to_owned)
         .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
         .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
-    builder = match endpoint {
-        Some(endpoint) => configure_endpoint(&builder, &endpoint)?,
-        None => {
-            let upload_client = build_client(|| Ok(reqwest::Client::builder()), url)?;
-            let connector = ReqwestConnector::default();
-            builder.with_http_connector(PacingConnector { connector, upload_client })
-        }
+    let endpoint = endpoint.as_deref().map(parse_endpoint).transpose()?;
+    settings.check_endpoint(endpoint.as_ref(), parse_bucket_url(url)?.0)?;
+    let is_unsigned = settings.is_unsigned(endpoint.is_some())?;
+    if is_unsigned {
+        // The empty static key replaces the instance metadata provider.
+        builder =
+            builder.with_skip_signature(true).with_access_key_id("").with_secret_access_key("");
+    }
+    let Some(endpoint) = endpoint else {
+        let upload_client = build_client(settings.configure_client(false)?, url)?;
+        let connector = PacingConnector { connector: ReqwestConnector::default(), upload_client };
+        return open_bucket(builder, connector, url, &settings, is_unsigned);
     };
-    open_bucket(builder, url)
+    // The same client reaches the token service, which needs TLS.
+    let is_plain_http = endpoint.scheme() == "http"
+        && builder.get_config_value(&AmazonS3ConfigKey::RoleArn).is_none();
+    let configure_client = || {
+        let client = settings.configure_client(is_plain_http)?;
+        Ok(if is_loopback(&endpoint) { client.no_proxy() } else { client })
+    };
+    let connector = create_connector(configure_client, endpoint.as_str())?;
+    let builder = builder
+        .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint.as_str().trim_end_matches('/'))
+        .with_allow_http(true);
+    open_bucket(builder, connector, url, &settings, is_unsigned)
 }
 
 /// An S3 service with a private CA and static keys.
@@ -64,16 +93,17 @@ pub fn connect_private(url: &str, service: PrivateService<'_>) -> Result<Arc<dyn
     install_crypto_provider();
     let PrivateService { address, server_name, ca_certificate, key_id, secret_key } = service;
     let configure_client = || {
-        let root = reqwest::Certificate::from_pem(ca_certificate.as_bytes())?;
+        let root = reqwest::Certificate::from_pem(ca_certificate.as_bytes())
+            .map_err(|error| StorageError::Fatal(format!("ca_certificate is invalid: {error}")))?;
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([root]);
         Ok(client.resolve(server_name, address))
     };
     let builder = AmazonS3Builder::new()
         .with_endpoint(format!("https://{server_name}:{}", address.port()))
         .with_access_key_id(key_id)
-        .with_secret_access_key(secret_key)
-        .with_http_connector(create_connector(configure_client, &address.to_string())?);
-    open_bucket(builder, url)
+        .with_secret_access_key(secret_key);
+    let connector = create_connector(configure_client, &address.to_string())?;
+    open_bucket(builder, connector, url, &Settings::new([]), false)
 }
 
 fn install_crypto_provider() {
@@ -82,21 +112,36 @@ fn install_crypto_provider() {
     let _ = rustls::crypto::ring::default_provider().install_default();
 }
 
-fn open_bucket(builder: AmazonS3Builder, url: &str) -> Result<Arc<dyn ObjectStore>> {
-    let (bucket, prefix) = parse_bucket_url(url)?;
-    // `PackStore` owns timeouts and retries. Signing the body would run SHA-256 over each pack on a
-    // runtime thread. A new pack is not read back, so the service must verify a CRC of the upload.
+fn open_bucket(
+    builder: AmazonS3Builder,
+    connector: impl HttpConnector,
+    url: &str,
+    settings: &Settings,
+    is_unsigned: bool,
+) -> Result<Arc<dyn ObjectStore>> {
+    let (bucket_name, prefix) = parse_bucket_url(url)?;
+    let bucket = Arc::new(BucketAccess {
+        region: builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or("us-east-1".into()),
+        is_virtual_hosted: settings.is_enabled(VIRTUAL_HOSTED_STYLE)?,
+        is_request_payer: settings.is_request_payer()?,
+        ..BucketAccess::default()
+    });
+    // `PackStore` owns the retries.
     let store = builder
-        .with_bucket_name(bucket)
+        .with_bucket_name(bucket_name)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
-        .with_unsigned_payload(true)
-        .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_disable_bulk_delete(true)
+        .with_http_connector(VersionConnector { connector, bucket: bucket.clone() })
         .build()
         .map_err(|error| {
-            StorageError::Fatal(format!("cannot open archive.url {url:?}: {error}"))
+            StorageError::Fatal(format!(
+                "cannot open archive.url {url:?} with the environment variables [{}]: {error}",
+                settings.format_names()
+            ))
         })?;
+    if !is_unsigned {
+        bucket.credentials.get_or_init(|| store.credentials().clone());
+    }
     Ok(Arc::new(PrefixStore::new(store, prefix)))
 }
 
@@ -112,58 +157,26 @@ fn parse_bucket_url(url: &str) -> Result<(&str, Path)> {
     })
 }
 
-/// Takes only the region and static credentials from `environment`, so that no credential
-/// service is ever contacted.
-fn configure_endpoint(environment: &AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
-    use AmazonS3ConfigKey::{AccessKeyId, Region, SecretAccessKey, Token};
+fn parse_endpoint(endpoint: &str) -> Result<Url> {
     let url = Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    let url = url.ok_or_else(|| {
+    url.ok_or_else(|| {
         StorageError::Fatal(format!(
             "archive.endpoint is {endpoint:?}, expected http://HOST:PORT or https://HOST"
         ))
-    })?;
-
-    let mut builder = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true);
-    let get_variable = |key| environment.get_config_value(&key).filter(|value| !value.is_empty());
-    for key in [Region, AccessKeyId, SecretAccessKey, Token] {
-        if let Some(value) = get_variable(key) {
-            builder = builder.with_config(key, value);
-        }
-    }
-    if get_variable(AccessKeyId).is_none() && get_variable(SecretAccessKey).is_none() {
-        // The empty static key replaces the instance metadata provider.
-        builder =
-            builder.with_skip_signature(true).with_access_key_id("").with_secret_access_key("");
-    }
-
-    let configure_client = || {
-        let mut client = reqwest::Client::builder();
-        if is_loopback(&url) {
-            client = client.no_proxy();
-        }
-        if url.scheme() == "http" {
-            // Plain HTTP must work on a machine without a certificate store.
-            client = client.tls_certs_only([]);
-        }
-        Ok(client)
-    };
-    Ok(builder.with_http_connector(create_connector(configure_client, endpoint)?))
+    })
 }
 
 /// Uploads have their own connections, because a connection stays on the runtime that opened it.
 fn create_connector(
-    configure: impl Fn() -> reqwest::Result<reqwest::ClientBuilder>,
+    configure: impl Fn() -> Result<reqwest::ClientBuilder>,
     target: &str,
 ) -> Result<PacingConnector<FixedConnector>> {
-    let connector = FixedConnector(build_client(&configure, target)?);
-    Ok(PacingConnector { connector, upload_client: build_client(&configure, target)? })
+    let connector = FixedConnector(build_client(configure()?, target)?);
+    Ok(PacingConnector { connector, upload_client: build_client(configure()?, target)? })
 }
 
-fn build_client(
-    configure: impl Fn() -> reqwest::Result<reqwest::ClientBuilder>,
-    target: &str,
-) -> Result<reqwest::Client> {
-    configure().and_then(|builder| builder.http1_only().build()).map_err(|error| {
+fn build_client(builder: reqwest::ClientBuilder, target: &str) -> Result<reqwest::Client> {
+    builder.http1_only().build().map_err(|error| {
         StorageError::Fatal(format!("cannot create an HTTP client for {target:?}: {error}"))
     })
 }

@@ -14,11 +14,13 @@ mod latency;
 mod overload;
 mod pacing;
 mod retry;
+mod settings;
 mod single_flight;
 mod striped;
 #[cfg(test)]
 mod tests;
 mod tombstone;
+mod versions;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,7 +34,7 @@ use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::Arch
 use tokio::sync::Semaphore;
 
 use self::client::{ArchiveClient, FetchedRange};
-pub use self::connect::{PrivateService, connect, connect_private};
+pub use self::connect::{PrivateService, connect, connect_private, connect_with_variables};
 pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};

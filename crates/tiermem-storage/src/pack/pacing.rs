@@ -64,8 +64,11 @@ impl HttpService for PacingService {
             (*converted.status_mut(), *converted.headers_mut()) = (status, headers);
             Ok(converted)
         };
-        let convert_error =
-            |error: reqwest::Error| HttpError::new(HttpErrorKind::Request, error.without_url());
+        let convert_error = |error: reqwest::Error| {
+            let kind =
+                if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
+            HttpError::new(kind, error.without_url())
+        };
         send_request.await.map_err(convert_error)
     }
 }

@@ -9,6 +9,7 @@ use std::error::Error as _;
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use object_store::client::{HttpError, HttpErrorKind};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -67,15 +68,47 @@ impl From<object_store::Error> for AttemptError {
             NotFound { path, .. } => {
                 StorageError::NotFound(format!("pack {path} is not in the archive"))
             }
-            PermissionDenied { .. } | Unauthenticated { .. } => StorageError::Unavailable(format!(
-                "the archive denied access; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: {text}"
+            _ if contains_any(&["s3:DeleteObjectVersion"]) => StorageError::Unavailable(text),
+            _ if contains_any(&["InvalidObjectState"]) => StorageError::Unavailable(format!(
+                "a pack is in an offline storage class; restore it, and remove the lifecycle rule \
+                 that moves packs: {text}"
             )),
+            _ if contains_any(&["ExpiredToken", "InvalidToken", "TokenRefreshRequired"]) => {
+                StorageError::Unavailable(format!(
+                    "the archive refused the session token; check AWS_SESSION_TOKEN: {text}"
+                ))
+            }
+            PermissionDenied { .. } | Unauthenticated { .. } => StorageError::Unavailable(format!(
+                "the archive denied access; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and \
+                 whether the bucket policy requires AWS_SERVER_SIDE_ENCRYPTION: {text}"
+            )),
+            _ if contains_any(&["performing PUT "])
+                && contains_any(&["InvalidArgument", "InvalidRequest", "NotImplemented"]) =>
+            {
+                StorageError::Unavailable(format!(
+                    "the archive does not accept a header of the upload; check \
+                     AWS_CHECKSUM_ALGORITHM and AWS_SERVER_SIDE_ENCRYPTION: {text}"
+                ))
+            }
             _ if contains_any(&["416 Range Not Satisfiable", "Invalid range"]) => {
                 StorageError::Corrupt(format!("a pack is truncated: {text}"))
             }
             _ => return Self::Transient(text),
         })
     }
+}
+
+/// Whether the request that failed with `error` certainly has no effect, now or later. That is not
+/// so for most 5xx replies and for 408, which a proxy may send while the service still works on it.
+pub(super) fn is_definite_refusal(error: &object_store::Error) -> bool {
+    let was_never_sent = std::iter::successors(error.source(), |cause| (*cause).source())
+        .filter_map(|cause| cause.downcast_ref::<HttpError>())
+        .any(|cause| cause.kind() == HttpErrorKind::Connect);
+    let text = error.to_string();
+    let status = text.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse().ok());
+    was_never_sent
+        || status.is_some_and(|status: u16| (300..500).contains(&status) && status != 408)
+        || ["<Code>SlowDown<", "redirect without LOCATION"].iter().any(|part| text.contains(part))
 }
 
 /// When the attempts of a request first and last received something.

@@ -9,7 +9,7 @@ use tiermem_proto::PackId;
 
 use super::client::ArchiveClient;
 use super::health::ArchiveOperation;
-use super::retry::{AttemptError, Progress, run_attempts};
+use super::retry::{AttemptError, Progress, is_definite_refusal, run_attempts};
 use super::{PackStore, format_pack_path};
 use crate::{Result, StorageError};
 
@@ -36,12 +36,15 @@ impl ArchiveClient {
         let OpenRequests(count) = options.extensions.get().cloned().unwrap_or_default();
         count.fetch_add(1, Ordering::Relaxed);
         self.traffic.lock().put_requests += 1;
-        let result = match self.store.put_opts(path, body, options.clone()).await {
+        let put = self.store.put_opts(path, body, options.clone());
+        let result = self.count_version_requests(put).await;
+        let is_refused = result.as_ref().is_err_and(is_definite_refusal);
+        let result = match result {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(error.into()),
         };
-        if !matches!(result, Err(AttemptError::Transient(_))) {
+        if is_refused || !matches!(result, Err(AttemptError::Transient(_))) {
             count.fetch_sub(1, Ordering::Relaxed);
         }
         result
@@ -74,6 +77,20 @@ impl PackStore {
     /// as [`Self::replace_with_tombstone`] is used instead of [`Self::delete`].
     pub async fn fence_upload(&self, pack: PackId) -> Result<()> {
         self.client.write_tombstone(&format_pack_path(self.cluster_id, pack), PutMode::Create).await
+    }
+
+    /// Returns the size of `pack`, which is 0 if it is absent or a tombstone.
+    pub async fn fetch_size(&self, pack: PackId) -> Result<u64> {
+        let (client, path) = (&self.client, format_pack_path(self.cluster_id, pack));
+        let start_attempt = |_| async {
+            client.traffic.lock().get_requests += 1;
+            Ok(client.store.head(&path).await?.size)
+        };
+        let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
+        match run_attempts(&|| format!("HEAD {path}"), overlap, &progress, start_attempt).await {
+            Err(StorageError::NotFound(_)) => Ok(0),
+            result => result,
+        }
     }
 
     /// Removes the contents of a released pack, and keeps its name occupied.

@@ -1,0 +1,103 @@
+//! An S3 service on loopback with what the bundled one lacks: versions and scripted refusals. It
+//! stores a single key.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use http_body_util::BodyExt;
+use hyper::http::request::Parts;
+use hyper::{Request, Response, body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+
+/// Returns the status and the S3 error code with which a request is refused.
+pub type SelectRefusal = Box<dyn Fn(&Parts) -> Option<(u16, &'static str)> + Send>;
+
+#[derive(Default)]
+pub struct Bucket {
+    pub is_versioned: bool,
+    /// The reply to a PUT has no version ID, as with suspended versioning.
+    pub omits_version_header: bool,
+    /// The ID and the size of each version, oldest first. A delete marker has no size.
+    pub versions: Vec<(usize, Option<usize>)>,
+    pub requests: Vec<Parts>,
+    pub select_refusal: Option<SelectRefusal>,
+    key: String,
+}
+
+impl Bucket {
+    fn handle_request(&mut self, request: &Parts, body_size: usize) -> Response<String> {
+        self.requests.push(request.clone());
+        let (mut response, mut body) = (Response::builder().header("etag", "\"0\""), String::new());
+        if let Some((status, code)) =
+            self.select_refusal.as_ref().and_then(|select| select(request))
+        {
+            return response
+                .status(status)
+                .body(format!("<Error><Code>{code}</Code></Error>"))
+                .unwrap();
+        }
+        let query = urlencoding::decode(request.uri.query().unwrap_or_default()).unwrap();
+        match (request.method.as_str(), query.strip_prefix("versionId=")) {
+            ("GET", _) => {
+                let expected_query = format!("prefix={}&versions=", self.key);
+                assert_eq!((request.uri.path(), &*query), ("/bucket", &*expected_query));
+                body = self.format_versions();
+            }
+            ("DELETE", Some(id)) => self.versions.retain(|version| version.0.to_string() != id),
+            (method, _) => {
+                let path = urlencoding::decode(request.uri.path()).unwrap();
+                self.key = path.strip_prefix("/bucket/").unwrap().to_owned();
+                let (id, size) = (self.requests.len(), (method == "PUT").then_some(body_size));
+                self.versions.push((id, size));
+                if !self.is_versioned {
+                    self.versions.retain(|version| version.0 == id && size.is_some());
+                } else if size.is_none() {
+                    response = response.header("x-amz-delete-marker", "true");
+                } else if !self.omits_version_header {
+                    response = response.header("x-amz-version-id", id);
+                }
+            }
+        }
+        response.body(body).unwrap()
+    }
+
+    fn format_versions(&self) -> String {
+        let entries = self.versions.iter().rev().enumerate().map(|(index, (id, size))| {
+            let (tag, key) = (size.map_or("DeleteMarker", |_| "Version"), &self.key);
+            let is_latest = index == 0;
+            format!(
+                "<{tag}><Key>{key}</Key><VersionId>{id}</VersionId>\
+                 <IsLatest>{is_latest}</IsLatest></{tag}>"
+            )
+        });
+        format!("<ListVersionsResult>{}</ListVersionsResult>", String::from_iter(entries))
+    }
+
+    pub fn list_sizes(&self) -> Vec<Option<usize>> {
+        self.versions.iter().map(|(_, size)| *size).collect()
+    }
+}
+
+/// Starts a service that ends with the runtime, and returns its endpoint and its state.
+pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let bucket = Arc::<Mutex<Bucket>>::default();
+    let served_bucket = bucket.clone();
+    let service = service_fn(move |request: Request<Incoming>| {
+        let (bucket, (head, body)) = (served_bucket.clone(), request.into_parts());
+        async move {
+            let body_size = body.collect().await.unwrap().to_bytes().len();
+            Ok::<_, Infallible>(bucket.lock().handle_request(&head, body_size))
+        }
+    });
+    tokio::spawn(async move {
+        loop {
+            let stream = TokioIo::new(listener.accept().await.unwrap().0);
+            tokio::spawn(http1::Builder::new().serve_connection(stream, service.clone()));
+        }
+    });
+    (endpoint, bucket)
+}

@@ -1,0 +1,175 @@
+//! The pack store against the features of other S3 services: settings, refusals and versions.
+
+use std::sync::Arc;
+
+use tiermem_proto::{BootId, Epoch, PackId, ShardId};
+use tiermem_storage::Result;
+use tiermem_storage::pack::{OpenRequests, PackBuilder, PackStore, connect_with_variables};
+
+use crate::mock_bucket::start_bucket;
+
+const BOOT: BootId = BootId([7; 16]);
+const PACK: PackId = PackId { shard: ShardId(3), epoch: Epoch(1), boot: BOOT, ordinal: 0 };
+
+fn parse_pairs(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    text.split_whitespace().map(|pair| pair.split_once('=').unwrap())
+}
+
+/// Connects with static keys and with `variables`, a list of `NAME=VALUE`.
+fn connect_packs(endpoint: &str, variables: &str) -> Result<PackStore> {
+    let keys = parse_pairs("AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test");
+    let variables =
+        keys.chain(parse_pairs(variables)).map(|(name, value)| (name.into(), value.into()));
+    let store = connect_with_variables("s3://bucket/a prefix", Some(endpoint), variables)?;
+    Ok(PackStore::new(store, BOOT).with_scheduler(Arc::default()))
+}
+
+#[tokio::test]
+async fn settings_reach_uploads_and_tombstones() {
+    // A header with an empty value must be absent.
+    let cases = [
+        ("", "x-amz-content-sha256=UNSIGNED-PAYLOAD x-amz-checksum-crc64nvme=*"),
+        ("AWS_CHECKSUM_ALGORITHM=sha256", "x-amz-checksum-sha256=* x-amz-checksum-crc64nvme="),
+        ("AWS_CHECKSUM_ALGORITHM=none", "x-amz-checksum-sha256= x-amz-checksum-crc64nvme="),
+        ("AWS_REQUEST_CHECKSUM_CALCULATION=when_required", "x-amz-checksum-crc64nvme="),
+        (
+            "AWS_SERVER_SIDE_ENCRYPTION=aws:kms AWS_SSE_KMS_KEY_ID=key",
+            "x-amz-server-side-encryption=aws:kms x-amz-server-side-encryption-aws-kms-key-id=key",
+        ),
+        (
+            "AWS_SERVER_SIDE_ENCRYPTION=sse-c AWS_SSE_CUSTOMER_KEY_BASE64=a2V5",
+            "x-amz-server-side-encryption-customer-key=a2V5",
+        ),
+        ("AWS_REQUEST_PAYER=true", "x-amz-request-payer=requester"),
+        ("AWS_SESSION_TOKEN=token", "x-amz-security-token=token"),
+        ("AWS_USER_AGENT=agent", "user-agent=agent"),
+        ("AWS_SKIP_SIGNATURE=true", "authorization="),
+    ];
+    for (variables, expected_headers) in cases {
+        let (endpoint, bucket) = start_bucket().await;
+        let packs = connect_packs(&endpoint, variables).unwrap();
+        packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        packs.fence_upload(PACK).await.unwrap();
+        let requests = &bucket.lock().requests;
+        assert_eq!(requests.len(), 2);
+        for headers in requests.iter().map(|request| &request.headers) {
+            for (name, expected) in parse_pairs(expected_headers) {
+                let actual = headers.get(name).map_or("", |value| value.to_str().unwrap());
+                let is_match = actual == expected || (expected == "*" && !actual.is_empty());
+                assert!(is_match, "{variables}: {name} is {actual:?}");
+            }
+            let has_checksum = headers.keys().any(|name| name.as_str().contains("-checksum-"));
+            assert!(has_checksum || headers["x-amz-content-sha256"].len() == 64, "{headers:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn unusable_setting_is_named() {
+    let (endpoint, _bucket) = start_bucket().await;
+    let cases = "AWS_CHECKSUM_ALGORITHM=md4 AWS_REQUEST_CHECKSUM_CALCULATION=never \
+                 AWS_SERVER_SIDE_ENCRYPTION=kms AWS_SSE_KMS_KEY_ID=key AWS_SSE_KMS_KEY=key \
+                 AWS_SSE_CUSTOMER_KEY_BASE64=a2V5 AWS_CONDITIONAL_PUT=disabled AWS_TIMEOUT=1s \
+                 AWS_HTTP2_ONLY=true AWS_ALLOW_HTTP=false AWS_UNSIGNED_PAYLOAD=maybe \
+                 AWS_VIRTUAL_HOSTED_STYLE_REQUEST=true AWS_CA_BUNDLE=/dev/null \
+                 AWS_PROXY_EXCLUDES=localhost AWS_SECRET_ACCESS_KEY=";
+    for (name, value) in parse_pairs(cases) {
+        let error = connect_packs(&endpoint, &format!("{name}={value}")).err().expect(name);
+        assert!(error.to_string().contains(name), "{name}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn refused_upload_needs_no_tombstone_and_names_its_cause() {
+    let cases = [
+        (400, "ExpiredToken", true, "AWS_SESSION_TOKEN"),
+        (400, "InvalidArgument", true, "AWS_CHECKSUM_ALGORITHM"),
+        (400, "BadDigest", true, "BadDigest"),
+        (403, "AccessDenied", true, "AWS_SERVER_SIDE_ENCRYPTION"),
+        (429, "TooManyRequests", true, "429"),
+        (503, "SlowDown", true, "SlowDown"),
+        (500, "InternalError", false, "500"),
+        (504, "", false, "504"),
+    ];
+    let check_case = async |(status, code, is_definite, expected_text)| {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().select_refusal = Some(Box::new(move |_| Some((status, code))));
+        let (packs, open_requests) =
+            (connect_packs(&endpoint, "").unwrap(), OpenRequests::default());
+        let result = packs.upload_counted(PACK, PackBuilder::default(), &open_requests).await;
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains::<&str>(expected_text), "{message}");
+        assert_eq!(open_requests.is_empty(), is_definite, "{message}");
+    };
+    futures::future::join_all(cases.map(check_case)).await;
+}
+
+#[tokio::test]
+async fn upload_without_a_connection_needs_no_tombstone() {
+    // The socket reserves a port on which nothing listens.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let packs = connect_packs(&format!("http://{}", socket.local_addr().unwrap()), "").unwrap();
+    let open_requests = OpenRequests::default();
+    packs.upload_counted(PACK, PackBuilder::default(), &open_requests).await.unwrap_err();
+    assert!(open_requests.is_empty());
+}
+
+#[tokio::test]
+async fn offline_pack_is_not_blamed_on_the_credentials() {
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().select_refusal = Some(Box::new(|_| Some((403, "InvalidObjectState"))));
+    let result = connect_packs(&endpoint, "").unwrap().read_directory(PACK).await;
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("offline storage class") && !message.contains("AWS_"), "{message}");
+}
+
+#[tokio::test]
+async fn removal_of_a_pack_leaves_no_version_with_its_bytes() {
+    for (is_versioned, omits_version_header) in [(false, false), (true, false), (true, true)] {
+        for keeps_name in [false, true] {
+            let (endpoint, bucket) = start_bucket().await;
+            bucket.lock().is_versioned = is_versioned;
+            bucket.lock().omits_version_header = omits_version_header;
+            let packs = connect_packs(&endpoint, "").unwrap();
+            // In the second round, the client already knows that the bucket has versions.
+            for _ in 0..2 {
+                packs.upload(PACK, PackBuilder::default()).await.unwrap();
+                match keeps_name {
+                    true => packs.replace_with_tombstone(PACK).await.unwrap(),
+                    false => packs.delete(PACK).await.unwrap(),
+                }
+                assert_eq!(
+                    bucket.lock().list_sizes(),
+                    Vec::from_iter(keeps_name.then_some(Some(0)))
+                );
+            }
+            let (traffic, requests) = (packs.get_traffic(), &bucket.lock().requests);
+            let counts = ["GET", "DELETE"]
+                .map(|method| requests.iter().filter(|r| r.method == method).count() as u64);
+            assert_eq!([traffic.list_requests, traffic.delete_requests], counts);
+            assert!(is_versioned || keeps_name || counts[0] == 0, "counts: {counts:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn deletion_fails_while_a_version_cannot_be_deleted() {
+    for refused_query in ["versions=", "versionId="] {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().is_versioned = true;
+        bucket.lock().select_refusal = Some(Box::new(move |request| {
+            request.uri.query()?.contains(refused_query).then_some((403, "AccessDenied"))
+        }));
+        let packs = connect_packs(&endpoint, "").unwrap();
+        let size = packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        for _ in 0..3 {
+            let message = packs.delete(PACK).await.unwrap_err().to_string();
+            assert!(message.contains("allow s3:ListBucketVersions"), "{message}");
+        }
+        assert_eq!(bucket.lock().list_sizes(), [Some(size as usize), None]);
+        bucket.lock().select_refusal = None;
+        packs.delete(PACK).await.unwrap();
+        assert_eq!(bucket.lock().list_sizes(), []);
+    }
+}

@@ -1,0 +1,237 @@
+//! Deletes the versions of a pack, which a versioned bucket keeps after a DELETE or a tombstone.
+//!
+//! `object_store` has no call for versions and hides the headers of a reply, so this is a layer of its
+//! HTTP client. Invariant: the removal of a pack succeeds only once no version has its bytes. A bucket
+//! without versioning gets no additional request for a DELETE.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::ClientOptions;
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
+    HttpResponse, HttpService,
+};
+use reqwest::{Method, StatusCode, Url, header::IF_NONE_MATCH};
+use serde::Deserialize;
+
+use super::client::ArchiveClient;
+
+tokio::task_local! {
+    /// The LIST and the DELETE requests of the current call, beyond the one that its caller counts.
+    static REQUEST_COUNTS: [Cell<i64>; 2];
+}
+
+fn add_request_count(method: &Method, change: i64) {
+    let index = usize::from(method == Method::DELETE);
+    let _ = REQUEST_COUNTS.try_with(|counts| counts[index].update(|count| count + change));
+}
+
+impl ArchiveClient {
+    /// Runs `call`, and adds the requests for versions that it causes to the traffic counters.
+    pub async fn count_version_requests<T>(&self, call: impl Future<Output = T>) -> T {
+        let counted_call = async {
+            let result = call.await;
+            let [list_count, delete_count] = REQUEST_COUNTS.get().map(Cell::into_inner);
+            let mut traffic = self.traffic.lock();
+            traffic.list_requests = traffic.list_requests.saturating_add_signed(list_count);
+            traffic.delete_requests = traffic.delete_requests.saturating_add_signed(delete_count);
+            result
+        };
+        REQUEST_COUNTS.scope(Default::default(), counted_call).await
+    }
+}
+
+/// How the requests for the versions in one bucket are addressed and signed.
+#[derive(Debug, Default)]
+pub(super) struct BucketAccess {
+    pub region: String,
+    pub is_virtual_hosted: bool,
+    pub is_request_payer: bool,
+    /// It is set once the store exists, unless requests are unsigned.
+    pub credentials: OnceLock<AwsCredentialProvider>,
+    /// A reply has shown that versioning is enabled or suspended. A bucket cannot leave that state.
+    pub is_versioned: AtomicBool,
+}
+
+/// Adds the deletion of versions to the clients of `connector`.
+#[derive(Debug)]
+pub(super) struct VersionConnector<C> {
+    pub connector: C,
+    pub bucket: Arc<BucketAccess>,
+}
+
+impl<C: HttpConnector> HttpConnector for VersionConnector<C> {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = self.connector.connect(options)?;
+        Ok(HttpClient::new(VersionService { client, bucket: self.bucket.clone() }))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum VersionError {
+    #[error(
+        "the bucket has versioning, and refuses to list or delete the versions of a deleted pack, \
+         which keep erased data; allow s3:ListBucketVersions and s3:DeleteObjectVersion, and use \
+         no Object Lock: status {}: {body}", status.as_u16()
+    )]
+    Refused { status: StatusCode, body: String },
+    #[error("cannot delete the versions of a pack: {0}")]
+    Failed(String),
+}
+
+fn describe_failure(cause: impl std::fmt::Display) -> VersionError {
+    VersionError::Failed(cause.to_string())
+}
+
+impl From<VersionError> for HttpError {
+    fn from(error: VersionError) -> Self {
+        Self::new(HttpErrorKind::Unknown, error)
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct VersionPage {
+    version: Vec<Version>,
+    delete_marker: Vec<Version>,
+    is_truncated: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Version {
+    key: String,
+    version_id: String,
+    is_latest: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Selection {
+    AllVersions,
+    NoncurrentVersions,
+}
+
+struct VersionService {
+    client: HttpClient,
+    bucket: Arc<BucketAccess>,
+}
+
+impl std::fmt::Debug for VersionService {
+    /// It omits `bucket`, whose credential provider may itself have a `VersionService`.
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.client.fmt(formatter)
+    }
+}
+
+#[async_trait]
+impl HttpService for VersionService {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_pack = request.uri().path().ends_with(".pack");
+        let is_overwrite = !request.headers().contains_key(IF_NONE_MATCH);
+        let selection = match *request.method() {
+            Method::DELETE if is_pack => Selection::AllVersions,
+            Method::PUT if is_pack && is_overwrite => Selection::NoncurrentVersions,
+            _ => return self.client.execute(request).await,
+        };
+        let url = Url::parse(&request.uri().to_string()).map_err(describe_failure)?;
+        // The versions go first, so that the retries of a refused removal do not add one each.
+        if self.bucket.is_versioned.load(Ordering::Relaxed) {
+            self.delete_versions(&url, selection).await?;
+            if selection == Selection::AllVersions {
+                add_request_count(&Method::DELETE, -1);
+                return Ok(HttpResponse::new(Bytes::new().into()));
+            }
+        }
+        let response = self.client.execute(request).await?;
+        if !response.status().is_success() {
+            return Ok(response);
+        }
+        let get_header = |name| response.headers().get(name);
+        let has_version = get_header("x-amz-version-id").is_some_and(|id| id != "null")
+            || get_header("x-amz-delete-marker").is_some_and(|value| value == "true");
+        if self.bucket.is_versioned.fetch_or(has_version, Ordering::Relaxed) || has_version {
+            self.delete_versions(&url, selection).await?;
+        } else if selection == Selection::NoncurrentVersions {
+            // The reply to a PUT does not show suspended versioning. A bucket that never had
+            // versioning needs neither the permission nor the API to list versions.
+            match self.list_versions(&url, selection).await {
+                Ok((version_ids, _)) if version_ids.is_empty() => {}
+                Ok(_) => self.delete_versions(&url, selection).await?,
+                Err(VersionError::Refused { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(response)
+    }
+}
+
+impl VersionService {
+    async fn delete_versions(&self, url: &Url, selection: Selection) -> Result<(), VersionError> {
+        loop {
+            let (version_ids, is_truncated) = self.list_versions(url, selection).await?;
+            for version_id in &version_ids {
+                let mut url = url.clone();
+                url.query_pairs_mut().append_pair("versionId", version_id);
+                match self.send_request(Method::DELETE, &url).await {
+                    // A concurrent attempt has deleted the version.
+                    Ok(_) | Err(VersionError::Refused { status: StatusCode::NOT_FOUND, .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            if !is_truncated || version_ids.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the first page of the selected versions of the object at `url`, and whether more
+    /// follow. Delete markers are last, so that their deletion does not make the pack current again.
+    async fn list_versions(
+        &self,
+        url: &Url,
+        selection: Selection,
+    ) -> Result<(Vec<String>, bool), VersionError> {
+        let path = &url.path()[1..];
+        let (bucket_path, encoded_key) =
+            path.split_once('/').filter(|_| !self.bucket.is_virtual_hosted).unwrap_or(("", path));
+        let mut list_url = url.clone();
+        list_url.set_path(bucket_path);
+        list_url.set_query(Some(&format!("prefix={}&versions=", encoded_key.replace('/', "%2F"))));
+        let (_, key) = list_url.query_pairs().next().expect("the query starts with the prefix");
+        let body = self.send_request(Method::GET, &list_url).await?;
+        let page: VersionPage = quick_xml::de::from_reader(&body[..]).map_err(describe_failure)?;
+        let versions = page.version.into_iter().chain(page.delete_marker).filter(|version| {
+            version.key == key && (selection == Selection::AllVersions || !version.is_latest)
+        });
+        Ok((versions.map(|version| version.version_id).collect(), page.is_truncated))
+    }
+
+    async fn send_request(&self, method: Method, url: &Url) -> Result<Bytes, VersionError> {
+        add_request_count(&method, 1);
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.method_mut() = method;
+        *request.uri_mut() = url.as_str().parse().map_err(describe_failure)?;
+        if let Some(provider) = self.bucket.credentials.get() {
+            let credential = provider.get_credential().await.map_err(describe_failure)?;
+            AwsAuthorizer::new(&credential, "s3", &self.bucket.region)
+                .with_request_payer(self.bucket.is_request_payer)
+                .try_authorize(&mut request, None)
+                .map_err(describe_failure)?;
+        }
+        let response = self.client.execute(request).await.map_err(describe_failure)?;
+        let status = response.status();
+        let body = response.into_body().bytes().await.map_err(describe_failure)?;
+        match status.as_u16() {
+            200..300 => Ok(body),
+            400..=405 | 501 => {
+                Err(VersionError::Refused { status, body: String::from_utf8_lossy(&body).into() })
+            }
+            code => Err(describe_failure(format_args!("status {code}"))),
+        }
+    }
+}
