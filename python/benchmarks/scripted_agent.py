@@ -68,7 +68,7 @@ class DeltaState(TypedDict):
 
 
 def create_agent(
-    saver: BaseCheckpointSaver[Any], state_type: type = MessagesState
+    saver: BaseCheckpointSaver[Any] | None, state_type: type = MessagesState
 ) -> CompiledStateGraph[Any]:
     model = ScriptedModel()
     graph = StateGraph(state_type)

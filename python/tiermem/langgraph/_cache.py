@@ -11,10 +11,11 @@ from collections import OrderedDict
 from typing import NamedTuple
 
 from ._layout import Record
-from ._lists import Log
+from ._log import Log
 
 _OVERHEAD_BYTES_PER_CHANNEL = 1024
 _OVERHEAD_BYTES_PER_ITEM = 500
+_BYTES_PER_BORROWED_ITEM = 100
 
 
 class Head(NamedTuple):
@@ -39,10 +40,15 @@ class Head(NamedTuple):
         )
 
     def estimate_bytes(self) -> int:
-        # An item is held twice: serialized and as its fingerprint.
+        """Count each item twice, serialized and as its fingerprint."""
+        # A subgraph that was just stored shares the memory of borrowed items with their lender.
+        is_shared = bool(self.record.checkpoint_ns) and self.read_time is None
+        own_log_ids = {channel.log_id for channel in self.record.channels.values()}
         return (len(self.record.channels) + 1) * _OVERHEAD_BYTES_PER_CHANNEL + sum(
             2 * log.byte_count + _OVERHEAD_BYTES_PER_ITEM * len(log.items)
-            for log in self.logs.values()
+            if log_id in own_log_ids or not is_shared
+            else _BYTES_PER_BORROWED_ITEM * len(log.items)
+            for log_id, log in self.logs.items()
         )
 
 
@@ -57,6 +63,15 @@ class HeadCache:
 
     def get_head(self, thread_id: str, checkpoint_ns: str) -> Head | None:
         return self._heads.get((thread_id, checkpoint_ns))
+
+    def list_enclosing_heads(self, thread_id: str, checkpoint_ns: str) -> list[Head]:
+        """Return the heads of the graphs that enclose `checkpoint_ns`, innermost first."""
+        heads = []
+        while checkpoint_ns:
+            checkpoint_ns = checkpoint_ns.rpartition("|")[0]
+            if head := self.get_head(thread_id, checkpoint_ns):
+                heads.append(head)
+        return heads
 
     def set_head(self, thread_id: str, head: Head) -> None:
         key = (thread_id, head.record.checkpoint_ns)

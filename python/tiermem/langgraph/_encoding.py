@@ -1,30 +1,96 @@
-"""Turns a checkpoint into the puts and the conditions of one commit, without I/O."""
+"""Turns a checkpoint or pending writes into the puts and conditions of one commit, without I/O."""
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
-from langgraph.checkpoint.base import ChannelVersions, Checkpoint, CheckpointMetadata
+from langgraph.checkpoint.base import (
+    WRITES_IDX_MAP,
+    ChannelVersions,
+    Checkpoint,
+    CheckpointMetadata,
+)
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
+from .._adapter import MAX_COUNT
 from .._types import Put
 from . import _layout as layout
 from ._cache import Head
-from ._layout import Channel, Record, TranscriptPosition
-from ._lists import Log, encode_list, is_item_list
+from ._layout import Channel, Record, TranscriptPosition, Write
+from ._lists import EncodedList, Source, encode_list
+from ._log import Log, merge_logs
+from ._trees import MIN_LIST_LENGTH, flatten_value
 
 _MAX_INLINE_BYTES = 256
 _SEPARATE_FIELDS = ("id", "channel_values", "channel_versions")
 
 
-class CheckpointEncoder:
-    """Encodes one checkpoint against `parent`.
+class _Encoder:
+    """Encodes values that may borrow items from the records `donors`.
 
     Attributes:
-        conditions: The object versions under which the references of the record are valid.
-        logs: The logs of the record as they are after the commit.
+        conditions: The object versions under which the references of the values are valid.
+        logs: The logs of the values as they are after the commit.
     """
+
+    def __init__(self, serde: SerializerProtocol, donors: Sequence[Head]) -> None:
+        self._serde, self._donors = serde, donors
+        self.puts: dict[str, Put] = {}
+        self.conditions: dict[str, int] = {}
+        self.logs: dict[str, Log] = {}
+
+    def _encode_new_list(self, items: list[Any]) -> EncodedList:
+        sources = [
+            Source(channel, donor.logs)
+            for donor in self._donors
+            for channel in donor.record.channels.values()
+            if channel.log_id and len(items) >= MIN_LIST_LENGTH
+        ]
+        encoded = encode_list(self._serde, items, Log(), sources)
+        for donor in self._donors:
+            if not donor.logs.keys().isdisjoint(encoded.borrowed_logs):
+                self.conditions[donor.record.name] = donor.record.object_version
+        return encoded
+
+    def _add_list(self, version: str | int | float, encoded: EncodedList) -> Channel:
+        log = encoded.own_log
+        if encoded.new_items:
+            first_index = len(log.items)
+            self.conditions[layout.format_chunk_name(log.log_id, first_index)] = 0
+            log = log.append_chunk(encoded.new_items, self.puts)
+            log.fingerprints.update(enumerate(encoded.new_fingerprints, first_index))
+            if len(self.puts) < MAX_COUNT // 10:
+                log = log.merge_chunks(self.puts)
+        logs = {log.log_id: log} | encoded.borrowed_logs
+        merge_logs(self.logs, logs)
+        paged_counts = {log_id: log.paged_count for log_id, log in logs.items()}
+        return Channel(version).replace_slices(paged_counts, encoded.slices)
+
+
+class WritesEncoder(_Encoder):
+    """Encodes the pending writes of one task."""
+
+    def encode_writes(
+        self, record_name: str, writes: Sequence[tuple[str, Any]], task_id: str, task_path: str
+    ) -> None:
+        rows = [
+            Write(task_path, task_id, WRITES_IDX_MAP.get(name, index), name, self._encode_value(v))
+            for index, (name, v) in enumerate(writes)
+        ]
+        self.puts |= layout.encode_writes(record_name, rows)
+
+    def _encode_value(self, value: Any) -> Channel:
+        items = flatten_value(value) if any(donor.logs for donor in self._donors) else None
+        if items and len(items) >= MIN_LIST_LENGTH:
+            encoded = self._encode_new_list(items)
+            if encoded.borrowed_logs:
+                return self._add_list(0, encoded)
+        return Channel(0, inline=self._serde.dumps_typed(value))
+
+
+class CheckpointEncoder(_Encoder):
+    """Encodes one checkpoint against `parent`."""
 
     def __init__(
         self,
@@ -32,15 +98,16 @@ class CheckpointEncoder:
         checkpoint_ns: str,
         checkpoint: Checkpoint,
         parent: Head | None,
+        donors: Sequence[Head],
         transcripts: Mapping[str, TranscriptPosition],
     ) -> None:
+        super().__init__(serde, [parent, *donors] if parent else donors)
+        self._checkpoint_ns, self._checkpoint = checkpoint_ns, checkpoint
         self._transcripts = transcripts
-        self._serde, self._checkpoint_ns, self._checkpoint = serde, checkpoint_ns, checkpoint
         self._parent_channels = parent.record.channels if parent else {}
         self._parent_logs = parent.logs if parent else {}
-        self.puts: dict[str, Put] = {}
-        self.conditions = {parent.record.name: parent.record.object_version} if parent else {}
-        self.logs: dict[str, Log] = {}
+        if parent:
+            self.conditions[parent.record.name] = parent.record.object_version
 
     def encode_record(
         self, parent_id: str | None, metadata: CheckpointMetadata, new_versions: ChannelVersions
@@ -69,14 +136,16 @@ class CheckpointEncoder:
             return Channel(version, transcript=self._transcripts[name])
         previous = self._parent_channels.get(name)
         if previous and previous.version == version and not is_new:
-            if previous.log_id:
-                self.logs[previous.log_id] = self._parent_logs[previous.log_id]
+            merge_logs(self.logs, {key: self._parent_logs[key] for key in previous.list_log_ids()})
             return previous
         if name not in self._checkpoint["channel_values"]:
             return Channel(version)
         value = self._checkpoint["channel_values"][name]
-        if is_item_list(value):
-            return self._encode_list(value, previous or Channel(version), version)
+        if items := flatten_value(value):
+            if not (previous and previous.log_id):
+                return self._add_list(version, self._encode_new_list(items))
+            log, source = self._parent_logs[previous.log_id], Source(previous, self._parent_logs)
+            return self._add_list(version, encode_list(self._serde, items, log, [source]))
         serialized = self._serde.dumps_typed(value)
         if len(serialized[1]) <= _MAX_INLINE_BYTES:
             return Channel(version, inline=serialized)
@@ -84,15 +153,3 @@ class CheckpointEncoder:
         value_name = f"{prefix}{self._checkpoint['id']}/{layout.create_random_id()}"
         self.puts[value_name] = Put(layout.encode_fields(serialized))
         return Channel(version, value_name=value_name)
-
-    def _encode_list(
-        self, items: list[Any], previous: Channel, version: str | int | float
-    ) -> Channel:
-        old_log = self._parent_logs.get(previous.log_id or "")
-        log, runs, new_items = encode_list(self._serde, items, old_log, previous.list_indexes())
-        self.logs[log.log_id] = log
-        if new_items:
-            chunk_name = layout.format_chunk_name(log.log_id, len(log.items) - len(new_items))
-            self.puts[chunk_name] = Put(layout.encode_fields(new_items))
-            self.conditions[chunk_name] = 0
-        return Channel(version, log_id=log.log_id, runs=runs)

@@ -3,7 +3,8 @@
     c/SCOPE/CHECKPOINT_ID               the record of a checkpoint
     w/SCOPE/CHECKPOINT_ID NUL DIGEST    the pending writes of one call
     v/SCOPE/CHANNEL/CHECKPOINT_ID/ID    a channel value that is too large for the record
-    l/LOG_ID/INDEX                      the list items from INDEX that one checkpoint added
+    l/LOG_ID/INDEX                      a chunk: the items from INDEX that one commit added
+    l/LOG_ID/+INDEX                     a page: the items of many chunks; see `_log`
     t/SCOPE/TRANSCRIPT/SEQ              a part of a transcript; see `_transcripts`
     h/SCOPE/                            the ID of the last checkpoint of a graph; see `_order`
     h/skew                              exists if the ID of a checkpoint precedes that of its parent
@@ -12,7 +13,7 @@
 SCOPE and CHANNEL are digests of the checkpoint namespace and the channel name. Invariants:
 - Everything that a stored record refers to exists. A commit that is conditional on the version of
   a record may therefore refer to the same objects.
-- A value or a chunk of a log never changes, and a log is only ever deleted as a whole.
+- A value or an item of a log never changes, and a log is only ever deleted as a whole.
 """
 
 from __future__ import annotations
@@ -21,7 +22,6 @@ import hashlib
 import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import chain, starmap
 from typing import Any, NamedTuple, TypeAlias
 
 import ormsgpack
@@ -105,6 +105,17 @@ def format_chunk_name(log_id: str, first_index: int) -> str:
     return f"{format_log_prefix(log_id)}{first_index:010}"
 
 
+def format_page_name(log_id: str, first_index: int) -> str:
+    """Return a name that precedes those of all chunks of the log."""
+    return f"{format_log_prefix(log_id)}+{first_index:010}"
+
+
+def parse_log_position(name: str) -> tuple[bool, int]:
+    """Return whether `name` is that of a page, and the index of its first item."""
+    position = name.rpartition("/")[2]
+    return position.startswith("+"), int(position)
+
+
 def parse_log_id(chunk_name: str) -> str:
     return chunk_name.split("/")[1]
 
@@ -121,11 +132,25 @@ class TranscriptPosition(NamedTuple):
     is_chunk_end: bool
 
 
+class Slice(NamedTuple):
+    """The items of the log `log_id` from the index `start` to before `end`."""
+
+    log_id: str
+    start: int
+    end: int
+
+    def get_indexes(self) -> range:
+        return range(self.start, self.end)
+
+
 class Channel(NamedTuple):
     """The version of a channel and at most one location of its value.
 
     Attributes:
-        runs: The start and end indexes of the slices of the log `log_id` that form the list.
+        log_id: The log to which the next value of the channel appends.
+        runs: The start and end index of each slice of the value. A third number is an index into
+            `borrowed_log_ids`; without it, the slice is of `log_id`.
+        paged_counts: For each log of `list_log_ids`, a lower bound of its items in pages.
     """
 
     version: str | int | float
@@ -134,6 +159,8 @@ class Channel(NamedTuple):
     log_id: str | None = None
     runs: Sequence[Sequence[int]] = ()
     transcript: TranscriptPosition | None = None
+    paged_counts: Sequence[int] = ()
+    borrowed_log_ids: Sequence[str] = ()
 
     @classmethod
     def decode(cls, fields: list[Any]) -> Channel:
@@ -144,7 +171,7 @@ class Channel(NamedTuple):
 
     def encode(self) -> list[Any]:
         """Return the fields without the unused ones at the end."""
-        fields = [*self[:5], self.transcript and list(self.transcript)]
+        fields = [list(field) if isinstance(field, tuple) else field for field in self]
         while len(fields) > 1 and not fields[-1]:
             fields.pop()
         return fields
@@ -152,8 +179,28 @@ class Channel(NamedTuple):
     def has_value(self) -> bool:
         return bool(self.inline or self.value_name or self.log_id or self.transcript)
 
-    def list_indexes(self) -> list[int]:
-        return list(chain.from_iterable(starmap(range, self.runs)))
+    def list_log_ids(self) -> list[str]:
+        return [self.log_id, *self.borrowed_log_ids] if self.log_id else []
+
+    def list_slices(self) -> list[Slice]:
+        return [
+            Slice(self.borrowed_log_ids[run[2]] if run[2:] else self.log_id or "", run[0], run[1])
+            for run in self.runs
+        ]
+
+    def replace_slices(self, paged_counts: Mapping[str, int], slices: Iterable[Slice]) -> Channel:
+        """Set the location of the value. The first log of `paged_counts` becomes `log_id`."""
+        log_id, *borrowed_log_ids = paged_counts
+        return Channel(
+            self.version,
+            log_id=log_id,
+            runs=[
+                [start, end] if key == log_id else [start, end, borrowed_log_ids.index(key)]
+                for key, start, end in slices
+            ],
+            paged_counts=list(paged_counts.values()) if any(paged_counts.values()) else (),
+            borrowed_log_ids=borrowed_log_ids,
+        )
 
 
 @dataclass(frozen=True, slots=True)
@@ -200,6 +247,9 @@ class Record:
     def get_parent_name(self) -> str | None:
         return format_record_name(self.checkpoint_ns, self.parent_id) if self.parent_id else None
 
+    def collect_log_ids(self) -> set[str]:
+        return {log_id for channel in self.channels.values() for log_id in channel.list_log_ids()}
+
     def has_value(self, channel: str) -> bool:
         return channel in self.channels and self.channels[channel].has_value()
 
@@ -211,7 +261,17 @@ class Write(NamedTuple):
     task_id: str
     write_index: int
     channel: str
-    value: Serialized
+    value: Channel
+
+    @classmethod
+    def decode(cls, fields: list[Any]) -> Write:
+        task_path, task_id, write_index, channel, inline, *location = fields
+        value = Channel.decode(location[0]) if location else Channel(0, inline)
+        return cls(task_path, task_id, write_index, channel, value)
+
+    def encode(self) -> list[Any]:
+        location = [self.value.inline] if self.value.inline else [None, self.value.encode()]
+        return [*self[:-1], *location]
 
 
 def encode_writes(record_name: str, writes: Sequence[Write]) -> dict[str, Put]:
@@ -221,7 +281,7 @@ def encode_writes(record_name: str, writes: Sequence[Write]) -> dict[str, Put]:
     puts = {}
     for batch in filter(None, batches):
         digest = compute_digest(repr([(write.task_id, write.write_index) for write in batch]))
-        data = encode_fields([list(write) for write in batch])
+        data = encode_fields([write.encode() for write in batch])
         name = format_writes_prefix(record_name) + digest
         puts[name] = Put(data, if_absent=batch[0].write_index >= 0)
     return puts
@@ -232,9 +292,8 @@ def decode_writes(objects: Iterable[Object]) -> dict[str, list[Write]]:
     writes_by_record: dict[str, dict[tuple[str, int], Write]] = {}
     for stored in sorted(objects, key=lambda stored: stored.version):
         writes = writes_by_record.setdefault(parse_record_name(stored.name), {})
-        for task_path, task_id, index, channel, value in decode_fields(stored):
-            write = Write(task_path, task_id, index, channel, tuple(value))
-            writes.setdefault((task_id, index), write)
+        for write in map(Write.decode, decode_fields(stored)):
+            writes.setdefault((write.task_id, write.write_index), write)
     return {
         name: sorted(writes.values(), key=lambda write: writes_sort_key(*write[:3]))
         for name, writes in writes_by_record.items()

@@ -120,7 +120,9 @@ class Listing:
 
     def _load(self, reader: Reader, record: Record) -> Operation[CheckpointTuple | None]:
         # The reader keeps only what `record` shares with the previous checkpoint.
-        used = {c.log_id or c.value_name for c in record.channels.values()}
+        used = {
+            channel.value_name for channel in record.channels.values()
+        } | record.collect_log_ids()
         reader.logs = {log_id: log for log_id, log in reader.logs.items() if log_id in used}
         reader.values = {name: value for name, value in reader.values.items() if name in used}
         with suppress(RecordChangedError):

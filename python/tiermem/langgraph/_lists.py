@@ -1,203 +1,135 @@
-"""Stores a list as slices of an append-only log, so that a checkpoint adds only its new items.
+"""Stores a list of items as slices of logs, so that a value adds only the items that are new.
 
-Items are matched by content and never by identity, because a node may change one in place.
+A value appends to its own log, which it inherits from the previous value of its channel. Without a
+previous value, it borrows the items that it has in common with other channels. That is how the
+input, the state and the output of a subgraph share the messages of the parent graph.
 """
 
 from __future__ import annotations
 
-import io
-import pickle
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
-from typing import Any, NamedTuple, TypeAlias
+import bisect
+import functools
+import itertools
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
-import ormsgpack
-from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, SystemMessage, ToolMessage
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
-from .._types import Object
-from ._layout import Serialized, create_random_id, decode_fields
+from ._fingerprints import compute_fingerprints, serialize_item
+from ._layout import Channel, Serialized, Slice
+from ._log import Fingerprint, Log, count_bytes, merge_logs
 
-_Fingerprint: TypeAlias = bytes | Serialized
-
-_MAX_RUN_COUNT = 64
-_MESSAGE_TYPES: dict[str, type[BaseMessage]] = {
-    cls.__name__: cls for cls in (AIMessage, HumanMessage, SystemMessage, ToolMessage)
-}
-# Subclasses are excluded, because they may have state outside their fields.
-_MESSAGE_NAMES: dict[type, str] = {cls: name for name, cls in _MESSAGE_TYPES.items()}
-# With these options `packb` fails for every value that it would not represent exactly.
-_EXACT_TYPES_ONLY = (
-    ormsgpack.OPT_PASSTHROUGH_DATACLASS
-    | ormsgpack.OPT_PASSTHROUGH_DATETIME
-    | ormsgpack.OPT_PASSTHROUGH_ENUM
-    | ormsgpack.OPT_PASSTHROUGH_SUBCLASS
-    | ormsgpack.OPT_PASSTHROUGH_TUPLE
-    | ormsgpack.OPT_PASSTHROUGH_UUID
-)
+_MIN_SLICE_LIMIT = 64
+_MIN_REPEATED_COUNT = 4
 
 
-@dataclass(frozen=True, slots=True)
-class Log:
-    """A prefix of a stored log. Only its dicts change: they gain entries by item index.
+class Source(NamedTuple):
+    """A stored value whose items a new value may use, and its logs by ID."""
 
-    Attributes:
-        message_fields: `model_fields_set` of each message that can be restored from its
-            fingerprint, because that is the fingerprint of a result of the serializer.
-    """
-
-    log_id: str
-    items: Sequence[Serialized] = ()
-    byte_count: int = 0
-    fingerprints: dict[int, _Fingerprint] = field(default_factory=dict)
-    message_fields: dict[int, tuple[str, ...]] = field(default_factory=dict)
-
-    def add_items(self, items: Sequence[Serialized]) -> Log:
-        byte_count = self.byte_count + count_bytes(items)
-        # Another thread may be decoding, which sets a fingerprint before its `message_fields`.
-        message_fields = self.message_fields.copy()
-        fingerprints = self.fingerprints.copy()
-        return Log(self.log_id, [*self.items, *items], byte_count, fingerprints, message_fields)
-
-    def add_chunks(self, chunks: Iterable[Object]) -> Log:
-        return self.add_items([tuple(item) for chunk in chunks for item in decode_fields(chunk)])
+    channel: Channel
+    logs: Mapping[str, Log]
 
 
 class EncodedList(NamedTuple):
-    """A list as `runs` of `log`, whose last items, `new_items`, are not stored yet."""
+    """A list as `slices` of `borrowed_logs`, and of `own_log` extended by `new_items`."""
 
-    log: Log
-    runs: list[list[int]]
+    own_log: Log
+    borrowed_logs: dict[str, Log]
+    slices: list[Slice]
     new_items: list[Serialized]
-
-
-def count_bytes(items: Iterable[Serialized]) -> int:
-    return sum(len(data) for _, data in items)
-
-
-def is_item_list(value: object) -> bool:
-    """Exclude lists of numbers, such as embeddings, whose items are too small to track."""
-    return type(value) is list and bool(value) and not isinstance(value[0], (int, float))
-
-
-def merge_indexes(indexes: list[int]) -> list[list[int]]:
-    """Return the start and end of each run of consecutive indexes."""
-    if indexes and indexes == list(range(indexes[0], indexes[0] + len(indexes))):
-        return [[indexes[0], indexes[-1] + 1]]
-    runs: list[list[int]] = []
-    for index in indexes:
-        if runs and runs[-1][1] == index:
-            runs[-1][1] += 1
-        else:
-            runs.append([index, index + 1])
-    return runs
-
-
-def _compute_fingerprints(serde: SerializerProtocol, items: Iterable[Any]) -> list[_Fingerprint]:
-    """Return values that are equal only for equal items, if possible without the slower `serde`.
-
-    Every put runs this loop over the whole history, so it calls no Python function.
-    """
-    fingerprints: list[_Fingerprint] = []
-    serialize = None
-    for item in items:
-        name = _MESSAGE_NAMES.get(type(item))
-        fields = [name, item.__dict__, item.__pydantic_extra__] if name else [item]
-        try:
-            fingerprints.append(ormsgpack.packb(fields, option=_EXACT_TYPES_ONLY))
-        except ormsgpack.MsgpackEncodeError:
-            serialize = serialize or _select_deterministic_serializer(serde)
-            fingerprints.append(serialize(item))
-    return fingerprints
-
-
-def _select_deterministic_serializer(serde: SerializerProtocol) -> Callable[[Any], Serialized]:
-    """Avoid the random nonce of a cipher. The results are only compared, and never stored."""
-    while isinstance(serde, EncryptedSerializer):
-        serde = serde.serde
-    if serde.dumps_typed("") == serde.dumps_typed(""):
-        return serde.dumps_typed
-
-    def pickle_item(item: Any) -> Serialized:
-        pickler = pickle.Pickler(buffer := io.BytesIO())
-        pickler.fast = True  # The result must not depend on which equal objects are identical.
-        try:
-            pickler.dump(item)
-        except Exception:  # The `__reduce__` method of a user's type may raise any exception.
-            return serde.dumps_typed(item)
-        return "fingerprint", buffer.getvalue()
-
-    return pickle_item
-
-
-def decode_list(serde: SerializerProtocol, log: Log, indexes: Sequence[int]) -> list[Any]:
-    """Return new objects. A message goes through `serde` and its validation only once."""
-    items = []
-    for index in indexes:
-        if (field_names := log.message_fields.get(index)) is not None:
-            items.append(_restore_message(log.fingerprints[index], field_names))
-            continue
-        item = serde.loads_typed(log.items[index])
-        fingerprint = log.fingerprints[index] = _compute_fingerprints(serde, [item])[0]
-        if type(item) in _MESSAGE_NAMES and isinstance(fingerprint, bytes):
-            log.message_fields[index] = tuple(item.model_fields_set)
-        items.append(item)
-    return items
-
-
-def _restore_message(fingerprint: Any, field_names: Iterable[str]) -> BaseMessage:
-    """Recreate a message from its fingerprint in the way that `pickle` would."""
-    type_name, fields, extra_fields = ormsgpack.unpackb(fingerprint)
-    message = object.__new__(_MESSAGE_TYPES[type_name])
-    message.__setstate__(
-        {
-            "__dict__": fields,
-            "__pydantic_extra__": extra_fields,
-            "__pydantic_fields_set__": set(field_names),
-            "__pydantic_private__": None,
-        }
-    )
-    return message
+    new_fingerprints: list[Fingerprint]
 
 
 def encode_list(
-    serde: SerializerProtocol, items: Sequence[Any], log: Log | None, old_indexes: Sequence[int]
+    serde: SerializerProtocol, items: Sequence[Any], own_log: Log, sources: Sequence[Source]
 ) -> EncodedList:
-    """Encode `items`, reusing those of the previous list, which are at `old_indexes` of `log`.
+    """Encode `items` with as many items of `sources` as possible."""
+    old_fingerprints: list[Fingerprint | None] = []
+    old_slices: list[Slice] = []
+    logs: dict[str, Log] = {}
+    for channel, source_logs in sources:
+        merge_logs(logs, source_logs)
+        for old in channel.list_slices():
+            old_slices.append(old)
+            old_fingerprints += map(source_logs[old.log_id].fingerprints.get, old.get_indexes())
+    fingerprints = compute_fingerprints(serde, items)
+    matcher = _Matcher(old_fingerprints, old_slices)
+    encoded = EncodedList(own_log, {}, [], [], [])
+    index = 0
+    while index < len(items):
+        part = matcher.match_items(fingerprints, index)
+        if part is None:
+            start = len(own_log.items) + len(encoded.new_items)
+            part = Slice(own_log.log_id, start, start + 1)
+            encoded.new_items.append(serialize_item(serde, items[index]))
+            encoded.new_fingerprints.append(fingerprints[index])
+        elif part.log_id != own_log.log_id:
+            encoded.borrowed_logs[part.log_id] = logs[part.log_id]
+        append_slice(encoded.slices, part)
+        index += part.end - part.start
+    return _compact_if_scattered(encoded, fingerprints)
 
-    A new log starts when less than half of the old one is in use or the runs become too many, so
-    the cost of a read stays proportional to the list.
+
+def append_slice(slices: list[Slice], part: Slice) -> None:
+    """Append `part`, and merge it with the last slice if it continues that."""
+    if slices and (slices[-1].log_id, slices[-1].end) == (part.log_id, part.start):
+        part = Slice(part.log_id, slices.pop().start, part.end)
+    slices.append(part)
+
+
+def _compact_if_scattered(encoded: EncodedList, fingerprints: list[Fingerprint]) -> EncodedList:
+    """Start a new log if less than half of the logs is in use, or if the slices are too many.
+
+    The first rule keeps the cost of a read proportional to the value. Every record repeats the
+    slices, so their limit balances that cost against the cost of a copy.
     """
-    log = log or Log(create_random_id())
-    old_fingerprints = list(map(log.fingerprints.get, old_indexes))
-    old_positions: dict[_Fingerprint | None, int] | None = None
-    fingerprints = _compute_fingerprints(serde, items)
-    # Most lists only grow, which one comparison shows.
-    position = len(old_indexes) if fingerprints[: len(old_indexes)] == old_fingerprints else 0
-    indexes = list(old_indexes[:position])
-    new_items: list[Serialized] = []
-    new_fingerprints: dict[int, _Fingerprint] = {}
-    for item, fingerprint in zip(items[position:], fingerprints[position:], strict=True):
-        if position < len(old_indexes) and old_fingerprints[position] != fingerprint:
-            if old_positions is None:
-                old_positions = {old: i for i, old in reversed(list(enumerate(old_fingerprints)))}
-            position = max(position, old_positions.get(fingerprint, 0))
-        if position < len(old_indexes) and old_fingerprints[position] == fingerprint:
-            indexes.append(old_indexes[position])
-            position += 1
-        else:
-            indexes.append(len(log.items) + len(new_items))
-            new_fingerprints[indexes[-1]] = fingerprint
-            new_items.append(serde.dumps_typed(item))
-    log = log.add_items(new_items)
-    log.fingerprints.update(new_fingerprints)
-    runs = merge_indexes(indexes)
-    if runs == [[0, len(log.items)]]:
-        return EncodedList(log, runs, new_items)
-    used_items = [log.items[index] for index in indexes]
-    if len(runs) <= _MAX_RUN_COUNT and 2 * count_bytes(used_items) >= log.byte_count:
-        return EncodedList(log, runs, new_items)
-    new_log = Log(create_random_id()).add_items(used_items)
-    new_log.fingerprints.update(enumerate(log.fingerprints[index] for index in indexes))
-    return EncodedList(new_log, [[0, len(indexes)]], used_items)
+    own_log, borrowed_logs, slices, new_items, _ = encoded
+    if slices == [Slice(own_log.log_id, 0, len(own_log.items) + len(new_items))]:
+        return encoded
+    items_by_log = {log_id: log.items for log_id, log in borrowed_logs.items()}
+    items_by_log[own_log.log_id] = [*own_log.items, *new_items]
+    used_items = [item for log_id, start, end in slices for item in items_by_log[log_id][start:end]]
+    used_bytes = count_bytes(used_items)
+    log_bytes = sum(log.byte_count for log in [own_log, *borrowed_logs.values()])
+    slice_limit = max(_MIN_SLICE_LIMIT, math.isqrt(used_bytes) // 2)
+    if len(slices) <= slice_limit and 2 * used_bytes >= log_bytes + count_bytes(new_items):
+        return encoded
+    log = Log()
+    return EncodedList(log, {}, [Slice(log.log_id, 0, len(used_items))], used_items, fingerprints)
+
+
+class _Matcher:
+    """Finds runs of new items among the old items, which are the concatenation of `slices`."""
+
+    def __init__(self, fingerprints: list[Fingerprint | None], slices: list[Slice]) -> None:
+        self._fingerprints, self._slices = fingerprints, slices
+        self._slice_ends = list(itertools.accumulate(end - start for _, start, end in slices))
+        self._position = 0
+
+    @functools.cached_property
+    def _first_positions(self) -> dict[Fingerprint | None, int]:
+        positions = range(len(self._fingerprints))
+        return dict(zip(reversed(self._fingerprints), reversed(positions), strict=True))
+
+    def match_items(self, new: list[Fingerprint], index: int) -> Slice | None:
+        """Return a slice with the items of `new` from `index`, preferably after the last match."""
+        old, position = self._fingerprints, self._position
+        if old[position : position + 1] != [new[index]]:
+            window = new[index : index + _MIN_REPEATED_COUNT]
+            if position == len(old) and len(window) < _MIN_REPEATED_COUNT:
+                return None
+            position = self._first_positions.get(new[index], -1)
+            # A reference to a single earlier item would add a slice to all later records.
+            is_repeated = old[position : position + _MIN_REPEATED_COUNT] == window
+            if position < 0 or (position < self._position and not is_repeated):
+                return None
+        slice_index = bisect.bisect_right(self._slice_ends, position)
+        count = min(self._slice_ends[slice_index] - position, len(new) - index)
+        # Most lists only grow, which one comparison shows.
+        if old[position : position + count] != new[index : index + count]:
+            count = next(n for n in range(count) if old[position + n] != new[index + n])
+        self._position = position + count
+        log_id, _, end = self._slices[slice_index]
+        start = end - (self._slice_ends[slice_index] - position)
+        return Slice(log_id, start, start + count)

@@ -5,7 +5,9 @@ Work that exceeds one commit is ordered so that the invariants of `_layout` hold
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+import bisect
+import itertools
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from typing import TypeAlias
 
@@ -18,8 +20,9 @@ from .._types import Object, Put
 from . import _layout as layout
 from . import _order as order
 from . import _transcripts as transcripts
-from ._layout import Channel, Record
-from ._lists import Log, merge_indexes
+from ._layout import Channel, Record, Slice, Write
+from ._lists import append_slice
+from ._log import Log
 
 _Change: TypeAlias = tuple[str, Put | None]
 """An object name and its new value, or `None` to delete it."""
@@ -40,10 +43,14 @@ def copy_thread(source: GroupBase, target: GroupBase) -> Operation[None]:
             )
     records = order.sort_records(list(map(Record.decode, objects)), markers)
     changes: list[_Change] = [(stored.name, Put(stored.data)) for stored in values + entries]
-    for record_name, record_writes in layout.decode_writes(writes).items():
-        changes += layout.encode_writes(record_name, record_writes).items()
     # Both threads may append to a log, so the copy needs its own.
-    changes += _move_logs(records, _decode_logs(chunks)) + _encode_pointers(records)
+    writes_by_record = layout.decode_writes(writes)
+    mover = _LogMover(chunks, records, writes_by_record.values(), moves_all=True)
+    changes += mover.puts.items()
+    for name, rows in writes_by_record.items():
+        changes += layout.encode_writes(name, list(map(mover.move_write, rows))).items()
+    changes += [(record.name, mover.move_record(record).encode()) for record in records]
+    changes += _encode_pointers(records)
     if any(stored.name == layout.SKEW_MARKER for stored in markers):
         changes.append((layout.SKEW_MARKER, layout.encode_marker({})))
     yield from _commit_changes(target, changes, None)
@@ -65,9 +72,9 @@ def retain_records(group: GroupBase, select_records: _Selector) -> Operation[Non
     Raises:
         ConflictError: Other commits to the thread preceded every attempt.
     """
-    ranges = list(map(select_prefix, [layout.RECORDS, layout.LOGS, layout.TRANSCRIPTS]))
-    for kind in (layout.WRITES, layout.VALUES, layout.POINTERS):
-        ranges.append(select_prefix(kind, metadata_only=True))
+    kinds = [layout.RECORDS, layout.LOGS, layout.TRANSCRIPTS, layout.WRITES]
+    ranges = list(map(select_prefix, kinds))
+    ranges += [select_prefix(k, metadata_only=True) for k in (layout.VALUES, layout.POINTERS)]
     backoff = Backoff(group)
     while True:
         version, (stored, chunks, entries, writes, values, markers) = yield from read_ranges(
@@ -123,69 +130,102 @@ def _plan_deletion(
     writes: Sequence[Object],
     values: Sequence[Object],
 ) -> list[_Change]:
-    writes_by_record: dict[str, list[str]] = {}
+    objects_by_record: dict[str, list[Object]] = {}
     for stored in writes:
-        writes_by_record.setdefault(layout.parse_record_name(stored.name), []).append(stored.name)
+        objects_by_record.setdefault(layout.parse_record_name(stored.name), []).append(stored)
     # Descendants go first. Writes without a record stay, because their record may be in flight.
-    changes: list[_Change] = [
-        (name, None)
-        for record in reversed(records)
-        if record.name not in retained_names
-        for name in [*writes_by_record.get(record.name, []), record.name]
-    ]
+    changes: list[_Change] = []
+    for record in reversed(records):
+        if record.name not in retained_names:
+            changes += [(stored.name, None) for stored in objects_by_record.pop(record.name, [])]
+            changes.append((record.name, None))
     retained = [record for record in records if record.name in retained_names]
-    used_indexes = _collect_used_indexes(retained)
-    sparse_logs = {
-        log_id: log
-        for log_id, log in _decode_logs(chunks).items()
-        if len(used_indexes.get(log_id, ())) < len(log.items)
-    }
-    affected = [r for r in retained if any(c.log_id in sparse_logs for c in r.channels.values())]
-    changes += _move_logs(affected, sparse_logs)
-    changes += [(c.name, None) for c in chunks if layout.parse_log_id(c.name) in sparse_logs]
+    writes_by_record = layout.decode_writes(itertools.chain(*objects_by_record.values()))
+    mover = _LogMover(chunks, retained, writes_by_record.values(), moves_all=False)
+    changes += mover.puts.items()
+    for name, rows in writes_by_record.items():
+        if (moved_rows := list(map(mover.move_write, rows))) != rows:
+            changes += _rewrite_writes(objects_by_record[name], moved_rows)
+    for record in retained:
+        if (moved := mover.move_record(record)) != record:
+            changes.append((record.name, moved.encode()))
+    changes += [(name, None) for name in mover.obsolete_names]
     used_values = {c.value_name for record in retained for c in record.channels.values()}
     return changes + [(stored.name, None) for stored in values if stored.name not in used_values]
 
 
-def _decode_logs(chunks: Iterable[Object]) -> dict[str, Log]:
-    chunks_by_log: dict[str, list[Object]] = {}
-    for chunk in chunks:
-        chunks_by_log.setdefault(layout.parse_log_id(chunk.name), []).append(chunk)
-    return {log_id: Log(log_id).add_chunks(parts) for log_id, parts in chunks_by_log.items()}
+def _rewrite_writes(objects: Iterable[Object], writes: Iterable[Write]) -> Iterable[_Change]:
+    """Put `writes` into each object that has their index, since the new versions are all equal."""
+    writes_by_key = {(write.task_id, write.write_index): write for write in writes}
+    for stored in objects:
+        old_writes = map(Write.decode, layout.decode_fields(stored))
+        rows = [writes_by_key[old.task_id, old.write_index].encode() for old in old_writes]
+        yield stored.name, Put(layout.encode_fields(rows))
 
 
-def _collect_used_indexes(records: Iterable[Record]) -> dict[str, set[int]]:
-    used_indexes: dict[str, set[int]] = {}
-    for record in records:
-        for channel in record.channels.values():
-            if channel.log_id:
-                used_indexes.setdefault(channel.log_id, set()).update(channel.list_indexes())
-    return used_indexes
+class _LogMover:
+    """Moves the items that `records` and `writes` use to new logs, if their log has others.
 
+    Attributes:
+        puts: The objects of the new logs.
+        obsolete_names: The objects that nothing refers to after the move.
+    """
 
-def _move_logs(records: Sequence[Record], logs: Mapping[str, Log]) -> list[_Change]:
-    """Write the items of `logs` that `records` use to new logs, and then the updated `records`."""
-    changes: list[_Change] = []
-    moves: dict[str | None, tuple[str, dict[int, int]]] = {}
-    for log_id, indexes in _collect_used_indexes(records).items():
-        if log_id in logs:
-            new_id = layout.create_random_id()
-            new_indexes = {old: new for new, old in enumerate(sorted(indexes))}
-            moves[log_id] = new_id, new_indexes
-            data = layout.encode_fields([logs[log_id].items[index] for index in new_indexes])
-            changes.append((layout.format_chunk_name(new_id, 0), Put(data)))
+    def __init__(
+        self,
+        objects: Iterable[Object],
+        records: Iterable[Record],
+        writes: Iterable[list[Write]],
+        *,
+        moves_all: bool,
+    ) -> None:
+        channels = [channel for record in records for channel in record.channels.values()]
+        channels += [write.value for rows in writes for write in rows]
+        used_indexes = _collect_used_indexes(channels)
+        objects_by_log: dict[str, list[Object]] = {log_id: [] for log_id in used_indexes}
+        for stored in objects:
+            objects_by_log.setdefault(layout.parse_log_id(stored.name), []).append(stored)
+        self.puts: dict[str, Put] = {}
+        self.obsolete_names: list[str] = []
+        self._new_ids: dict[str, str] = {}
+        self._used_indexes = used_indexes
+        for log_id, log_objects in objects_by_log.items():
+            items = Log(log_id).add_objects(log_objects).items
+            indexes = used_indexes.get(log_id, [])
+            if moves_all or len(indexes) < len(items) or (log_objects and not indexes):
+                new_log = Log().append_chunk([items[index] for index in indexes], self.puts)
+                self._new_ids[log_id] = new_log.log_id
+                self.obsolete_names += [stored.name for stored in log_objects]
 
-    def move_channel(channel: Channel) -> Channel:
-        if channel.log_id not in moves:
+    def move_record(self, record: Record) -> Record:
+        channels = {name: self._move_channel(channel) for name, channel in record.channels.items()}
+        return replace(record, channels=channels)
+
+    def move_write(self, write: Write) -> Write:
+        return write._replace(value=self._move_channel(write.value))
+
+    def _move_channel(self, channel: Channel) -> Channel:
+        log_ids = channel.list_log_ids()
+        if self._new_ids.keys().isdisjoint(log_ids):
             return channel
-        new_id, new_indexes = moves[channel.log_id]
-        runs = merge_indexes([new_indexes[index] for index in channel.list_indexes()])
-        return channel._replace(log_id=new_id, runs=runs)
+        slices: list[Slice] = []
+        for part in channel.list_slices():
+            if new_id := self._new_ids.get(part.log_id):
+                start = bisect.bisect_left(self._used_indexes[part.log_id], part.start)
+                part = Slice(new_id, start, start + part.end - part.start)
+            append_slice(slices, part)
+        old_counts = dict(zip(log_ids, channel.paged_counts, strict=False))
+        new_ids = [self._new_ids.get(log_id, log_id) for log_id in log_ids]
+        return channel.replace_slices({key: old_counts.get(key, 0) for key in new_ids}, slices)
 
-    for record in records:
-        channels = {name: move_channel(channel) for name, channel in record.channels.items()}
-        changes.append((record.name, replace(record, channels=channels).encode()))
-    return changes
+
+def _collect_used_indexes(channels: Sequence[Channel]) -> dict[str, list[int]]:
+    """Return the sorted indexes of the used items for each log of `channels`."""
+    used: dict[str, list[int]] = {key: [] for channel in channels for key in channel.list_log_ids()}
+    for log_id, start, end in sorted({part for c in channels for part in c.list_slices()}):
+        indexes = used[log_id]
+        indexes += range(max(start, indexes[-1] + 1 if indexes else 0), end)
+    return used
 
 
 def _commit_changes(

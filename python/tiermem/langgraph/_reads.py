@@ -22,8 +22,10 @@ from .._operation import Operation
 from .._types import Object, ObjectRead, RangePage, RangeRead, Snapshot
 from . import _layout as layout
 from . import _order as order
+from ._fingerprints import decode_items
 from ._layout import Channel, Record, Write
-from ._lists import Log, decode_list
+from ._log import Log
+from ._trees import restore_value
 
 _DEFAULT_HISTORY_STEPS = 1000
 _WRITE_OBJECTS_PER_STEP = 4
@@ -103,6 +105,7 @@ class Reader:
         ranges = [select_prefix(layout.format_writes_prefix(record.name))] * may_have_writes
         pages = yield from self._fetch_values(record, record.channels.values(), ranges)
         writes = layout.decode_writes(pages[0] if pages else []).get(record.name, [])
+        yield from self._fetch_values(record, [write.value for write in writes], [])
         checkpoint: Checkpoint = self.serde.loads_typed(record.body)
         checkpoint["id"] = layout.parse_checkpoint_id(record.name)
         checkpoint["channel_versions"] = {n: c.version for n, c in record.channels.items()}
@@ -181,6 +184,7 @@ class Reader:
             record = Record.decode(records[name])
             for write in reversed(writes.get(name, [])):
                 if write.channel in unseeded:
+                    yield from self._fetch_values(record, [write.value], [])
                     histories[write.channel]["writes"].append(self._decode_write(write))
             for channel in [channel for channel in unseeded if record.has_value(channel)]:
                 yield from self._fetch_values(record, [record.channels[channel]], [])
@@ -194,21 +198,23 @@ class Reader:
         self, record: Record, channels: Iterable[Channel], ranges: Sequence[RangeRead]
     ) -> Operation[list[list[Object]]]:
         """Fetch what is missing of `channels`, and return all objects of each of `ranges`."""
-        names, logs = [], []
+        names: list[str] = []
+        item_counts: dict[str, int] = {}
+        paged_counts: dict[str, int] = {}
         for channel in channels:
             if channel.value_name and channel.value_name not in self.values:
                 names.append(channel.value_name)
-            elif channel.log_id:
-                log = self.logs.get(channel.log_id) or Log(channel.log_id)
-                if max(end for _, end in channel.runs) > len(log.items):
-                    logs.append(log)
-        tails = [
-            replace(
-                select_prefix(layout.format_log_prefix(log.log_id)),
-                start=layout.format_chunk_name(log.log_id, len(log.items)),
-            )
-            for log in logs
+            for log_id in channel.list_log_ids():
+                item_counts.setdefault(log_id, 0)
+            paged_counts.update(zip(channel.list_log_ids(), channel.paged_counts, strict=False))
+            for log_id, _, end in channel.list_slices():
+                item_counts[log_id] = max(item_counts[log_id], end)
+        logs = [
+            self.logs.get(log_id) or Log(log_id)
+            for log_id, item_count in item_counts.items()
+            if log_id not in self.logs or len(self.logs[log_id].items) < item_count
         ]
+        tails = [s for log in logs for s in _select_tail(log, paged_counts.get(log.log_id, 0))]
         selections = [*tails, *ranges]
         if not names and not selections:
             return []
@@ -223,9 +229,13 @@ class Reader:
             if name not in snapshot.objects:
                 raise TiermemError(f"{self.group!r} lacks {name!r}, a value of {record.name!r}")
             self.values[name] = snapshot.objects[name]
-        for log, page in zip(logs, snapshot.ranges, strict=False):
-            self.logs[log.log_id] = log.add_chunks(page.objects)
-        return [page.objects for page in snapshot.ranges[len(logs) :]]
+        for index, log in enumerate(logs):
+            pages, chunks = snapshot.ranges[2 * index : 2 * index + 2]
+            self.logs[log.log_id] = log.add_objects(pages.objects + chunks.objects)
+            if len(self.logs[log.log_id].items) < item_counts[log.log_id]:
+                # A prune has moved the items of a pending write, and left its record unchanged.
+                raise RecordChangedError
+        return [page.objects for page in snapshot.ranges[len(tails) :]]
 
     def _read_with(
         self, record: Record, names: Sequence[str], ranges: Sequence[RangeRead]
@@ -242,14 +252,26 @@ class Reader:
         if channel.transcript:
             return _TranscriptRef(*channel.transcript[:2])
         if channel.log_id:
-            return decode_list(self.serde, self.logs[channel.log_id], channel.list_indexes())
+            items = []
+            for part in channel.list_slices():
+                items += decode_items(self.serde, self.logs[part.log_id], part.get_indexes())
+            return restore_value(items)
         type_name, data = channel.inline or layout.decode_fields(
             self.values[channel.value_name or ""]
         )
         return self.serde.loads_typed((type_name, data))
 
     def _decode_write(self, write: Write) -> PendingWrite:
-        return write.task_id, write.channel, self.serde.loads_typed(write.value)
+        return write.task_id, write.channel, self._decode_value(write.value)
+
+
+def _select_tail(log: Log, min_paged_count: int) -> list[RangeRead]:
+    """Select the pages and the chunks with the items that `log` lacks."""
+    objects = select_prefix(layout.format_log_prefix(log.log_id))
+    first_page = layout.format_page_name(log.log_id, log.paged_count)
+    first_chunk = layout.format_chunk_name(log.log_id, max(len(log.items), min_paged_count))
+    pages = replace(objects, start=first_page, end=layout.format_chunk_name(log.log_id, 0))
+    return [pages, replace(objects, start=first_chunk)]
 
 
 def _select_ancestors(

@@ -15,7 +15,6 @@ from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
-    WRITES_IDX_MAP,
     ChannelVersions,
     Checkpoint,
     CheckpointMetadata,
@@ -31,8 +30,7 @@ from .._types import ObjectRead, RangeRead
 from . import _layout as layout
 from . import _order as order
 from ._cache import Head, HeadCache
-from ._encoding import CheckpointEncoder
-from ._layout import Write
+from ._encoding import CheckpointEncoder, WritesEncoder
 from ._reads import Reader
 from ._transcripts import TranscriptWriter
 
@@ -86,8 +84,7 @@ class ThreadAccess:
         if result is None:
             return None
         record, checkpoint = result
-        log_ids = [channel.log_id for channel in record.channels.values() if channel.log_id]
-        return Head(record, {log_id: reader.logs[log_id] for log_id in log_ids}), checkpoint
+        return Head(record, {key: reader.logs[key] for key in record.collect_log_ids()}), checkpoint
 
     def store_checkpoint(
         self, checkpoint: Checkpoint, metadata: CheckpointMetadata, new_versions: ChannelVersions
@@ -106,6 +103,7 @@ class ThreadAccess:
         transcripts = TranscriptWriter(
             self.group, self._serde, self.checkpoint_ns, name, values, new_versions
         )
+        donors = self._cache.list_enclosing_heads(self.group.name, self.checkpoint_ns)
         backoff, has_conflicted = Backoff(self.group), False
         while True:
             # After a conflict, a prune has rewritten the parent or a fork has extended its logs.
@@ -129,7 +127,7 @@ class ThreadAccess:
             if changes is None:
                 return
             encoder = CheckpointEncoder(
-                self._serde, self.checkpoint_ns, checkpoint, parent, changes.positions
+                self._serde, self.checkpoint_ns, checkpoint, parent, donors, changes.positions
             )
             record = encoder.encode_record(parent_id, metadata, new_versions)
             puts = encoder.puts | changes.puts
@@ -143,7 +141,7 @@ class ThreadAccess:
                 head = Head(replace(record, object_version=result.version), encoder.logs)
                 self._cache_head(head)
                 return
-            has_conflicted = True
+            donors, has_conflicted = [], True
             yield from backoff.wait()
 
     def store_writes(
@@ -152,19 +150,17 @@ class ThreadAccess:
         if self.checkpoint_id is None:
             raise KeyError("checkpoint_id")
         record_name = layout.format_record_name(self.checkpoint_ns, self.checkpoint_id)
-        serialize = self._serde.dumps_typed
-        rows = [
-            Write(task_path, task_id, WRITES_IDX_MAP.get(channel, index), channel, serialize(value))
-            for index, (channel, value) in enumerate(writes)
-        ]
-        puts = layout.encode_writes(record_name, rows)
+        donors = self._cache.list_enclosing_heads(self.group.name, self.checkpoint_ns)
+        donors[:0] = filter(None, [self.get_cached_head()])
         backoff, has_conflicted = Backoff(self.group), False
-        while puts:
-            guard = yield from self._select_guard(has_conflicted)
+        while writes:
+            encoder = WritesEncoder(self._serde, donors)
+            encoder.encode_writes(record_name, writes, task_id, task_path)
+            conditions = (yield from self._select_guard(has_conflicted)) | encoder.conditions
             with suppress(ConflictError):
-                yield from _group.commit(self.group, puts, if_object_versions=guard)
+                yield from _group.commit(self.group, encoder.puts, if_object_versions=conditions)
                 return
-            has_conflicted = True
+            donors, has_conflicted = [], True
             yield from backoff.wait()
 
     def _select_guard(self, has_conflicted: bool) -> Operation[dict[str, int]]:
