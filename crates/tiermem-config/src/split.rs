@@ -17,6 +17,8 @@ pub struct SplitConfig {
     pub size: ByteSize,
     /// The groups of a shard.
     pub group_count: u64,
+    /// The groups of one namespace in a shard, until that namespace has a shard for each node.
+    pub spread_group_count: u64,
     /// The client requests of a shard in each second.
     pub request_rate: f64,
     /// For how long a shard must exceed `request_rate`.
@@ -30,6 +32,7 @@ impl Default for SplitConfig {
             automatic: true,
             size: ByteSize::gib(256),
             group_count: 500_000,
+            spread_group_count: 1000,
             request_rate: 10_000.0,
             busy_duration: Duration::from_secs(10),
         }

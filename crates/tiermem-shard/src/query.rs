@@ -295,6 +295,12 @@ pub fn list_groups(
     Ok(if page.next_cursor.is_empty() { api::NamePage { next_cursor, ..page } } else { page })
 }
 
+/// Counts the groups of this shard in the namespace of `group`.
+pub fn count_namespace_groups(index: &dyn IndexRead, group: &GroupKey) -> Result<u64> {
+    let row = get_row::<NamespaceRow>(index, &keys::encode_namespace(group.as_bytes()))?;
+    Ok(row.map_or(0, |row| row.group_count))
+}
+
 /// Lists the namespaces with a group in this shard that have `prefix` and are above `cursor`.
 pub fn list_namespaces(
     index: &dyn IndexRead,

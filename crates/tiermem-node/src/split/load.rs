@@ -55,6 +55,11 @@ impl LoadSampler {
         state.busy_duration
     }
 
+    /// Returns the group of a recent request for `range`.
+    pub(super) fn find_recent_group(&self, range: &KeyRange) -> Option<GroupKey> {
+        self.state.lock().sample.iter().rfind(|group| range.contains(group.as_bytes())).cloned()
+    }
+
     /// Selects the key that halves the requests for `range`, and starts a new observation.
     pub(super) fn select_key(&self, range: &KeyRange) -> Option<Bytes> {
         let mut state = self.state.lock();

@@ -8,6 +8,7 @@
 mod calls;
 mod key;
 mod load;
+mod spread;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Result, ShardId, api, limits};
 use tiermem_shard::{Command, GroupRecord, ShardRecord, Usage, query};
+use tiermem_storage::index::IndexRead;
 use tokio::time::Instant;
 
 use crate::cluster;
@@ -100,9 +102,11 @@ async fn run_triggers(node: Arc<Node>) {
                     return Ok(());
                 }
                 let record = node.check_index(query::get_shard(&rows))?;
+                let is_due =
+                    is_too_large(&node, &record) || needs_spreading(&node, &shard, &rows, &record)?;
                 drop(rows);
                 let mut key = None;
-                if is_too_large(&node, &record) && !failure_times.contains_key(&shard.id) {
+                if is_due && !failure_times.contains_key(&shard.id) {
                     key = select_key_by_size(&node, &shard).await?;
                     failure_times.extend(key.is_none().then(|| (shard.id, Instant::now())));
                 } else if busy_duration >= node.config.split.busy_duration {
@@ -127,6 +131,20 @@ fn is_too_large(node: &Node, record: &ShardRecord) -> bool {
     record.group_count > 1
         && (record.group_count > limits.group_count
             || sum_usage(record.usage) > limits.size.as_u64())
+}
+
+/// Checks the namespace of one recent request, so that no evaluation scans the namespaces.
+fn needs_spreading(
+    node: &Node,
+    shard: &Shard,
+    rows: &dyn IndexRead,
+    record: &ShardRecord,
+) -> Result<bool> {
+    let limit = node.config.split.spread_group_count.max(1);
+    let group = (record.group_count > limit).then(|| shard.load.find_recent_group(&record.range));
+    let Some(group) = group.flatten() else { return Ok(false) };
+    let group_count = node.check_index(query::count_namespace_groups(rows, &group))?;
+    Ok(spread::needs_another_shard(&node.get_map(), &group, group_count, record.group_count, limit))
 }
 
 /// Scans the groups for the key that halves their count or their bytes, whichever is nearer to its

@@ -570,6 +570,41 @@ fn large_shard_splits_until_each_part_is_within_the_limit() -> Result<()> {
 }
 
 #[test]
+fn dominant_namespace_spreads_over_one_shard_for_each_node() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.split.spread_group_count = 20;
+    run_script_with_options(options, async |scenario| {
+        let count_shards = || scenario.cluster.list_shard_ids().len() - 1;
+        for namespace in ["a", "b", "c"] {
+            scenario.create_groups(namespace, 20).await?;
+        }
+        sleep_seconds(3).await;
+        ensure!(count_shards() == 1, "a shard of small namespaces has split");
+        let expected = scenario.create_groups("large", 360).await?;
+        let prefix = GroupKey::encode_prefix(DEFAULT_TENANT, "large", "");
+        let is_spread = async || {
+            let map = scenario.get_service(0).and_then(|service| Ok(service.get_map()?));
+            map.is_ok_and(|map| {
+                let shards = map.data_shards().filter(|(_, s)| s.range.overlaps_prefix(&prefix));
+                shards.count() >= map.nodes.len()
+            })
+        };
+        for name in expected.iter().cycle().step_by(7).take(1500) {
+            let (namespace, group) = ("large".to_owned(), name.clone());
+            let request = api::ReadRequest { namespace, group, ..Default::default() };
+            scenario.call_any_node(async |node| node.read(DEFAULT_TENANT, &request).await).await?;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        wait_until("the namespace has a shard for each node", 10, is_spread).await?;
+        // Leaders decide independently, so the last round of splits may exceed the target.
+        let max_count = 2 * scenario.cluster.list_machines().len();
+        ensure!(count_shards() <= max_count, "the cluster has {} shards", count_shards());
+        ensure!(scenario.list_groups("large", "", 0).await? == expected);
+        Ok(())
+    })
+}
+
+#[test]
 fn busy_shard_splits_unless_one_group_has_the_load() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.split.request_rate = 120.0;
