@@ -6,14 +6,17 @@ import random
 import time
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Any, TypeVar, cast
 
-from . import _group
+from . import _group, _native
 from ._arguments import check_string, create_type_error
 from ._client import ClientBase
 from ._errors import ConflictError, NotFoundError, TiermemError
 from ._group import GroupBase
 from ._operation import Delay, Operation, run_call
 from ._types import Object, Overrides, RangeRead
+
+_Value = TypeVar("_Value")
 
 MAX_COUNT = 10_000
 """The limit for the operations of a commit, the selections of a read and the length of a page."""
@@ -47,6 +50,29 @@ class Namespace:
             names += page
             if not cursor:
                 return names
+
+
+class _ImportingClient:
+    """Wraps a native client, so that no read or commit touches its group."""
+
+    def __init__(self, client: _native.Client, age: dict[str, int]) -> None:
+        self._client, self._age = client, age
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._client, name)
+
+    def commit(self, address: Any, request: Any) -> Any:
+        return self._client.commit(address, request | self._age)
+
+    def read(self, address: Any, objects: Any, ranges: Any, traces: Any, touch: bool) -> Any:
+        return self._client.read(address, objects, ranges, traces, False)
+
+
+def preserve_age(group: GroupBase, **age_seconds: float) -> GroupBase:
+    """Return a handle whose commits have the given `last_access_time` or `idle_time`."""
+    age = {f"{name}_us": max(0, int(seconds * 10**6)) for name, seconds in age_seconds.items()}
+    client = cast(_native.Client, _ImportingClient(group._client, age))
+    return GroupBase(client, group.namespace, group.name)
 
 
 class Backoff:
@@ -125,6 +151,10 @@ def read_ranges(
         if snapshot.version == version:
             return version, [page.objects for page in snapshot.ranges]
         yield from backoff.wait()
+
+
+def split_list(values: Sequence[_Value], length: int) -> list[Sequence[_Value]]:
+    return [values[start : start + length] for start in range(0, len(values), length)]
 
 
 def select_prefix(prefix: str, *, metadata_only: bool = False) -> RangeRead:

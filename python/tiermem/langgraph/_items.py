@@ -9,20 +9,25 @@ from __future__ import annotations
 
 import json
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timezone
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
+import ormsgpack
 from langgraph.store.base import Item, SearchItem
 
+from .. import _group
 from .._errors import InvalidArgumentError
-from .._types import Object, Put
+from .._group import GroupBase
+from .._operation import Operation
+from .._types import Object, Put, RangeRead
 from ._layout import decode_fields, encode_fields
 
-_NAME_PREFIX = "i/"
-_VECTOR_TYPE = np.dtype("<f4")
+NAME_PREFIX = "i/"
+PAGE_LENGTH = 1000
+VECTOR_TYPE = np.dtype("<f4")
 
 
 def format_group_name(labels: Sequence[str]) -> str:
@@ -36,7 +41,7 @@ def parse_labels(group_name: str) -> tuple[str, ...]:
 
 
 def format_item_name(key: str) -> str:
-    return _NAME_PREFIX + key
+    return NAME_PREFIX + key
 
 
 def is_live(stored: Object, now: float) -> bool:
@@ -51,18 +56,48 @@ def encode_vector(vector: Sequence[float]) -> bytes:
         raise InvalidArgumentError(f"an embedding has the value {array[index]} at index {index}")
     # The squares of very large or very small values would overflow or underflow in the norm.
     array = array / (np.abs(array).max(initial=0) or 1)
-    return bytes((array / (np.linalg.norm(array) or 1)).astype(_VECTOR_TYPE).tobytes())
+    return bytes((array / (np.linalg.norm(array) or 1)).astype(VECTOR_TYPE).tobytes())
 
 
-def encode_item(
-    value_json: str, vectors: list[bytes], ttl_minutes: float | None, old: Object | None, now: float
-) -> Put:
-    created = old.metadata["created"] if old and is_live(old, now) else repr(now)
-    metadata = {"created": created, "updated": repr(now)}
-    if ttl_minutes is not None:
-        metadata |= {"ttl": repr(ttl_minutes * 60.0), "expires": repr(now + ttl_minutes * 60.0)}
+def encode_value(value: Mapping[str, Any]) -> str:
+    return json.dumps(dict(value), separators=(",", ":"))
+
+
+def encode_times(
+    created: float, updated: float, ttl_minutes: float | None, expires: float | None
+) -> dict[str, str]:
+    """Encode Unix times as the metadata of an item."""
+    ttl_seconds = ttl_minutes and ttl_minutes * 60
+    times = {"created": created, "updated": updated, "ttl": ttl_seconds, "expires": expires}
+    return {key: repr(float(time)) for key, time in times.items() if time is not None}
+
+
+def encode_item(value_json: str, vectors: list[bytes], times: dict[str, str]) -> Put:
     kind: Any = "vector" if vectors else "state"
-    return Put(encode_fields([value_json, vectors]), kind, metadata=metadata)
+    return Put(encode_fields([value_json, vectors]), kind, metadata=times)
+
+
+def get_vectors(item: Put) -> list[bytes]:
+    """Return the vectors in a result of `encode_item`."""
+    return ormsgpack.unpackb(cast(bytes, item.data)[1:])[1] if item.kind == "vector" else []
+
+
+def visit_pages(
+    group: GroupBase,
+    visit_page: Callable[[list[Object]], bool],
+    first_page_length: int,
+    *,
+    metadata_only: bool,
+) -> Operation[None]:
+    """Pass pages of items to `visit_page` until it returns true. Only data reads touch."""
+    cursor, limit = None, min(first_page_length, PAGE_LENGTH)
+    while True:
+        selection = RangeRead(NAME_PREFIX, limit=limit, cursor=cursor, metadata_only=metadata_only)
+        snapshot = yield from _group.read(group, ranges=[selection], touch=not metadata_only)
+        (page,) = snapshot.ranges
+        if visit_page(page.objects) or not page.next_cursor:
+            return
+        cursor, limit = page.next_cursor, PAGE_LENGTH
 
 
 def extend_expiry(stored: Object, now: float) -> Put:
@@ -91,13 +126,13 @@ class StoredItem:
         if not self.vectors:
             return None
         if len(self.vectors[0]) != len(query):
-            sizes = [len(vector) // _VECTOR_TYPE.itemsize for vector in (self.vectors[0], query)]
+            sizes = [len(vector) // VECTOR_TYPE.itemsize for vector in (self.vectors[0], query)]
             raise InvalidArgumentError(
                 f"{self.stored.name!r} in {self.group_name!r} has {sizes[0]} dimensions, but the "
                 f"query has {sizes[1]}; put the item again after changing the embedding model"
             )
-        matrix = np.frombuffer(b"".join(self.vectors), _VECTOR_TYPE).reshape(len(self.vectors), -1)
-        scores: list[float] = (matrix @ np.frombuffer(query, _VECTOR_TYPE)).tolist()
+        matrix = np.frombuffer(b"".join(self.vectors), VECTOR_TYPE).reshape(len(self.vectors), -1)
+        scores: list[float] = (matrix @ np.frombuffer(query, VECTOR_TYPE)).tolist()
         # Format 1 accepted embeddings with NaN, which has no order.
         return max(filter(math.isfinite, scores), default=None)
 
@@ -112,5 +147,5 @@ class StoredItem:
             f"{event}_at": datetime.fromtimestamp(float(self.stored.metadata[event]), timezone.utc)
             for event in ("created", "updated")
         }
-        key = self.stored.name.removeprefix(_NAME_PREFIX)
+        key = self.stored.name.removeprefix(NAME_PREFIX)
         return {"namespace": parse_labels(self.group_name), "key": key, "value": self.value} | times

@@ -3,14 +3,12 @@
 from __future__ import annotations
 
 import itertools
-import json
 import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent import futures
-from contextlib import suppress
 from typing import Any, NamedTuple
 
 from langgraph.store.base import (
@@ -30,7 +28,7 @@ from langgraph.store.base import (
 from langgraph.store.base.embed import ensure_embeddings, get_text_at_path
 
 from .. import _group
-from .._adapter import MAX_COUNT, Backoff, Namespace, has_overrides
+from .._adapter import Namespace, preserve_age, split_list
 from .._arguments import check_integer, create_type_error
 from .._client import AsyncClient, Client
 from .._errors import ConflictError, InvalidArgumentError, TiermemError
@@ -44,15 +42,15 @@ from .._operation import (
     run_blocking,
     run_concurrently,
 )
-from .._types import Object, ObjectRead, RangeRead
+from .._types import Object, Put
 from . import _items as items
+from . import _store_writes as writes
 from ._filters import compile_filter, matches_condition
 from ._items import StoredItem
+from ._search import GroupSearch, keep_best
+from ._store_writes import ITEMS_PER_COMMIT
 
 _CONCURRENT_GROUP_COUNT = 16
-_PAGE_LENGTH = 1000
-# An item takes one condition and one put or delete.
-_ITEMS_PER_COMMIT = MAX_COUNT // 2
 
 _logger = logging.getLogger("tiermem")
 
@@ -71,6 +69,15 @@ class _Put(NamedTuple):
     value_json: str | None
     vectors: list[bytes]
     ttl_minutes: float | None
+
+    def encode(self, old: Object | None, now: float) -> Put | None:
+        """Encode the item with the creation time of the live item `old` that it replaces."""
+        if self.value_json is None:
+            return None
+        created = float(old.metadata["created"]) if old and items.is_live(old, now) else now
+        expires = self.ttl_minutes and now + self.ttl_minutes * 60
+        times = items.encode_times(created, now, self.ttl_minutes, expires)
+        return items.encode_item(self.value_json, self.vectors, times)
 
 
 class TiermemStore(BaseStore):
@@ -116,24 +123,22 @@ class TiermemStore(BaseStore):
         """Delete expired items and empty groups, and return the count of the items."""
         deleted_count = 0
         for group_name in (yield from self._namespace.list_groups()):
-            group, now = self._namespace.get_group(group_name), time.time()
-            objects = yield from _describe_objects(group)
-            expired = [stored for stored in objects if not items.is_live(stored, now)]
-            for batch in _split_list(expired, _ITEMS_PER_COMMIT):
-                versions = {stored.name: stored.version for stored in batch}
-                # After a conflict, the next sweep deletes those that are still expired.
-                with suppress(ConflictError):
-                    yield from _group.commit(group, deletes=versions, if_object_versions=versions)
-                    deleted_count += len(batch)
-            if len(expired) == len(objects):
-                stat = yield from _group.stat(group)
-                if stat.version and not stat.object_count and not (yield from has_overrides(group)):
-                    with suppress(ConflictError):
-                        yield from _group.commit(group, delete_group=True, if_version=stat.version)
+            group = self._namespace.get_group(group_name)
+            deleted_count += yield from writes.sweep_group(group, time.time())
         return deleted_count
 
     sweep_ttl = make_blocking(_sweep_ttl)
     asweep_ttl = make_async(_sweep_ttl)
+
+    def _build_indexes(self) -> Operation[None]:
+        """Index the vectors of format 1 now, instead of at the next put. It touches no group."""
+        for group_name in (yield from self._namespace.list_groups()):
+            group = self._namespace.get_group(group_name)
+            idle_seconds = (yield from _group.stat(group)).idle_time.total_seconds()
+            yield from writes.build_vector_index(preserve_age(group, idle_time=idle_seconds))
+
+    build_indexes = make_blocking(_build_indexes)
+    abuild_indexes = make_async(_build_indexes)
 
     def start_ttl_sweeper(
         self, sweep_interval_minutes: float | None = None
@@ -190,7 +195,7 @@ class TiermemStore(BaseStore):
             else:
                 raise create_type_error("an item of ops", "a LangGraph store operation", op)
         for group_name, puts in puts_by_group.items():
-            for batch in _split_list(puts, _ITEMS_PER_COMMIT):
+            for batch in split_list(puts, ITEMS_PER_COMMIT):
                 yield from _commit_puts(self._namespace.get_group(group_name), batch)
         return results
 
@@ -208,7 +213,7 @@ class TiermemStore(BaseStore):
                 raise InvalidArgumentError(f"ttl is {op.ttl!r}, but must be positive and finite")
             put = _Put(
                 items.format_item_name(op.key),
-                None if op.value is None else json.dumps(dict(op.value), separators=(",", ":")),
+                None if op.value is None else items.encode_value(op.value),
                 [vectors_by_text[text] for text in op_texts],
                 None if op.ttl is None else float(op.ttl),
             )
@@ -245,42 +250,21 @@ class TiermemStore(BaseStore):
     ) -> Operation[list[SearchItem]]:
         """Return matches by falling score, or without a query in name order."""
         end = check_integer("offset", op.offset) + check_integer("limit", op.limit)
-        matches_filter = compile_filter(op.filter or {})
+        matches_filter = compile_filter(op.filter) if op.filter else None
         query = None
         if embedder and op.query:
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
-        page_length = _PAGE_LENGTH if query or op.filter else max(1, min(end, _PAGE_LENGTH))
         matches: list[StoredItem] = []
         now = time.time()
-
-        def keep_best(candidates: list[StoredItem]) -> None:
-            if query:
-                candidates.sort(key=lambda item: math.inf if item.score is None else -item.score)
-            del candidates[end:]
-
-        def scan_matches(group_name: str) -> Operation[list[StoredItem]]:
-            found: list[StoredItem] = []
-
-            def add_page(objects: list[Object]) -> bool:
-                live = [StoredItem.decode(group_name, s) for s in objects if items.is_live(s, now)]
-                for item in live:
-                    if matches_filter(item.value):
-                        item.score = item.compute_score(query) if query else None
-                        found.append(item)
-                keep_best(found)
-                return not query and len(found) == end
-
-            group = self._namespace.get_group(group_name)
-            yield from _visit_pages(group, add_page, page_length, metadata_only=False)
-            return found
-
         prefix = items.format_group_name(op.namespace_prefix)
         group_names = yield from self._namespace.list_groups(prefix)
-        for batch in _split_list(group_names, _CONCURRENT_GROUP_COUNT):
-            if query or len(matches) < end:
-                for found in (yield from run_concurrently(list(map(scan_matches, batch)))):
+        for batch in split_list(group_names, _CONCURRENT_GROUP_COUNT):
+            if end and (query or len(matches) < end):
+                groups = map(self._namespace.get_group, batch)
+                searches = [GroupSearch(group, query, matches_filter, end, now) for group in groups]
+                for found in (yield from run_concurrently([s.find_items() for s in searches])):
                     matches += found
-                keep_best(matches)
+                keep_best(matches, end)
         if op.refresh_ttl:
             yield from self._refresh_items(matches[op.offset :])
         return [item.create_search_item() for item in matches[op.offset :]]
@@ -305,9 +289,9 @@ class TiermemStore(BaseStore):
                 return labels[: op.max_depth] in found
 
             group = self._namespace.get_group(items.format_group_name(labels))
-            return _visit_pages(group, visit_page, 1, metadata_only=True)
+            return items.visit_pages(group, visit_page, 1, metadata_only=True)
 
-        for batch in _split_list(candidates, _CONCURRENT_GROUP_COUNT):
+        for batch in split_list(candidates, _CONCURRENT_GROUP_COUNT):
             if len(found) < end:
                 unknown = [labels for labels in batch if labels[: op.max_depth] not in found]
                 yield from run_concurrently(list(map(add_if_live, unknown)))
@@ -323,7 +307,7 @@ class TiermemStore(BaseStore):
             if "ttl" in item.stored.metadata:
                 objects_by_group.setdefault(item.group_name, []).append(item.stored)
         for group_name, objects in objects_by_group.items():
-            batches = _split_list(objects, _ITEMS_PER_COMMIT)
+            batches = split_list(objects, ITEMS_PER_COMMIT)
             while batches:
                 batch, now = batches.pop(), time.time()
                 try:
@@ -334,64 +318,15 @@ class TiermemStore(BaseStore):
                     )
                 except ConflictError:
                     if len(batch) > 1:
-                        batches += _split_list(batch, (len(batch) + 1) // 2)
+                        batches += split_list(batch, (len(batch) + 1) // 2)
                 except TiermemError as error:
                     _logger.warning("the TTL of the items that were read is unchanged: %s", error)
                     return
 
 
-def _split_list(values: list[Any], length: int) -> list[list[Any]]:
-    return [values[start : start + length] for start in range(0, len(values), length)]
-
-
-def _visit_pages(
-    group: GroupBase,
-    visit_page: Callable[[list[Object]], bool],
-    first_page_length: int,
-    *,
-    metadata_only: bool,
-) -> Operation[None]:
-    """Pass the pages of `group` to `visit_page` until it returns true. Only data reads touch."""
-    cursor, limit = None, first_page_length
-    while True:
-        selection = RangeRead(limit=limit, cursor=cursor, metadata_only=metadata_only)
-        (page,) = (
-            yield from _group.read(group, ranges=[selection], touch=not metadata_only)
-        ).ranges
-        if visit_page(page.objects) or not page.next_cursor:
-            return
-        cursor, limit = page.next_cursor, _PAGE_LENGTH
-
-
-def _describe_objects(group: GroupBase) -> Operation[list[Object]]:
-    objects: list[Object] = []
-
-    def add_page(page: list[Object]) -> bool:
-        objects.extend(page)
-        return False
-
-    yield from _visit_pages(group, add_page, _PAGE_LENGTH, metadata_only=True)
-    return objects
-
-
-def _commit_puts(group: GroupBase, puts: list[_Put]) -> Operation[None]:
-    """Commit `puts`, keeping the creation times of the items that they replace."""
-    selections = [ObjectRead(put.name, metadata_only=True) for put in puts]
-    backoff = Backoff(group)
-    while True:
-        old = (yield from _group.read(group, selections, touch=False)).objects
+def _commit_puts(group: GroupBase, puts: Sequence[_Put]) -> Operation[writes.Changes]:
+    def encode_puts(old: Mapping[str, Object]) -> writes.Changes:
         now = time.time()
-        values = {
-            name: items.encode_item(value_json, vectors, ttl_minutes, old.get(name), now)
-            for name, value_json, vectors, ttl_minutes in puts
-            if value_json is not None
-        }
-        deletes = [name for name in old if name not in values]
-        versions = {name: old[name].version if name in old else 0 for name in values}
-        with suppress(ConflictError):
-            if values or deletes:
-                yield from _group.commit(
-                    group, values, deletes=deletes, if_object_versions=versions
-                )
-            return
-        yield from backoff.wait()
+        return {put.name: put.encode(old.get(put.name), now) for put in puts}
+
+    return writes.update_items(group, [put.name for put in puts], encode_puts)

@@ -1,0 +1,183 @@
+"""Changes the items of one group of `TiermemStore`, together with their vector index."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from typing import TypeAlias
+
+from .. import _group
+from .._adapter import MAX_COUNT, Backoff, has_overrides, read_ranges, select_prefix, split_list
+from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
+from .._group import GroupBase
+from .._operation import Operation
+from .._types import NameRange, Object, ObjectRead, Put, RangeRead
+from . import _items as items
+from . import _vector_index as vector_index
+
+ITEMS_PER_COMMIT = MAX_COUNT // 2
+
+Changes: TypeAlias = Mapping[str, Put | None]
+"""The new value of each object, or `None` to delete it."""
+
+_STATE_SELECTION = ObjectRead(vector_index.STATE_NAME, metadata_only=True)
+_SLOTS_SELECTION = select_prefix(vector_index.SLOTS_PREFIX, metadata_only=True)
+
+
+def update_items(
+    group: GroupBase, names: Sequence[str], plan_changes: Callable[[Mapping[str, Object]], Changes]
+) -> Operation[Changes]:
+    """Commit and return what `plan_changes` derives from the descriptions of the items `names`."""
+    selections = [_STATE_SELECTION, *(ObjectRead(name, metadata_only=True) for name in names)]
+    ranges = [_SLOTS_SELECTION, RangeRead(items.NAME_PREFIX, limit=1, metadata_only=True)]
+    backoff = Backoff(group)
+    while True:
+        snapshot = yield from _group.read(group, selections, ranges=ranges, touch=False)
+        slots, first_items = (page.objects for page in snapshot.ranges)
+        old = snapshot.objects
+        state = old.pop(vector_index.STATE_NAME, None)
+        changes = {name: put for name, put in plan_changes(old).items() if put or name in old}
+        if not changes:
+            return changes
+        versions = {name: old[name].version if name in old else 0 for name in changes}
+        commit = _Commit(group, snapshot.version, state, changes, versions)
+        removed = [name for name in changes if name in old and old[name].kind == "vector"]
+        added = {n: items.get_vectors(put) for n, put in changes.items() if put}
+        if added and not state and not first_items:
+            commit.index_changes |= vector_index.encode_state(None)
+        if state or commit.index_changes:
+            yield from commit.update_index(slots, removed, added)
+        try:
+            yield from commit.apply()
+        except ConflictError:
+            yield from backoff.wait()
+            continue
+        if any(added.values()) and first_items and vector_index.get_build_cursor(state) is not None:
+            # The items are stored, and searches are correct without the index.
+            with suppress(TiermemError):
+                yield from build_vector_index(group)
+        return changes
+
+
+def build_vector_index(group: GroupBase) -> Operation[None]:
+    """Add the rows of items from before the index. Concurrent calls share the work."""
+    backoff = Backoff(group)
+    while True:
+        snapshot = yield from _group.read(
+            group, [_STATE_SELECTION], ranges=[_SLOTS_SELECTION], touch=False
+        )
+        state = snapshot.objects.get(vector_index.STATE_NAME)
+        if (cursor := vector_index.get_build_cursor(state)) is None or not snapshot.version:
+            return
+        if not state:
+            # From this commit on, every put adds its own rows, so the scan cannot miss an item.
+            puts = vector_index.encode_state("")
+            with suppress(ConflictError):
+                yield from _group.commit(group, puts, if_object_versions=dict.fromkeys(puts, 0))
+            yield from backoff.wait()
+            continue
+        selection = RangeRead(items.NAME_PREFIX, start=cursor, limit=items.PAGE_LENGTH)
+        (page,) = (yield from _group.read(group, ranges=[selection], touch=False)).ranges
+        objects = [stored for stored in page.objects if stored.kind == "vector"]
+        commit = _Commit(group, snapshot.version, state, {}, {s.name: s.version for s in objects})
+        commit.index_changes |= vector_index.encode_state(
+            page.next_cursor and page.objects[-1].name
+        )
+        added = {s.name: items.StoredItem.decode(group.name, s).vectors for s in objects}
+        # An item that was put since the start of the build has its rows already.
+        yield from commit.update_index(snapshot.ranges[0].objects, list(added), added)
+        try:
+            yield from commit.apply()
+        except ConflictError:
+            yield from backoff.wait()
+
+
+class _Commit:
+    """One attempt to change items that had `versions` at `group_version`."""
+
+    def __init__(
+        self,
+        group: GroupBase,
+        group_version: int,
+        index_state: Object | None,
+        changes: Changes,
+        versions: dict[str, int],
+    ) -> None:
+        self._group, self._group_version = group, group_version
+        self.changes = dict(changes)
+        self.index_changes: dict[str, Put | None] = {}
+        self.versions = versions
+        self.versions[vector_index.STATE_NAME] = index_state.version if index_state else 0
+
+    def update_index(
+        self, slots: list[Object], removed_names: list[str], added: Mapping[str, Iterable[bytes]]
+    ) -> Operation[None]:
+        descriptions = slots
+        if removed_names:
+            # A merge moves rows from slots to pages, so both must be from one version.
+            ranges = [select_prefix(vector_index.PREFIX, metadata_only=True)]
+            _, (descriptions,) = yield from read_ranges(self._group, ranges, touch=False)
+        update = vector_index.IndexUpdate(descriptions, removed_names, added)
+        sources: Mapping[str, Object] = {}
+        if update.source_names:
+            sources = (yield from _group.read(self._group, update.source_names)).objects
+        changes = update.plan_changes(sources.values())
+        self.index_changes |= changes
+        self.versions |= update.list_conditions([*update.source_names, *changes])
+
+    def apply(self) -> Operation[None]:
+        """Commit, and if necessary delete the index instead of updating it.
+
+        A quota admits only a commit that puts nothing. The next put of a vector builds a new index.
+        """
+        if len(self.changes) + len(self.index_changes) < MAX_COUNT:
+            try:
+                return (yield from self._send(self.changes | self.index_changes, []))
+            except (QuotaExceededError, TierFullError):
+                if not self.changes or any(self.changes.values()):
+                    raise
+        yield from self._send(self.changes, [NameRange(vector_index.PREFIX)])
+
+    def _send(self, changes: Changes, delete_ranges: list[NameRange]) -> Operation[None]:
+        has_space = len(changes) + len(self.versions) < MAX_COUNT
+        yield from _group.commit(
+            self._group,
+            {name: put for name, put in changes.items() if put},
+            deletes=[name for name, put in changes.items() if not put],
+            delete_ranges=delete_ranges,
+            if_object_versions=self.versions if has_space else None,
+            if_version=None if has_space else self._group_version,
+        )
+
+
+def sweep_group(group: GroupBase, now: float) -> Operation[int]:
+    """Delete the items that have expired at `now`, and return their count."""
+    objects: list[Object] = []
+
+    def add_page(page: list[Object]) -> bool:
+        objects.extend(page)
+        return False
+
+    def select_expired(current: Mapping[str, Object]) -> Changes:
+        return {name: None for name, stored in current.items() if not items.is_live(stored, now)}
+
+    yield from items.visit_pages(group, add_page, items.PAGE_LENGTH, metadata_only=True)
+    expired_names = list(select_expired({stored.name: stored for stored in objects}))
+    deleted_count = 0
+    for names in split_list(expired_names, items.PAGE_LENGTH):
+        deleted_count += len((yield from update_items(group, names, select_expired)))
+    if len(expired_names) == len(objects):
+        yield from delete_if_empty(group)
+    return deleted_count
+
+
+def delete_if_empty(group: GroupBase) -> Operation[None]:
+    selection = RangeRead(items.NAME_PREFIX, limit=1, metadata_only=True)
+    snapshot = yield from _group.read(group, ranges=[selection], touch=False)
+    if (
+        snapshot.version
+        and not snapshot.ranges[0].objects
+        and not (yield from has_overrides(group))
+    ):
+        with suppress(ConflictError):
+            yield from _group.commit(group, delete_group=True, if_version=snapshot.version)
