@@ -110,6 +110,8 @@ impl RetryState {
             Failure::Rejected(error) if error.detail.recorded => return Decision::Fail(error),
             Failure::Rejected(error) => error,
         };
+        let has_wrong_issue_time =
+            error.kind() == ErrorKind::RequestExpired || error.detail.cluster_time_us != 0;
         match error.kind() {
             ErrorKind::NotLeader | ErrorKind::Unavailable | ErrorKind::RateLimited => {
                 self.retry_after(error)
@@ -118,8 +120,9 @@ impl RetryState {
                 self.may_be_applied |= self.semantics != Semantics::Read;
                 self.retry_after(error)
             }
-            ErrorKind::RequestExpired
-                if self.semantics == Semantics::Write && !self.may_be_applied =>
+            _ if has_wrong_issue_time
+                && self.semantics == Semantics::Write
+                && !self.may_be_applied =>
             {
                 let cluster_time_us = error.detail.cluster_time_us;
                 self.last_error = Some(error);

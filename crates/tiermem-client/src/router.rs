@@ -262,7 +262,9 @@ impl Router {
         if !state.map.merge_routing(&reporter.address, routing, now) {
             return;
         }
-        state.clock = Some((routing.cluster_time_us, now));
+        if !routing.is_time_unconfirmed || state.clock.is_none() {
+            state.clock = Some((routing.cluster_time_us, now));
+        }
         for node in &routing.nodes {
             let known = state.peers_by_node.get(&node.node_id);
             // A node with a malformed endpoint is left out, so its calls are forwarded.

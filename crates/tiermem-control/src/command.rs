@@ -54,6 +54,19 @@ pub enum Command {
     },
     /// Changes a tenant or a token.
     Access(crate::AccessCommand),
+    /// Detaches the TTLs of format 3 from the aging clock, and resumes an aging clock whose origin
+    /// is in the future. Both clocks continue from their values at `time_us`.
+    AnchorClocks {
+        /// The cluster time.
+        time_us: u64,
+    },
+    /// Moves the request clock past `floor_us`, unless it is there already.
+    AdvanceRequestClock {
+        /// The cluster time.
+        time_us: u64,
+        /// The request floor of a shard.
+        floor_us: u64,
+    },
 }
 
 impl ClusterMap {
@@ -80,6 +93,10 @@ impl ClusterMap {
             }
             Command::BeginSplit { shard, key } => self.begin_split(shard, key)?,
             Command::FinishSplit { shard, child } => self.finish_split(shard, child),
+            Command::AnchorClocks { time_us } => self.anchor_clocks(time_us),
+            Command::AdvanceRequestClock { time_us, floor_us } => {
+                self.advance_request_clock(time_us, floor_us);
+            }
             Command::SetTimeScale { wall_time_us, scale, is_configured } => {
                 if !(0.0..=1e9).contains(&scale) {
                     let message = format!("time_scale is {scale}; it must be between 0 and 1e9");

@@ -6,6 +6,7 @@
 mod access;
 mod assignment;
 mod balancer;
+mod clocks;
 mod command;
 mod delta;
 mod format_3;
@@ -16,6 +17,7 @@ mod splits;
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
 pub use balancer::{Balancer, BalancerOptions, ShardReport};
+pub use clocks::ClockOffsets;
 pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
 pub use map::{

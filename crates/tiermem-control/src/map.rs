@@ -152,6 +152,7 @@ impl ClusterMap {
             entry_versions: Default::default(),
             extension: Default::default(),
         };
+        map.anchor_clocks(wall_time_us);
         map.record_first_version();
         Ok(map)
     }

@@ -6,4 +6,8 @@ use serde::{Deserialize, Serialize};
 /// mean the behavior of format 3.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct MapExtension {}
+pub struct MapExtension {
+    /// The offsets of the TTL clock and the request clock.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub clock_offsets: crate::ClockOffsets,
+}

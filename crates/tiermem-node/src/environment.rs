@@ -11,7 +11,7 @@ use tiermem_storage::{Tasks, disk::Disk, index::Index, log::LogStore};
 
 use crate::peer::{PeerRequest, PeerResponse, RaftBatch};
 
-/// The wall clock. No guarantee depends on it.
+/// The wall clock of this machine, which may be wrong. It is one input of the cluster time.
 pub trait Clock: Send + Sync {
     /// Microseconds since the Unix epoch.
     fn get_unix_time_us(&self) -> u64;

@@ -8,6 +8,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `cluster` | Creates or joins a cluster, and follows the control group |
+//! | `cluster_time` | Derives the time from the clocks of a quorum |
 //! | `raft_host` | Drives all replicas: log, apply, snapshots |
 //! | `data` | Commits, reads and payload copies |
 //! | `migration` | The placement loop and migration engine of each shard leader |
@@ -21,6 +22,7 @@
 //! | `node`, `peer` | The state that all of these share; the messages between nodes |
 
 mod cluster;
+mod cluster_time;
 mod data;
 mod environment;
 mod erasure;

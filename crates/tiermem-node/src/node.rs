@@ -19,6 +19,7 @@ use tiermem_storage::{StorageError, Tasks};
 use tokio::time::Instant;
 
 use crate::cluster::{ClusterRecord, ClusterView, FailureDetector};
+use crate::cluster_time::{self, ClusterClock};
 use crate::data::{CopyBatches, LoadLimiter, PackPins};
 use crate::peer::{MemberRequest, PeerRequest, Request, Response};
 use crate::raft_host::{Inbox, Shard, SnapshotSessions};
@@ -47,6 +48,7 @@ pub(crate) struct Node {
     pub environment: Environment,
     pub tasks: Tasks,
     pub cluster: ClusterView,
+    pub clock: ClusterClock,
     pub dram: DramTier,
     pub segments: Arc<SegmentStore>,
     pub packs: PackStore,
@@ -98,6 +100,7 @@ impl Node {
             packs: PackStore::new(environment.archive.clone(), record.map.cluster_id)
                 .with_scheduler(segments.scheduler().clone()),
             segments,
+            clock: ClusterClock::new(environment.clock.clone()),
             cluster: ClusterView::new(record, environment.index.clone()),
             config,
             environment,
@@ -124,6 +127,7 @@ impl Node {
         });
         raft_host::start(&node, receiver)?;
         cluster::start(&node);
+        node.tasks.spawn(cluster_time::run_sampling(node.clone()));
         crate::quota::start(&node);
         holder::start(&node);
         crate::split::start(&node);
@@ -136,8 +140,19 @@ impl Node {
         self.cluster.get_map()
     }
 
+    /// The cluster time, for decisions that can be undone.
     pub fn get_unix_time_us(&self) -> u64 {
-        self.environment.clock.get_unix_time_us()
+        self.clock.get_time_us()
+    }
+
+    /// The issue time of a new request ID.
+    pub fn get_request_time_us(&self) -> u64 {
+        self.get_map().convert_to_request_time(self.get_unix_time_us())
+    }
+
+    /// The time from which the TTL of a new write counts. It is never too early.
+    pub fn get_ttl_start_time(&self) -> Result<AgingTime> {
+        Ok(self.get_map().convert_to_ttl_time(self.clock.get_upper_bound_us()?))
     }
 
     pub fn get_aging_time(&self) -> AgingTime {
@@ -184,7 +199,10 @@ impl Node {
 
     /// As [`Node::get_led_shard`], for the shard that owns the encoded `key`.
     pub fn find_key_leader(&self, key: &[u8]) -> Result<Arc<Shard>> {
-        self.get_led_shard(self.get_map().find_shard(key))
+        let shard = self.get_led_shard(self.get_map().find_shard(key))?;
+        // A request stores times. A leader reaches a quorum, so it lacks the time only briefly.
+        self.clock.check_estimate()?;
+        Ok(shard)
     }
 
     /// Passes on the result of an index read. `Invariant` fails only the caller. Any other error

@@ -90,6 +90,8 @@ pub(crate) enum MemberRequest {
     Hold(Vec<SegmentId>),
     /// Without `cursor`, opens `session` on the current state. Yields `SnapshotChunk`.
     FetchSnapshot { shard: ShardId, session: u64, cursor: Option<Bytes> },
+    /// Yields `Clocks`.
+    ReadClocks,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +109,7 @@ pub(crate) enum Response {
     Payloads(Vec<Result<Vec<Bytes>, StorageError>>),
     SnapshotChunk(SnapshotChunk),
     Addresses(crate::cluster::AddressReport),
+    Clocks(crate::cluster_time::ClockReading),
 }
 
 /// The first state of a cluster.
@@ -125,6 +128,8 @@ pub(crate) struct Description {
     pub genesis: Option<Genesis>,
     /// All members must have the same.
     pub archive_url: String,
+    /// `init` takes the median of the wall clocks of all founders.
+    pub wall_time_us: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +163,7 @@ macro_rules! define_conversions {
 }
 
 define_conversions!(
+    Clocks(crate::cluster_time::ClockReading),
     Description(Box<Description>),
     Map(ClusterMap),
     Heartbeat(HeartbeatReply),

@@ -119,6 +119,7 @@ impl Node {
                 MemberRequest::Erase { token } => {
                     Response::Pending(crate::erasure::poll_node(self, token)?)
                 }
+                MemberRequest::ReadClocks => Response::Clocks(self.clock.read_clocks()),
                 MemberRequest::Hold(segments) => {
                     self.segments.hold(&segments);
                     Response::Done

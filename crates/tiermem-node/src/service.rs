@@ -194,6 +194,12 @@ impl NodeService {
         Ok(status::describe_routing(self.get_node()?, known_map_version))
     }
 
+    /// The `cluster_time_us` of the routing, if it is confirmed. It wakes no idle replica.
+    pub fn get_confirmed_request_time_us(&self) -> Option<u64> {
+        let node = self.node.get()?;
+        Some(node.get_map().convert_to_request_time(node.clock.get_confirmed_time_us()?))
+    }
+
     /// Serves `Admin.GetNodeStatus`, except for `cpu_time_us`.
     pub fn get_node_status(&self) -> api::NodeStatus {
         status::describe_node(self)

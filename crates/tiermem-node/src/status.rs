@@ -45,7 +45,8 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     shards.sort_by(|left, right| left.start_key.cmp(&right.start_key));
     api::Routing {
         map_version: map.version,
-        cluster_time_us: node.get_unix_time_us(),
+        is_time_unconfirmed: node.clock.get_confirmed_time_us().is_none(),
+        cluster_time_us: node.get_request_time_us(),
         nodes: nodes.collect(),
         shards,
         is_partial,

@@ -154,8 +154,6 @@ pub fn explain_group(
             Some(time.max(context.now)).filter(|time| *time < plan.move_time)
         }
     };
-    let expiry_time = record.get_expiry_time();
-    let moves = eviction.into_iter().chain(durable_move).filter(|(_, time)| *time < expiry_time);
-    let upload_time = upload_time.filter(|time| *time < expiry_time);
+    let moves = eviction.into_iter().chain(durable_move);
     Ok(Explanation { reason, moves: moves.collect(), upload_time })
 }

@@ -118,11 +118,25 @@ pub enum Command {
     Expire {
         /// The groups, with the versions that the leader observed.
         groups: Vec<(GroupKey, u64)>,
-        /// The time of the observation.
+        /// The time of the observation, on the TTL clock.
         time: AgingTime,
     },
     /// Records which packs may still appear in the archive.
     Upload(crate::uploads::UploadStep),
+    /// As [`Command::SetOverrides`], but a new TTL starts at `ttl_time`, not at `change.time`.
+    SetOverridesAt {
+        /// The change.
+        change: OverrideChange,
+        /// A time on the TTL clock.
+        ttl_time: AgingTime,
+    },
+    /// Queues all namespaces and groups to have their later times lowered to these.
+    ClampTimes {
+        /// The limit for access times.
+        aging_time: AgingTime,
+        /// The limit for the starts of TTLs.
+        ttl_time: AgingTime,
+    },
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.
@@ -203,8 +217,10 @@ pub enum Operation {
     /// The concatenation of the records equals that of `payloads`; a record may span payloads.
     /// An append to an object that is not a trace is refused.
     Append { name: String, record_sizes: Vec<u32>, payloads: Vec<NewPayload> },
-    /// Makes a TTL count from `time` at the earliest. The time of an import is in the past.
+    /// Makes a TTL count from `time` at the earliest. Only format 3 wrote it, for imports.
     RestartTtl { time: AgingTime },
+    /// Makes a TTL count from `time` on the TTL clock, instead of from the time of the commit.
+    SetTtlStart { time: AgingTime },
 }
 
 /// An atomic change of one group.

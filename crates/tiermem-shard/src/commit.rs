@@ -54,7 +54,9 @@ impl Writer<'_> {
         let is_new_group = existing.is_none();
         let is_write =
             |operation| matches!(operation, &Operation::Put { .. } | &Operation::Append { .. });
-        let has_changes = operations.iter().any(|o| !matches!(o, Operation::RestartTtl { .. }));
+        let has_changes = operations
+            .iter()
+            .any(|o| !matches!(o, Operation::RestartTtl { .. } | Operation::SetTtlStart { .. }));
         if is_new_group && has_changes && !operations.iter().any(is_write) {
             return Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false });
         }
@@ -75,6 +77,7 @@ impl Writer<'_> {
             group: &group,
             record,
             time,
+            ttl_time: time,
             next_ordinal: 0,
             put_count: 0,
             deletion_budget: INLINE_DELETION_BUDGET,
@@ -91,14 +94,17 @@ impl Writer<'_> {
                 Err(error) => return Ok(Execution::Refused(error)),
             }
         }
-        let GroupEditor { mut record, receipt, stale_segments, has_deleted_objects, .. } = editor;
+        let GroupEditor {
+            mut record, ttl_time, receipt, stale_segments, has_deleted_objects, ..
+        } = editor;
         if !stale_segments.is_empty() {
             return Ok(Execution::StaleLocations(stale_segments.into_iter().collect()));
         }
         if has_deleted_objects {
             self.record_group_deletion(&group)?;
         }
-        record.restart_ttl(time);
+        record.restart_ttl(ttl_time);
+        self.record_ttl_start(record.ttl_start_time);
         record.update_requirement(&self.shard.kind_targets, time);
         let is_archived = record.placement.tier == DurableTier::Archive;
         record.placement.touch(time, if is_archived { due_time.min(time) } else { due_time });
@@ -169,6 +175,7 @@ struct GroupEditor<'w, 'a> {
     /// Already has the version of the commit.
     record: GroupRecord,
     time: AgingTime,
+    ttl_time: AgingTime,
     next_ordinal: u32,
     put_count: u32,
     deletion_budget: usize,
@@ -211,6 +218,7 @@ impl GroupEditor<'_, '_> {
                 return self.append_records(&name, record_sizes, payloads);
             }
             Operation::RestartTtl { time } => self.record.restart_ttl(time),
+            Operation::SetTtlStart { time } => self.ttl_time = time,
         }
         Ok(Ok(()))
     }
@@ -351,7 +359,7 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
         let report = |defect: &str| Err(Error::internal(format!("operation {index} {defect}")));
         match operation {
             Operation::DeleteGroup if index == 0 => {}
-            Operation::RestartTtl { .. } => {}
+            Operation::RestartTtl { .. } | Operation::SetTtlStart { .. } => {}
             Operation::DeleteGroup => return report("deletes the group, but is not the first"),
             Operation::DeleteRange { prefix, start, end } => {
                 [prefix, start, end].iter().try_for_each(|name| validate_bound("object", name))?;

@@ -190,6 +190,12 @@ impl Writer<'_> {
                 GarbageKind::StaleOverrides { time } => {
                     self.refresh_group(&KeyReader::new(&key).read_group()?, *time)?;
                 }
+                GarbageKind::FutureNamespaceTimes => {
+                    self.clamp_namespace_times(&Key::from(&key), codec::decode(&value)?);
+                }
+                GarbageKind::FutureGroupTimes { aging_time } => {
+                    self.clamp_group_times(&KeyReader::new(&key).read_group()?, *aging_time)?;
+                }
                 GarbageKind::ForeignGroups => {
                     self.trim_group(&KeyReader::new(&key).read_group()?, &codec::decode(&value)?)?;
                 }

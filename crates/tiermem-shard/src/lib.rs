@@ -24,6 +24,7 @@ pub mod erasure;
 mod expiry;
 mod file_cache;
 mod files;
+mod future_times;
 mod garbage;
 mod keys;
 mod migration;
@@ -63,11 +64,13 @@ use crate::writer::{Writer, put_row};
 /// Writes the state of a new shard that owns `range`.
 pub fn initialize(transaction: &mut Transaction<'_>, range: KeyRange) {
     let record = ShardRecord { range, ..ShardRecord::default() };
+    let mut extension = ShardExtension::default();
+    extension.max_ttl_start.get_or_insert_default();
     let row = ShardRow {
         format_version: FORMAT_VERSION,
         record,
         collector: Collector::default(),
-        extension: Default::default(),
+        extension: extension.into(),
     };
     put_row(transaction, &Key::new(Table::Shard), &row);
 }
@@ -159,7 +162,11 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::FinishSegmentCheck { node, boot, damaged } => {
             writer.finish_segment_check(node, boot, damaged)?;
         }
-        Command::SetOverrides(change) => return writer.set_overrides(change).map(Outcome::Write),
+        Command::SetOverrides(change @ OverrideChange { time: ttl_time, .. })
+        | Command::SetOverridesAt { change, ttl_time } => {
+            return writer.set_overrides(change, ttl_time).map(Outcome::Write);
+        }
+        Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,
         Command::SetKindTargets { targets, time } => writer.set_kind_targets(targets, time)?,
         Command::Expire { groups, time } => writer.expire_groups(&groups, time)?,
         Command::SetExcludedHolders(nodes) => writer.shard.excluded_holders = nodes,

@@ -14,13 +14,13 @@ use crate::writer::Writer;
 use crate::{KindTargets, OverrideAddress, OverrideChange, Overrides, Receipt, Ttl, WriteOutcome};
 
 impl Overrides {
-    fn apply_change(&mut self, change: &OverrideChange) {
+    fn apply_change(&mut self, change: &OverrideChange, ttl_time: AgingTime) {
         self.target = change.target.unwrap_or(self.target);
         // Setting the same TTL again must not postpone the expiry.
         if let Some(duration) = change.ttl
             && duration != self.ttl.map(|ttl| ttl.duration)
         {
-            self.ttl = duration.map(|duration| Ttl { duration, start_time: change.time });
+            self.ttl = duration.map(|duration| Ttl { duration, start_time: ttl_time });
         }
     }
 }
@@ -56,7 +56,11 @@ impl OverrideAddress {
 }
 
 impl Writer<'_> {
-    pub fn set_overrides(&mut self, change: OverrideChange) -> Result<WriteOutcome> {
+    pub fn set_overrides(
+        &mut self,
+        change: OverrideChange,
+        ttl_time: AgingTime,
+    ) -> Result<WriteOutcome> {
         if let Err(error) = change.address.validate_names() {
             return Ok(WriteOutcome::Refused(error));
         }
@@ -65,11 +69,16 @@ impl Writer<'_> {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
         self.execute_once(change.request, |writer| {
+            writer.record_ttl_start(ttl_time);
             let result = match &change.address {
-                OverrideAddress::Namespace { .. } => Ok(writer.change_namespace(&prefix, &change)?),
-                OverrideAddress::Group(group) => writer.change_group(group, None, &change)?,
+                OverrideAddress::Namespace { .. } => {
+                    Ok(writer.change_namespace(&prefix, &change, ttl_time)?)
+                }
+                OverrideAddress::Group(group) => {
+                    writer.change_group(group, None, &change, ttl_time)?
+                }
                 OverrideAddress::Object(group, name) => {
-                    writer.change_group(group, Some(name), &change)?
+                    writer.change_group(group, Some(name), &change, ttl_time)?
                 }
             };
             Ok(match result {
@@ -79,14 +88,19 @@ impl Writer<'_> {
         })
     }
 
-    fn change_namespace(&mut self, prefix: &[u8], change: &OverrideChange) -> Result<()> {
+    fn change_namespace(
+        &mut self,
+        prefix: &[u8],
+        change: &OverrideChange,
+        ttl_time: AgingTime,
+    ) -> Result<()> {
         let key = keys::encode_namespace(prefix);
         let mut row = match get_row(&self.rows, &key)? {
             Some(row) => row,
             None => NamespaceRow::new(self.advance_counter()),
         };
         let previous = row.overrides;
-        row.overrides.apply_change(change);
+        row.overrides.apply_change(change, ttl_time);
         if row.overrides == previous {
             return Ok(());
         }
@@ -100,6 +114,7 @@ impl Writer<'_> {
         group: &GroupKey,
         object: Option<&str>,
         change: &OverrideChange,
+        ttl_time: AgingTime,
     ) -> Result<Result<(), Error>> {
         let Some(mut record) = self.get_group(group)? else {
             return Ok(Err(change.address.create_absent_error()));
@@ -122,9 +137,9 @@ impl Writer<'_> {
         } else {
             // The TTL of the namespace may have ended long ago, and would delete the group at once.
             if change.ttl == Some(None) && record.overrides.own.ttl.is_some() {
-                record.restart_ttl(change.time);
+                record.restart_ttl(ttl_time);
             }
-            record.overrides.own.apply_change(change);
+            record.overrides.own.apply_change(change, ttl_time);
         }
         record.update_requirement(&self.shard.kind_targets, change.time);
         self.put_group(group, &record, indexed);

@@ -91,7 +91,7 @@ impl TargetScope {
 /// The time for which a group lives after its latest commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ttl {
-    /// Aging time. `u64::MAX` microseconds never end.
+    /// `u64::MAX` microseconds never end. TTLs use the TTL clock, which `time_scale` does not affect.
     pub duration: Duration,
     /// When it was set. Earlier commits count as made then, so setting it deletes nothing at once.
     pub start_time: AgingTime,
@@ -197,7 +197,7 @@ impl Requirement {
 }
 
 impl GroupRecord {
-    /// When its TTL ends; [`AgingTime::NEVER`] without one.
+    /// When its TTL ends on the TTL clock; [`AgingTime::NEVER`] without one.
     pub fn get_expiry_time(&self) -> AgingTime {
         let ttl = self.overrides.own.ttl.or(self.overrides.inherited.ttl);
         ttl.map_or(AgingTime::NEVER, |ttl| self.ttl_start_time.max(ttl.start_time) + ttl.duration)

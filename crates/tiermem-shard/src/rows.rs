@@ -238,6 +238,10 @@ pub(crate) enum GarbageKind {
     ForeignNamespaces,
     /// Live group rows that must adopt changed overrides, and then become due at `time`.
     StaleOverrides { time: AgingTime },
+    /// Live namespace rows whose TTL may start in the future.
+    FutureNamespaceTimes,
+    /// Live group rows whose TTL may start in the future, or whose access time may follow `aging_time`.
+    FutureGroupTimes { aging_time: AgingTime },
 }
 
 pub(crate) fn get_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &Key) -> Result<Option<T>> {

@@ -6,4 +6,8 @@ use serde::{Deserialize, Serialize};
 /// mean the behavior of format 3.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct ShardExtension {}
+pub struct ShardExtension {
+    /// No TTL of the shard starts later. `None` until the rows of format 3 have been checked.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub max_ttl_start: Option<tiermem_proto::AgingTime>,
+}

@@ -188,6 +188,7 @@ impl Memory for MockNode {
         let nodes = nodes.collect();
         Ok(Response::new(Routing {
             is_partial: false,
+            is_time_unconfirmed: false,
             map_version: 1,
             cluster_time_us: CLUSTER_TIME_US,
             nodes,

@@ -8,6 +8,7 @@ use tiermem_control::{ClusterMap, Command, NodeState};
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 
 use super::heartbeat::send_heartbeat;
+use crate::cluster_time::create_unconfirmed_error;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::peer::{MemberRequest, Response};
 
@@ -20,7 +21,10 @@ pub(crate) async fn submit(node: &Arc<Node>, command: Command) -> Result<Cluster
 }
 
 pub(crate) async fn set_time_scale(node: &Arc<Node>, scale: f64) -> Result<()> {
-    let wall_time_us = node.get_unix_time_us();
+    let wall_time_us = node.clock.get_confirmed_time_us().ok_or_else(create_unconfirmed_error)?;
+    if !node.get_map().has_ttl_clock() {
+        submit_and_broadcast(node, Command::AnchorClocks { time_us: wall_time_us }).await?;
+    }
     let command = Command::SetTimeScale { wall_time_us, scale, is_configured: false };
     // Under a fast clock, a node that is one heartbeat behind would be hours off.
     submit_and_broadcast(node, command).await.map(drop)

@@ -92,6 +92,7 @@ impl NodeService {
             identity: Founder { info: self.options.info.clone(), boot: self.options.boot },
             map: self.get_map().ok(),
             genesis: self.genesis.get().cloned(),
+            wall_time_us: self.environment.clock.get_unix_time_us(),
             archive_url: self.config().archive.get_normalized_url().to_owned(),
         }
     }
@@ -166,17 +167,20 @@ impl NodeService {
     /// Serves `Admin.Init` for the nodes at `peer_addresses`, and returns the cluster ID.
     pub async fn init(&self, peer_addresses: &[String], shard_count: u32) -> Result<String> {
         let descriptions = peer_addresses.iter().map(|address| self.fetch_description(address));
-        let mut founders = Vec::new();
+        let (mut founders, mut times_us) = (Vec::new(), Vec::new());
         for description in try_join_all(descriptions).await? {
             if let Some(map) = &description.map {
                 return Err(create_membership_error(&description.identity.info.name, map));
             }
             self.check_archive_url(&description)?;
+            times_us.push(description.wall_time_us);
             founders.push(description.identity);
         }
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
         let cluster_id = boots.iter().copied().min().unwrap_or_default();
-        let (now_us, policy) = (self.environment.clock.get_unix_time_us(), &self.config().policy);
+        times_us.sort_unstable();
+        let now_us = times_us.get(times_us.len() / 2).copied().unwrap_or_default();
+        let policy = &self.config().policy;
         let map =
             ClusterMap::create(cluster_id, &founders, shard_count, now_us, policy.time_scale)?;
         let request = Request::Bootstrap(Genesis { map, boots });

@@ -11,6 +11,7 @@ use tiermem_control::{
 use tiermem_proto::{NodeId, ShardId};
 
 use super::heartbeat::compute_heartbeat_interval;
+use crate::cluster_time::MAX_STORED_TIME_LEAD;
 use crate::node::Node;
 use crate::raft_host::Shard;
 
@@ -135,9 +136,17 @@ impl ControlLeader {
                 commands.push(Command::MarkDown(id));
             }
         }
+        let Some(wall_time_us) = node.clock.get_confirmed_time_us() else { return commands };
+        let lead = Duration::from_micros(map.clock.wall_origin_us.saturating_sub(wall_time_us));
+        let has_future_origin = lead > MAX_STORED_TIME_LEAD;
+        if has_future_origin && node.clock.get_stable_time_us().is_none() {
+            return commands;
+        }
+        if has_future_origin || !map.has_ttl_clock() {
+            commands.push(Command::AnchorClocks { time_us: wall_time_us });
+        }
         let scale = node.config.policy.time_scale;
         if scale != map.configured_time_scale {
-            let wall_time_us = node.get_unix_time_us();
             commands.push(Command::SetTimeScale { wall_time_us, scale, is_configured: true });
         }
         commands

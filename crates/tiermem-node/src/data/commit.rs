@@ -31,19 +31,32 @@ pub(super) fn get_copy_count() -> usize {
 /// Checks the ID of a client, or generates one.
 pub(super) fn resolve_request_id(
     node: &Node,
+    shard: &Shard,
     id: Option<api::RequestId>,
 ) -> Result<api::RequestId> {
-    let now_us = node.get_unix_time_us();
+    let now_us = node.get_map().convert_to_request_time(node.clock.get_upper_bound_us()?);
+    let is_plausible = |id: &api::RequestId, now_us: u64| {
+        Duration::from_micros(id.issue_time_us.saturating_sub(now_us)) <= MAX_ISSUE_TIME_LEAD
+    };
+    if let Some(id) = id.filter(|id| is_plausible(id, now_us)) {
+        return Ok(id);
+    }
+    // Until the control group has moved the request clock past a floor in the future, the shard
+    // accepts only IDs that follow the floor.
+    let record = node.check_index(query::get_shard(&shard.take_snapshot().rows))?;
+    let now_us = now_us.max(record.request_floor_us);
     let id = id.unwrap_or_else(|| api::RequestId {
         issue_time_us: now_us,
         nonce_high: node.draw_random(),
         nonce_low: node.draw_random(),
     });
-    if Duration::from_micros(id.issue_time_us.saturating_sub(now_us)) > MAX_ISSUE_TIME_LEAD {
-        return Err(Error::invalid_argument(format!(
+    if !is_plausible(&id, now_us) {
+        let mut error = Error::invalid_argument(format!(
             "the request ID has issue_time_us={}, which is far above cluster_time_us={now_us}",
             id.issue_time_us
-        )));
+        ));
+        error.detail.cluster_time_us = now_us;
+        return Err(error);
     }
     Ok(id)
 }
@@ -93,7 +106,7 @@ pub(super) async fn propose_write(
         Outcome::Write(WriteOutcome::Refused(mut error)) => {
             if error.kind() == ErrorKind::RequestExpired {
                 error.detail.cluster_time_us =
-                    error.detail.cluster_time_us.max(node.get_unix_time_us());
+                    error.detail.cluster_time_us.max(node.get_request_time_us());
             }
             Err(error)
         }
@@ -126,7 +139,7 @@ impl PreparedCommit {
         let deletes_group = header.delete_group;
         let conditions = convert_conditions(&header);
         let mut operations = convert_operations(header, values);
-        operations.extend(import_time.map(|_| Operation::RestartTtl { time: now }));
+        operations.push(Operation::SetTtlStart { time: node.get_ttl_start_time()? });
         let mut command = Command::Commit(Commit {
             request: convert_request_id(request, group.as_bytes()),
             group: group.clone(),
@@ -247,7 +260,7 @@ pub(crate) async fn delete_namespace(
     limits::validate_name("namespace", &request.namespace)?;
     let prefix = GroupKey::encode_prefix(tenant, &request.namespace, "");
     let shard = node.find_key_leader(&prefix)?;
-    let id = resolve_request_id(node, request.request_id)?;
+    let id = resolve_request_id(node, &shard, request.request_id)?;
     let command = Command::DeleteNamespace {
         request: convert_request_id(id, &prefix),
         tenant: tenant.to_owned(),

@@ -34,7 +34,7 @@ pub(crate) async fn set_overrides(
     let shard = node.find_key_leader(&prefix)?;
     // A deposed leader must not refuse a pin from its old state.
     shard.take_owning_snapshot(&prefix).await?;
-    let id = resolve_request_id(node, request.request_id)?;
+    let id = resolve_request_id(node, &shard, request.request_id)?;
     let address = build_address(
         tenant,
         &request.namespace,
@@ -42,13 +42,14 @@ pub(crate) async fn set_overrides(
         request.object.as_deref(),
     );
     let target = request.target.map(Target::from_message);
-    let command = Command::SetOverrides(OverrideChange {
+    let change = OverrideChange {
         request: convert_request_id(id, &prefix),
         address: address.clone(),
         target,
         ttl: request.ttl_us.map(|ttl_us| (ttl_us > 0).then(|| Duration::from_micros(ttl_us))),
         time: node.get_aging_time(),
-    });
+    };
+    let command = Command::SetOverridesAt { change, ttl_time: node.get_ttl_start_time()? };
     let propose = async { propose_write(node, &shard, id, &command).await.map(drop) };
     let leadership = shard.get_leadership()?;
     if let Err(error) = leadership.admit_target(&address, target.flatten(), propose).await {

@@ -164,7 +164,7 @@ impl CommitUpload {
 
     /// Makes the remaining payloads durable, and commits.
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
-        let request = commit::resolve_request_id(&self.node, self.header.request_id)?;
+        let request = commit::resolve_request_id(&self.node, &self.shard, self.header.request_id)?;
         reach_failpoint(self.node.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
             return commit::resolve_failure(

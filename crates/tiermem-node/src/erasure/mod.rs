@@ -35,7 +35,7 @@ use crate::node_rows::{ERASURE_TIME_KEY, encode_row, load_row};
 use crate::peer::MemberRequest;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The wall clock may jump, so a sleep until the next pass is cut into pieces.
+/// The cluster time may jump, so a sleep until the next pass is cut into pieces.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
 /// A token that has not been polled for this long is forgotten.
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(600);
@@ -97,6 +97,7 @@ impl ErasureState {
 /// Runs the passes of `node`.
 pub(crate) async fn run(node: Arc<Node>) {
     let (state, interval) = (&node.erasure, node.config.erasure.compute_pass_interval());
+    node.clock.wait_for_estimate().await;
     // A new node has nothing to erase. The offset keeps the passes of all nodes apart.
     if let Ok(None) = load_pass_time(&node) {
         let offset_us = node.draw_random() % (interval.as_micros() as u64 / 2).max(1);
@@ -193,6 +194,9 @@ fn describe_archive_activity(node: &Node, shard: ShardId) -> String {
 
 /// One message for each part of `node` that has missed `erasure.deadline`.
 pub(crate) fn describe_overdue_erasures(node: &Node) -> Vec<String> {
+    if node.clock.get_confirmed_time_us().is_none() {
+        return Vec::new();
+    }
     let deadline = node.config.erasure.deadline;
     let mut activities = Vec::new();
     if load_pass_time(node).is_ok_and(|time| time.is_some_and(|t| measure_age(node, t) > deadline))

@@ -21,7 +21,13 @@ impl Engine {
 
     /// Returns the number of proposed deletions.
     async fn expire_page(&self) -> Result<usize> {
-        let (rows, time) = (self.shard.take_snapshot().rows, self.node.get_aging_time());
+        let Some(time_us) = self.node.clock.get_confirmed_time_us() else { return Ok(0) };
+        let map = self.node.get_map();
+        // A node that has missed the upgrade of the map must not expire by a fast aging clock.
+        if !map.has_ttl_clock() && map.clock.scale > 1.0 {
+            return Ok(0);
+        }
+        let (rows, time) = (self.shard.take_snapshot().rows, map.convert_to_ttl_time(time_us));
         let mut groups = Vec::new();
         for (_, group) in
             self.node.check_index(query::list_expired_groups(&rows, time, PAGE_LENGTH))?

@@ -25,13 +25,21 @@ impl Leadership {
             explain_group(&view.rows, group, &record, access_time, eviction_time, &context);
         let explanation = node.check_index(explanation)?;
         let compute_delay_us = |time: AgingTime| time.0.saturating_sub(view.now.0);
-        let moves = explanation.moves.iter().map(|(tier, time)| PlannedMove {
+        let map = node.get_map();
+        let expiry_delay_us = Some(record.get_expiry_time())
+            .filter(|time| *time != AgingTime::NEVER)
+            .map(|time| time.0.saturating_sub(map.convert_to_ttl_time(node.get_unix_time_us()).0));
+        let precedes_expiry = |time: &AgingTime| {
+            let delay_us = compute_delay_us(*time) as f64 / map.clock.scale.max(1.0);
+            expiry_delay_us.is_none_or(|expiry_delay_us| delay_us < expiry_delay_us as f64)
+        };
+        let moves = explanation.moves.iter().filter(|(_, time)| precedes_expiry(time));
+        let moves = moves.map(|(tier, time)| PlannedMove {
             tier: (*tier).into(),
             delay_us: compute_delay_us(*time),
         });
         let (reason, description) = explanation.reason.describe();
         let fastest = record.placement.requirement.fastest;
-        let expiry_time = Some(record.get_expiry_time()).filter(|time| *time != AgingTime::NEVER);
         let dram_bytes = node.dram.count_payload_bytes(group);
         Ok(api::ExplainResponse {
             stat: Some(describe_group(node, group, &record, access_time)),
@@ -43,10 +51,10 @@ impl Leadership {
                 dram_bytes,
             )),
             moves: moves.collect(),
-            upload_delay_us: explanation.upload_time.map(compute_delay_us),
+            upload_delay_us: explanation.upload_time.filter(precedes_expiry).map(compute_delay_us),
             target: fastest.map(|(target, _)| target.into()),
             target_scope: fastest.map_or("", |(_, scope)| scope.get_name()).into(),
-            expiry_delay_us: expiry_time.map(compute_delay_us),
+            expiry_delay_us,
         })
     }
 }

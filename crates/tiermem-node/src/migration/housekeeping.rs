@@ -81,8 +81,10 @@ impl Engine {
 
     /// Collects garbage for up to one tick. Returns whether some remains.
     async fn collect_garbage(&self) -> Result<bool> {
-        let window_us = self.node.config.cluster.deduplication_window.as_micros() as u64;
-        let floor_us = self.node.get_unix_time_us().saturating_sub(window_us);
+        // Without a confirmed time, the floor 0 leaves that of the shard unchanged.
+        let time_us = self.node.clock.get_confirmed_time_us().unwrap_or(0);
+        let window = self.node.config.cluster.deduplication_window;
+        let floor_us = self.node.get_map().compute_request_floor(time_us, window);
         let request_floor_us = floor_us - floor_us % REQUEST_FLOOR_STEP_US;
         let start_time = Instant::now();
         while start_time.elapsed() < TICK {

@@ -55,6 +55,7 @@ mod repair;
 mod resources;
 mod salvage;
 mod shared_packs;
+mod time_repair;
 mod touches;
 mod upload;
 mod view;
@@ -76,6 +77,7 @@ use crate::raft_host::Shard;
 pub(crate) fn start(node: &Arc<Node>) {
     let (evictor, hot_window) = (node.clone(), Policy::new(&node.config).hot_window());
     node.tasks.spawn(async move {
+        evictor.clock.wait_for_estimate().await;
         loop {
             evictor.activity.sleep_until_tick(TICK).await;
             evictor.dram.evict_idle(evictor.get_aging_time() - hot_window);
@@ -100,6 +102,17 @@ impl Leadership {
     pub fn start(node: Arc<Node>, shard: Arc<Shard>) -> Arc<Self> {
         let tasks = node.tasks.create_child();
         let engine = Arc::new(Engine::new(node, shard));
+        let (waiting_engine, loop_tasks) = (engine.clone(), tasks.clone());
+        tasks.spawn(async move {
+            // The monotonic clock of a machine that was suspended is behind until the next samples.
+            waiting_engine.node.clock.request_sampling();
+            waiting_engine.node.clock.wait_for_estimate().await;
+            Self::spawn_loops(&waiting_engine, &loop_tasks);
+        });
+        Arc::new(Self { engine, tasks })
+    }
+
+    fn spawn_loops(engine: &Arc<Engine>, tasks: &Tasks) {
         tasks.spawn(engine.clone().run_housekeeping());
         tasks.spawn_background(engine.clone().run_due_loop());
         tasks.spawn(engine.clone().run_touch_loop());
@@ -115,7 +128,7 @@ impl Leadership {
         tasks.spawn(engine.clone().run_latency_probes());
         tasks.spawn(engine.clone().run_dram_targets());
         tasks.spawn(engine.clone().run_expiry());
-        Arc::new(Self { engine, tasks })
+        tasks.spawn(time_repair::run_time_repair(engine.node.clone(), engine.shard.clone()));
     }
 
     pub fn stop(&self) {

@@ -90,7 +90,7 @@ impl Access for Gateway {
         tenant.map(limits::validate_tenant).transpose()?;
         let secret = Secret::generate();
         let (secret_hash, creation_time_us) =
-            (secret.compute_hash(), service.environment.clock.get_unix_time_us());
+            (secret.compute_hash(), service.get_node()?.get_unix_time_us());
         let record =
             TokenRecord { tenant: tenant.map(Into::into), secret_hash, label, creation_time_us };
         let table = change_access(&service, AccessCommand::CreateToken(record)).await?;

@@ -45,7 +45,9 @@ pub(crate) enum SplitCall {
 impl SplitCall {
     fn get_timeout(&self) -> Duration {
         match self {
-            Self::Write(command) if !matches!(**command, Command::SetOverrides(_)) => CALL_TIMEOUT,
+            Self::Write(command) if !matches!(**command, Command::SetOverridesAt { .. }) => {
+                CALL_TIMEOUT
+            }
             Self::CheckPacks(_) | Self::GetOldestAttempt | Self::CountLiveBytes(_) => CALL_TIMEOUT,
             _ => SCAN_TIMEOUT,
         }
@@ -125,7 +127,7 @@ impl Node {
             Ok(())
         };
         match command {
-            Command::SetOverrides(change) => {
+            Command::SetOverridesAt { change, .. } => {
                 let leadership = shard.get_leadership()?;
                 leadership.admit_target(&change.address, change.target.flatten(), propose).await?;
             }

@@ -64,7 +64,7 @@ pub fn compute_commit(
             }
             (Operation::Delete { name }, Some(group)) => drop(group.objects.remove(name)),
             (Operation::DeleteRange { .. } | Operation::Delete { .. }, None) => {}
-            (Operation::RestartTtl { .. }, _) => {}
+            (Operation::RestartTtl { .. } | Operation::SetTtlStart { .. }, _) => {}
             (Operation::Put { name, metadata, if_absent, payloads, .. }, group) => {
                 let objects = &mut group.get_or_insert_default().objects;
                 match objects.get(name) {

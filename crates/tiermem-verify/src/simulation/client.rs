@@ -1,7 +1,7 @@
 //! A client in the simulation. Its timeouts are short, so its retries overlap earlier attempts.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,12 +21,14 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub struct SimulatedClient {
     cluster: Arc<Cluster>,
     target: AtomicUsize,
+    /// The adopted cluster time less the correct time, modulo 2^64.
+    time_offset_us: AtomicU64,
 }
 
 impl SimulatedClient {
     /// Creates a client that starts with the first machine.
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, target: AtomicUsize::new(0) }
+        Self { cluster, target: AtomicUsize::new(0), time_offset_us: AtomicU64::new(0) }
     }
 
     /// Changes a target or a TTL. All attempts have one request ID, so at most one takes effect.
@@ -40,7 +42,14 @@ impl SimulatedClient {
 
     fn create_request_id(&self) -> api::RequestId {
         let (nonce_high, nonce_low) = self.cluster.random.lock().random();
-        api::RequestId { issue_time_us: self.cluster.get_unix_time_us(), nonce_high, nonce_low }
+        // As a real client does, it adopts the time of a node, and continues it while there is none.
+        let service = self.cluster.get_machine(self.target.load(Ordering::Relaxed)).get_service();
+        let now_us = self.cluster.get_unix_time_us();
+        if let Some(time_us) = service.and_then(|service| service.get_confirmed_request_time_us()) {
+            self.time_offset_us.store(time_us.wrapping_sub(now_us), Ordering::Relaxed);
+        }
+        let issue_time_us = now_us.wrapping_add(self.time_offset_us.load(Ordering::Relaxed));
+        api::RequestId { issue_time_us, nonce_high, nonce_low }
     }
 
     /// Retries until a final answer or the timeout. Also returns whether any attempt may have had

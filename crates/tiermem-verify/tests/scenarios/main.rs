@@ -8,6 +8,7 @@
 
 mod archive_durability;
 mod breakpoint;
+mod clocks;
 mod commits;
 mod crashes;
 mod damping;
