@@ -42,6 +42,12 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         script_arguments: Vec<String>,
     },
+    /// Measure the recall, size and maintenance of LangGraph data; see docs/frameworks.md.
+    BenchAdapters {
+        /// Passed to python/benchmarks/adapter_costs.py.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        script_arguments: Vec<String>,
+    },
 }
 
 fn main() -> Result<()> {
@@ -58,7 +64,12 @@ fn main() -> Result<()> {
             lint_rust()?;
             lint_python()
         }
-        Task::BenchLanggraph { script_arguments } => bench_langgraph(&script_arguments),
+        Task::BenchLanggraph { script_arguments } => {
+            run_benchmark("python/benchmarks/langgraph_savers.py", &script_arguments)
+        }
+        Task::BenchAdapters { script_arguments } => {
+            run_benchmark("python/benchmarks/adapter_costs.py", &script_arguments)
+        }
     }
 }
 
@@ -90,14 +101,14 @@ fn test_packages() -> Result<()> {
     run_command(create_python_command("pytest").args(arguments))
 }
 
-fn bench_langgraph(script_arguments: &[String]) -> Result<()> {
+fn run_benchmark(script: &str, script_arguments: &[String]) -> Result<()> {
     install_package(&["benchmark", "langgraph"], "release")?;
     let binaries = ["--bin", "tiermem", "--bin", "tiermem-bench"];
     run_command(create_cargo_command().args(["build", "--release"]).args(binaries))?;
     run_command(
         create_cargo_command()
             .args(["run", "--release", "--bin", "tiermem-bench", "--", "exec", "--"])
-            .args(["python/.venv/bin/python", "python/benchmarks/langgraph_savers.py"])
+            .args(["python/.venv/bin/python", script])
             .args(script_arguments),
     )
 }

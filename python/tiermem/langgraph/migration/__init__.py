@@ -1,0 +1,1 @@
+"""The command `python -m tiermem.langgraph.migration`; see docs/frameworks.md."""

@@ -1,0 +1,105 @@
+"""Copy the threads and store items of LangGraph from PostgreSQL or SQLite into tiermem.
+
+The source is only read. Everything keeps its age and is verified after the copy. Repeat the command
+to resume it, or to copy what has been added to the source since.
+"""
+
+from __future__ import annotations
+
+import argparse
+import functools
+import sys
+from collections import Counter
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
+
+from ..._adapter import split_list
+from ..._client import Client
+from ._serde import VerbatimSerializer
+from ._source import open_source
+from ._store_items import import_items
+from ._threads import ThreadImport
+
+_NAMES_PER_REPORT = 1000
+
+
+def _parse_arguments(words: Sequence[str] | None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python -m tiermem.langgraph.migration", description=__doc__)
+    parser.add_argument("source", help="a postgresql:// URL, or the path of a SQLite file")
+    parser.add_argument("--endpoints", help="default: TIERMEM_ENDPOINTS, or else 127.0.0.1:7400")
+    for option, default in [("--namespace", "langgraph"), ("--store-namespace", "langgraph-store")]:
+        parser.add_argument(option, default=default, help="default: %(default)s")
+    parser.add_argument(
+        "--encrypted", action="store_true", help="the threads are encrypted with LANGGRAPH_AES_KEY"
+    )
+    parser.add_argument("--jobs", type=int, default=8, help="concurrent copies; default: 8")
+    parser.add_argument("--timeout", type=float, default=30, help="of a call; default: 30 seconds")
+    arguments = parser.parse_args(words)
+    if arguments.jobs < 1:
+        parser.error(f"--jobs is {arguments.jobs}, but must be positive")
+    if arguments.namespace == arguments.store_namespace:
+        parser.error("--namespace and --store-namespace must differ")
+    return arguments
+
+
+def _import_all(kind: str, names: list[str], import_one: Callable[[str], bool], jobs: int) -> int:
+    """Report the progress and each failure, and return the count of failures."""
+
+    def try_import(name: str) -> str:
+        try:
+            return "copied" if import_one(name) else "unchanged"
+        except Exception as error:  # One unreadable thread must not stop the others.
+            print(f"error: {kind} {name!r}: {type(error).__name__}: {error}", file=sys.stderr)
+            return "failed"
+
+    counts = Counter(copied=0, unchanged=0, failed=0)
+    with ThreadPoolExecutor(jobs) as executor:
+        for batch in split_list(names, _NAMES_PER_REPORT):
+            counts.update(executor.map(try_import, batch))
+            print(f"{kind}s: {counts.total()} of {len(names)} done", file=sys.stderr)
+    print(f"{kind}s: " + ", ".join(f"{count} {outcome}" for outcome, count in counts.items()))
+    return counts["failed"]
+
+
+def _run_migration(arguments: argparse.Namespace) -> int:
+    serde: SerializerProtocol = VerbatimSerializer()
+    if arguments.encrypted:
+        serde = EncryptedSerializer.from_pycryptodome_aes(serde)
+    with (
+        open_source(arguments.source, serde) as source,
+        Client(arguments.endpoints, arguments.timeout) as client,
+    ):
+        if not source.list_columns("checkpoints") and not source.list_columns("store"):
+            raise LookupError("the source has neither a table 'checkpoints' nor a table 'store'")
+        # An unreachable cluster or a wrong token fails here, and not once for each thread.
+        client.get_overrides(arguments.namespace)
+        return _import_all(
+            "thread",
+            source.list_distinct_values("checkpoints", "thread_id"),
+            lambda thread_id: ThreadImport(source, client, arguments.namespace, thread_id).run(),
+            arguments.jobs,
+        ) + _import_all(
+            "store namespace",
+            source.list_distinct_values("store", "prefix"),
+            functools.partial(import_items, source, client, arguments.store_namespace),
+            arguments.jobs,
+        )
+
+
+def main(words: Sequence[str] | None = None) -> int:
+    """Run the command, and return its exit code."""
+    arguments = _parse_arguments(words)
+    try:
+        return int(_run_migration(arguments) > 0)
+    except ImportError as error:
+        print(f"error: {error}; install the backend's package of LangGraph", file=sys.stderr)
+    except Exception as error:  # Each database driver has its own classes.
+        print(f"error: {error}", file=sys.stderr)
+    return 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,48 @@
+"""Copies serialized values without the classes that they name.
+
+LangGraph's serializer replaces an object whose class it cannot import, so decoding and encoding
+outside the application would lose data. Here lists and dicts are decoded, which lets checkpoints
+share their items, and each other object stays the MessagePack extension that it is.
+"""
+
+from __future__ import annotations
+
+import hashlib
+from dataclasses import dataclass
+from typing import Any
+
+import ormsgpack
+
+from ..._errors import InvalidArgumentError
+
+_OPTIONS = ormsgpack.OPT_NON_STR_KEYS
+
+
+@dataclass(frozen=True)
+class OpaqueValue:
+    """A value in another encoding than MessagePack, such as a pickle."""
+
+    type_name: str
+    data: bytes
+
+
+class VerbatimSerializer:
+    """Its output is valid input for `JsonPlusSerializer`."""
+
+    def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
+        if isinstance(obj, OpaqueValue):
+            return obj.type_name, obj.data
+        return "msgpack", ormsgpack.packb(obj, option=_OPTIONS)
+
+    def loads_typed(self, data: tuple[str, bytes]) -> Any:
+        type_name, content = data
+        if "+" in type_name:
+            raise InvalidArgumentError(f"a value has the type {type_name!r}; pass --encrypted")
+        if type_name != "msgpack":
+            return OpaqueValue(type_name, bytes(content or b""))
+        return ormsgpack.unpackb(content, ext_hook=ormsgpack.Ext, option=_OPTIONS)
+
+
+def compute_digest(value: Any) -> bytes:
+    """Hash a value that consists of results of `VerbatimSerializer`."""
+    return hashlib.blake2b(ormsgpack.packb(value, option=_OPTIONS), digest_size=16).digest()
