@@ -85,6 +85,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
         ("payloads", if_complete(format!("{fresh} fresh, {warm} warm, {cold} cold"))),
         ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
         ("replicas", format!("{replica_moves} moving, {} copied", format_bytes(relocated_bytes))),
+        ("requests", format!("{} to the archive", format_dollars(status.archive_request_cost))),
         ("scrub", format_scrub(status)),
         ("time scale", status.time_scale.to_string()),
     ];
@@ -152,7 +153,8 @@ fn describe_cluster(status: &ClusterStatus) -> Value {
         .map(|(name, tier)| (name, describe_fields!(tier; physical_bytes, monthly_cost)));
     describe_fields!(status;
         healthy, health, problems, warnings, cluster_id, group_count, fresh_bytes, warm_bytes,
-        cold_bytes, three_copy_monthly_cost, time_scale, shard_count, pending_split_count;
+        cold_bytes, three_copy_monthly_cost, archive_request_cost, time_scale, shard_count,
+        pending_split_count;
         "conditions": describe_conditions(&status.conditions),
         "monthly_cost": sum_monthly_cost(status),
         "tiers": Value::from_iter(tiers),

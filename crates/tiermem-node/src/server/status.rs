@@ -103,6 +103,7 @@ pub(super) fn summarize_cluster(
             .monthly_cost,
         migrations: Some(sum_migrations(&nodes)),
         archive_traffic: Some(sum_archive_traffic(&nodes)),
+        archive_request_cost: price_requests(sum_archive_traffic(&nodes), prices),
         nodes,
         ..status
     }
@@ -134,6 +135,13 @@ fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {
     MigrationStatus { flows: flow_bytes.into_iter().map(make_flow).collect(), ..total }
 }
 
+/// S3 charges a LIST like a PUT, and nothing for a DELETE.
+fn price_requests(traffic: ArchiveTraffic, prices: &Prices) -> f64 {
+    let get_count = traffic.get_requests + traffic.probe_requests;
+    let put_count = traffic.put_requests + traffic.list_requests;
+    (get_count as f64 * prices.archive_get + put_count as f64 * prices.archive_put) / 1e6
+}
+
 fn sum_archive_traffic(nodes: &[NodeStatus]) -> ArchiveTraffic {
     let mut total = ArchiveTraffic::default();
     for traffic in nodes.iter().filter_map(|node| node.archive_traffic) {
@@ -163,7 +171,11 @@ mod tests {
             reachable: true,
             dram_bytes: GB,
             nvme_bytes: 5 * GB,
-            archive_traffic: Some(ArchiveTraffic { put_requests: 2, ..Default::default() }),
+            archive_traffic: Some(ArchiveTraffic {
+                put_requests: 2,
+                list_requests: 6,
+                ..Default::default()
+            }),
             migrations: Some(MigrationStatus {
                 pending: 1,
                 flows: vec![MigrationFlow { source: 2, target: 3, bytes: 10 }],
@@ -205,6 +217,7 @@ mod tests {
             [status.dram, status.nvme, status.archive].map(|tier| tier.unwrap().monthly_cost);
         assert_eq!((costs, status.three_copy_monthly_cost), ([12.5, 2.0, 23.0], 6.0));
         assert_eq!(status.archive_traffic.unwrap().put_requests, 10);
+        assert_eq!(status.archive_request_cost, 40.0 * 5.0 / 1e6);
         let migrations = status.migrations.unwrap();
         assert_eq!((migrations.pending, migrations.flows.len()), (5, 1));
         assert_eq!(migrations.flows[0].bytes, 50);
