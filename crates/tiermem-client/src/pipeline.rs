@@ -19,7 +19,7 @@ use crate::api::{ReadRequest, ReadResponse};
 use crate::call::Attempt;
 use crate::peer::describe_status;
 use crate::retry::Failure;
-use crate::window::{CallKind, Window, WindowPermit};
+use crate::window::{CallKind, MAX_LIMIT, Window, WindowPermit};
 use crate::{Error, ErrorKind};
 
 type Reply = oneshot::Sender<Result<CallResult, Status>>;
@@ -34,7 +34,8 @@ pub(crate) struct Pipeline {
 }
 
 struct OpenStream {
-    calls: mpsc::UnboundedSender<(Call, Reply)>,
+    /// An abandoned call leaves the window but stays in this queue, which therefore has a limit too.
+    calls: mpsc::Sender<(Call, Reply)>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -69,11 +70,13 @@ impl Attempt {
         let kind = if matches!(call, Call::Commit(_)) { CallKind::Commit } else { CallKind::Read };
         let permit = self.wait_for_window(kind).await?;
         let (reply, response) = oneshot::channel();
-        {
+        let calls = {
             let mut slot = self.route.connection.pipeline.stream.lock();
             slot.take_if(|stream| stream.calls.is_closed());
-            let _ = slot.get_or_insert_with(|| self.open_stream()).calls.send((call, reply));
-        }
+            slot.get_or_insert_with(|| self.open_stream()).calls.clone()
+        };
+        let _ = calls.send((call, reply)).await;
+        drop(calls);
         let response = response.await;
         if matches!(response, Ok(Ok(_))) {
             // A probe may wait behind the megabytes of other calls, on a connection that works.
@@ -116,7 +119,7 @@ impl Attempt {
     }
 
     fn open_stream(&self) -> OpenStream {
-        let (calls, receiver) = mpsc::unbounded_channel();
+        let (calls, receiver) = mpsc::channel(MAX_LIMIT);
         let (pending, queue) = (PendingCalls::default(), Arc::new(Mutex::new(receiver)));
         let request = produce_requests(queue.clone(), pending.clone());
         let mut stub = self.create_pipeline_stub();
@@ -139,7 +142,7 @@ impl Attempt {
 
 /// Numbers the queued calls. A call that its caller has abandoned is not sent.
 fn produce_requests(
-    queue: Arc<Mutex<mpsc::UnboundedReceiver<(Call, Reply)>>>,
+    queue: Arc<Mutex<mpsc::Receiver<(Call, Reply)>>>,
     pending: PendingCalls,
 ) -> impl Stream<Item = PipelineRequest> {
     let mut call_id = 0;

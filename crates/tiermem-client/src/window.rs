@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// Half of what a node admits, and enough to saturate it.
-const MAX_LIMIT: usize = 256;
+pub(crate) const MAX_LIMIT: usize = 256;
 /// The order in which the queues get free permits. A commit usually completes work that a read has
 /// begun, so commits get most. Neither queue starves.
 const SCHEDULE: [CallKind; 3] = [CallKind::Commit, CallKind::Commit, CallKind::Read];

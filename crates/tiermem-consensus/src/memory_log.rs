@@ -21,7 +21,9 @@ pub(crate) struct MemoryLog {
     truncated_index: u64,
     truncated_term: u64,
     entries: VecDeque<Entry>,
-    size_bytes: u64,
+    /// For each entry, the total size of the entries before it, truncated ones included.
+    offsets: VecDeque<u64>,
+    end_offset: u64,
 }
 
 impl MemoryLog {
@@ -37,7 +39,8 @@ impl MemoryLog {
             truncated_index: applied.index,
             truncated_term: applied.term,
             entries: VecDeque::new(),
-            size_bytes: 0,
+            offsets: VecDeque::new(),
+            end_offset: 0,
         };
         if first_index == applied.index + 1 {
             log.append(&entries);
@@ -65,27 +68,38 @@ impl MemoryLog {
         self.truncated_index + self.entries.len() as u64
     }
 
+    /// The size of the retained entries after `index`.
+    pub fn measure_bytes_after(&self, index: u64) -> u64 {
+        let offset = self.offsets.get(index.saturating_sub(self.truncated_index) as usize);
+        offset.map_or(0, |offset| self.end_offset - offset)
+    }
+
     /// Appends `entries`, replacing any from the index of the first.
     pub fn append(&mut self, entries: &[Entry]) {
         let Some(first) = entries.first() else { return };
         let kept_count = (first.index - self.truncated_index - 1) as usize;
-        self.size_bytes -= self.entries.drain(kept_count..).map(|e| measure_entry(&e)).sum::<u64>();
-        self.size_bytes += entries.iter().map(measure_entry).sum::<u64>();
+        self.end_offset = self.offsets.drain(kept_count..).next().unwrap_or(self.end_offset);
+        self.entries.truncate(kept_count);
+        for entry in entries {
+            self.offsets.push_back(self.end_offset);
+            self.end_offset += measure_entry(entry);
+        }
         self.entries.extend(entries.iter().cloned());
     }
 
     /// Discards all entries; the log continues after a snapshot.
     pub fn reset(&mut self, index: u64, term: u64) {
-        (self.truncated_index, self.truncated_term, self.size_bytes) = (index, term, 0);
+        (self.truncated_index, self.truncated_term) = (index, term);
+        self.offsets.clear();
         self.entries.clear();
     }
 
     /// Discards the oldest entries, up to `max_index`, until at most `retained_bytes` remain.
     pub fn truncate(&mut self, max_index: u64, retained_bytes: u64) {
-        while self.size_bytes > retained_bytes
+        while self.measure_bytes_after(self.truncated_index) > retained_bytes
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= max_index)
         {
-            self.size_bytes -= measure_entry(&entry);
+            self.offsets.pop_front();
             (self.truncated_index, self.truncated_term) = (entry.index, entry.term);
         }
     }

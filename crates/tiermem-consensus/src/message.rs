@@ -36,6 +36,19 @@ impl Envelope {
         self.is_idle
     }
 
+    /// Whether the message is an append. Appends may be large, and one that overtakes another is
+    /// rejected. All other messages are small, and may overtake appends.
+    pub fn is_append(&self) -> bool {
+        matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::Append)
+    }
+
+    /// An upper estimate of the size of the message, encoded or in memory.
+    pub fn estimate_bytes(&self) -> usize {
+        let entries = if let Body::Raft(message) = &self.body { &message.entries[..] } else { &[] };
+        let measure = |e: &RaftEntry| size_of::<RaftEntry>() + e.data.len() + e.context.len();
+        size_of::<Self>() + entries.iter().map(measure).sum::<usize>()
+    }
+
     /// Whether a node without a replica of the group creates an empty one for this message.
     pub fn creates_replica(&self) -> bool {
         matches!(&self.body, Body::Raft(message) if !message.kind.is_response())

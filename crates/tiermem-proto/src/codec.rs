@@ -23,10 +23,14 @@ pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("encoding into a Vec cannot fail");
 }
 
+/// Computes the length of the result of [`encode`].
+pub fn measure_encoding<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::experimental::serialized_size(value).expect("measuring cannot fail")
+}
+
 /// As [`encode`], with one allocation. It is faster if `value` holds payloads.
 pub fn encode_large<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let size = postcard::experimental::serialized_size(value).expect("measuring cannot fail");
-    let mut buffer = Vec::with_capacity(size);
+    let mut buffer = Vec::with_capacity(measure_encoding(value));
     append_encoding(value, &mut buffer);
     buffer
 }

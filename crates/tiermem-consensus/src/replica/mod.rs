@@ -1,5 +1,6 @@
 //! The replica: its inputs from the driver, and its queries.
 
+mod flow;
 mod idle;
 mod output;
 mod receive;
@@ -110,7 +111,8 @@ impl Replica {
             election_tick: ELECTION_TICKS.start,
             min_election_tick: ELECTION_TICKS.start,
             max_election_tick: ELECTION_TICKS.end,
-            max_size_per_msg: 1 << 20,
+            max_size_per_msg: flow::MAX_APPEND_BYTES,
+            max_inflight_msgs: flow::MAX_APPEND_COUNT,
             max_committed_size_per_ready: 1 << 20,
             max_uncommitted_size: 64 << 20,
             check_quorum: true,

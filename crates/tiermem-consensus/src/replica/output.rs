@@ -120,6 +120,9 @@ impl Replica {
             self.raw.mut_store().reset(metadata.index, metadata.term);
         }
         self.raw.mut_store().append(ready.entries());
+        if self.is_leader() && !ready.entries().is_empty() {
+            self.resize_windows();
+        }
         // Otherwise a power cut could bring back a configuration whose members are long gone.
         let commits_configuration = (ready.committed_entries().iter())
             .any(|entry| entry.get_entry_type() == EntryType::EntryConfChangeV2);
@@ -155,6 +158,8 @@ impl Replica {
             let is_heartbeat = message.get_msg_type() == MessageType::MsgHeartbeatResponse;
             let message = self.seal_raft_message(message);
             match self.pending_updates.back_mut() {
+                // While the disk stalls, the empty appends of the leader all get the same response.
+                Some(update) if update.messages.last() == Some(&message) => {}
                 Some(update) if !is_heartbeat => update.messages.push(message),
                 _ => self.output.messages.push(message),
             }

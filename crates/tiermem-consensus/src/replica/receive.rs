@@ -112,15 +112,22 @@ impl Replica {
                     self.get_peer(from).acknowledged.raise(standing, message.index);
                     self.mark_recently_active(from);
                     self.forward_acknowledgements();
+                    self.resume_replication(from, message.index);
                 }
             }
             MessageKind::HeartbeatResponse if is_for_this_leader => {
                 let tick = self.tick_count;
+                let previous = self.get_peer(from).heartbeat_tick.get();
                 self.get_peer(from).heartbeat_tick.raise(standing, tick);
                 if let Ok(round) = message.take_context()[..].try_into() {
                     self.get_peer(from).read_round.raise(standing, u64::from_le_bytes(round));
                 }
-                self.step(message);
+                self.mark_recently_active(from);
+                // Reads cause many heartbeats. One check for lost appends in each tick suffices.
+                let is_due = previous.is_none_or(|(_, previous_tick)| previous_tick < tick);
+                if is_due && !self.probe_paused_follower(from) {
+                    self.step(message);
+                }
             }
             _ => self.step(message),
         }
@@ -209,6 +216,7 @@ impl Replica {
     /// A majority of unclamped indexes consists of active voters, so it is a quorum. All other
     /// indexes are clamped to what a quorum has acknowledged.
     pub(super) fn forward_acknowledgements(&mut self) {
+        self.resize_windows();
         let log = &self.raw.raft.raft_log;
         let quorum_index =
             self.compute_quorum(log.persisted, |peer| peer.acknowledged).max(log.committed);

@@ -1,11 +1,16 @@
 //! Connects the messages of the node to the peer transport.
 
 use async_trait::async_trait;
+use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{Error, Result};
 
 use super::transport::{Handler, Lane, Protocol, Transport};
-use crate::peer::{PeerRequest, PeerResponse, RaftBatch};
+use crate::data::split_by_size;
+use crate::peer::{MemberRequest, PeerRequest, PeerResponse, RaftBatch, Request};
 use crate::{Network, NodeService};
+
+/// The appends of one frame. A larger append has its own frame.
+const APPEND_BATCH_BYTES: u64 = 1 << 20;
 
 /// The protocol between nodes.
 pub(super) struct PeerProtocol;
@@ -15,16 +20,69 @@ impl Protocol for PeerProtocol {
     type Message = RaftBatch;
     type Request = PeerRequest;
     type Response = Result<PeerResponse>;
+
+    fn estimate_response_bytes(request: &PeerRequest) -> usize {
+        match &request.0 {
+            Request::Member { request: MemberRequest::ReadPayloads { reads, .. }, .. } => {
+                reads.iter().flat_map(|(_, extents)| extents).map(|e| e.size as usize).sum()
+            }
+            Request::Member { request: MemberRequest::FetchSnapshot { .. }, .. } => {
+                MAX_PAYLOAD_BYTES
+            }
+            _ => 0,
+        }
+    }
+}
+
+impl RaftBatch {
+    /// Divides the batch into one of control messages, and ones of about 1 MiB of appends.
+    pub fn split_into_frames(mut self) -> impl Iterator<Item = Self> {
+        let messages = std::mem::take(&mut self.messages).into_iter();
+        let (appends, control): (Vec<_>, Vec<_>) =
+            messages.partition(|(_, envelope)| envelope.is_append());
+        let appends = split_by_size(appends, APPEND_BATCH_BYTES, |(_, envelope)| {
+            envelope.estimate_bytes() as u32
+        });
+        let parts = std::iter::once(control).chain(appends).filter(|part| !part.is_empty());
+        parts.map(move |messages| Self { messages, ..self.clone() })
+    }
+
+    /// Whether any message is an append.
+    pub fn has_appends(&self) -> bool {
+        self.messages.iter().any(|(_, envelope)| envelope.is_append())
+    }
+}
+
+impl PeerRequest {
+    /// Whether the request and its response are small, so that it shares the lane of heartbeats.
+    pub fn is_control(&self) -> bool {
+        use MemberRequest::{CallOwner, Propose, ReadPayloads, WritePayloads};
+        let Request::Member { request, .. } = &self.0 else { return true };
+        let has_client_data = matches!(
+            request,
+            WritePayloads { .. } | ReadPayloads { .. } | Propose(..) | CallOwner { .. }
+        );
+        !has_client_data && !self.is_background()
+    }
 }
 
 #[async_trait]
 impl Network for Transport<PeerProtocol> {
     fn send_raft(&self, address: &str, batch: RaftBatch) {
-        self.send(address, Lane::Raft, &batch);
+        for batch in batch.split_into_frames() {
+            let lane = if batch.has_appends() { Lane::Raft } else { Lane::Control };
+            self.send(address, lane, &batch);
+        }
     }
 
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
-        let lane = if request.is_background() { Lane::Background } else { Lane::Foreground };
+        let lane = if request.is_control() {
+            Lane::Control
+        } else if request.is_background() {
+            Lane::Background
+        } else {
+            Lane::Foreground
+        };
         let response = Transport::call(self, address, lane, request).await;
         response.map_err(|error| Error::unavailable(error.to_string()))?
     }

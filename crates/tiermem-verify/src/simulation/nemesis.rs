@@ -24,6 +24,8 @@ enum Fault {
     Partition,
     OneWayCuts,
     UnreliableNetwork,
+    /// One machine gets a bandwidth of 4 KB to 2 MB a second.
+    SlowLink,
     Wipe,
     WipeMetadata,
     Rollback,
@@ -49,7 +51,7 @@ enum Fault {
     Recover,
 }
 
-const FAULTS: [Fault; 23] = {
+const FAULTS: [Fault; 24] = {
     use Fault::*;
     [
         PowerLoss,
@@ -59,6 +61,7 @@ const FAULTS: [Fault; 23] = {
         Partition,
         OneWayCuts,
         UnreliableNetwork,
+        SlowLink,
         Wipe,
         WipeMetadata,
         Rollback,
@@ -189,6 +192,9 @@ impl Nemesis {
                 let pairs = machines.iter().flat_map(|from| machines.iter().map(|to| (*from, *to)));
                 cluster.network.lock().cuts =
                     pairs.filter(|_| self.random.random_bool(0.25)).collect();
+            }
+            Fault::SlowLink => {
+                cluster.limit_bandwidth(index, 4000 << self.random.random_range(0..10))
             }
             Fault::UnreliableNetwork => {
                 let mut network = cluster.network.lock();

@@ -1,6 +1,8 @@
-//! A network that delays, loses, duplicates and reorders messages.
+//! A network that throttles, delays, loses, duplicates and reorders messages.
 
-use std::collections::BTreeSet;
+mod slow_link;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -9,9 +11,11 @@ use async_trait::async_trait;
 use rand::Rng;
 use tiermem_node::peer::{PeerRequest, PeerResponse, RaftBatch};
 use tiermem_node::{Network, NodeService};
+use tiermem_proto::codec::measure_encoding;
 use tiermem_proto::{Error, Result};
 use tokio::sync::oneshot;
 
+use self::slow_link::{Lane, SlowLink};
 use super::Cluster;
 use super::machine::Boot;
 
@@ -26,6 +30,8 @@ pub struct NetworkFaults {
     pub duplication_rate: f64,
     /// The share of messages that take up to 8 s instead of up to 2 ms.
     pub delay_rate: f64,
+    /// By machine; see [`Cluster::limit_bandwidth`].
+    slow_links: BTreeMap<usize, Arc<SlowLink>>,
 }
 
 /// The two ends of a message. A client is `None`; no cut affects it.
@@ -110,21 +116,36 @@ impl Network for SimulatedNetwork {
         let Some((cluster, to)) = self.connect(address) else { return };
         let delays = cluster.draw_delays((Some(self.index), Some(to)));
         for (batch, delay) in std::iter::repeat_n(batch, delays.len()).zip(delays) {
-            let machine = cluster.get_machine(to);
-            tokio::spawn(async move {
-                tokio::time::sleep(delay).await;
-                if let Some(service) = machine.get_service() {
-                    service.receive_raft(batch);
-                }
-            });
+            for batch in batch.split_into_frames() {
+                let lane = if batch.has_appends() { Lane::Raft } else { Lane::Control };
+                let (cluster, id) = (cluster.clone(), (self.index, to, lane));
+                tokio::spawn(async move {
+                    cluster.transfer_raft_frame(id, || measure_encoding(&batch)).await;
+                    tokio::time::sleep(delay).await;
+                    if let Some(service) = cluster.get_machine(to).get_service() {
+                        service.receive_raft(batch);
+                    }
+                });
+            }
         }
     }
 
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
         let refused = || Error::unavailable(format!("the connection to {address} failed"));
         let (cluster, to) = self.connect(address).ok_or_else(refused)?;
+        let lane = if request.is_control() {
+            Lane::Control
+        } else if request.is_background() {
+            Lane::Background
+        } else {
+            Lane::Foreground
+        };
+        cluster.transfer_frame((self.index, to, lane), || measure_encoding(&request)).await;
         let handler =
             |service: Arc<NodeService>| async move { service.handle_peer_request(request).await };
-        cluster.call_node(Some(self.index), to, handler).await.ok_or_else(refused)?
+        let response =
+            cluster.call_node(Some(self.index), to, handler).await.ok_or_else(refused)?;
+        cluster.transfer_frame((to, self.index, lane), || measure_encoding(&response)).await;
+        response
     }
 }

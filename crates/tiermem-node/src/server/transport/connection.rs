@@ -68,7 +68,14 @@ pub(super) fn make_protocol_error(message: impl Into<String>) -> io::Error {
 #[derive(Serialize, Deserialize)]
 pub(super) enum CallerFrame<Message, Request> {
     Message(Message),
-    Request { call_id: u64, request: Request },
+    Request {
+        call_id: u64,
+        request: Request,
+    },
+    /// The caller no longer waits for the response.
+    Cancel {
+        call_id: u64,
+    },
 }
 
 /// A frame from the end that accepted.
@@ -79,16 +86,20 @@ pub(super) struct ResponseFrame<Response> {
     pub result: Result<Response, String>,
 }
 
-/// Encodes a frame, or says why it cannot be sent.
-pub(super) fn encode_frame(frame: &impl Serialize) -> Result<Bytes, String> {
-    let bytes = codec::encode_large(frame);
-    if bytes.len() > MAX_FRAME_BYTES {
-        return Err(format!(
-            "a frame has {} bytes, but the limit is {MAX_FRAME_BYTES}",
-            bytes.len()
-        ));
+/// Computes the encoded size of a frame without allocating, or says why it cannot be sent.
+pub(super) fn measure_frame(frame: &impl Serialize) -> Result<usize, String> {
+    let size = codec::measure_encoding(frame);
+    if size > MAX_FRAME_BYTES {
+        return Err(format!("a frame has {size} bytes, but the limit is {MAX_FRAME_BYTES}"));
     }
-    Ok(bytes.into())
+    Ok(size)
+}
+
+/// Encodes a frame whose `size` is the result of [`measure_frame`].
+pub(super) fn encode_frame(frame: &impl Serialize, size: usize) -> Bytes {
+    let mut buffer = Vec::with_capacity(size);
+    codec::append_encoding(frame, &mut buffer);
+    buffer.into()
 }
 
 /// The halves of a TLS stream share a lock, which those of a plain stream do not need.
@@ -106,14 +117,15 @@ fn split_stream(stream: &mut Stream) -> (impl AsyncRead + Unpin, impl AsyncWrite
 }
 
 /// Runs a connection until it fails. It writes the frames that `prepare_frame` makes of
-/// `first_item` and the items of `queue`, and passes each received frame to `handle_frame`.
+/// `first_item` and the items of `queue`, and passes each received frame and its size to
+/// `handle_frame`.
 pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     mut stream: Stream,
     role: Role<'_>,
     first_item: Option<Item>,
     queue: &mut mpsc::UnboundedReceiver<Item>,
     mut prepare_frame: impl FnMut(Item) -> Option<Bytes>,
-    mut handle_frame: impl FnMut(Frame),
+    mut handle_frame: impl FnMut(Frame, usize),
 ) -> io::Error {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let (reader, writer) = split_stream(&mut stream);
@@ -126,9 +138,12 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
             let closed = || io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed");
             let bytes = reader.next().await.ok_or_else(closed)??;
             if !bytes.is_empty() {
-                handle_frame(codec::decode(&bytes).map_err(|error| {
-                    make_protocol_error(format!("cannot decode a frame: {error}"))
-                })?);
+                handle_frame(
+                    codec::decode(&bytes).map_err(|error| {
+                        make_protocol_error(format!("cannot decode a frame: {error}"))
+                    })?,
+                    bytes.len(),
+                );
             } else if matches!(role, Role::Callee) {
                 ping_due.notify_one();
             }

@@ -3,14 +3,18 @@
 //! - Each [`Lane`] to a peer has its own connection, so bulk data never delays a heartbeat.
 //! - A message or request is delivered at most once. One connection delivers them in order.
 //! - Queues are bounded in bytes: a message that does not fit is dropped, and a call waits.
+//! - A call whose caller has left is not sent. If it has been, a large response is not sent.
 //! - A connection that is in use is closed after 1.5 s of silence, and an idle one after 12 s.
 
+mod budget;
 mod connection;
 #[cfg(test)]
 mod fuzzing;
 mod inbound;
 mod liveness;
 mod outbound;
+#[cfg(test)]
+mod slow_link_tests;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +33,12 @@ pub(super) trait Protocol: Send + Sync + 'static {
     type Request: Serialize + DeserializeOwned + Send;
     /// Ends a call.
     type Response: Serialize + DeserializeOwned + Send;
+
+    /// The size of the response to a request that reads bulk data, and 0 for any other request.
+    /// Such a request waits for that much queue space, and is skipped if its caller has left.
+    fn estimate_response_bytes(_request: &Self::Request) -> usize {
+        0
+    }
 }
 
 /// The receiving side of a node.
@@ -43,7 +53,9 @@ pub(super) trait Handler<P: Protocol>: Send + Sync + 'static {
 /// The class of traffic that one connection carries.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Lane {
-    /// Raft messages.
+    /// Small messages and calls: heartbeats, votes, acknowledgements and the cluster map.
+    Control,
+    /// Raft appends.
     Raft,
     /// Calls for which a client waits.
     Foreground,

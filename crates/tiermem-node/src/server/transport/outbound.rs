@@ -8,19 +8,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tiermem_proto::codec;
 use tiermem_security::{Connector, Stream};
 use tiermem_storage::Tasks;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, HANDSHAKE_TIMEOUT, ResponseFrame, encode_frame, exchange_handshake, run_connection,
+    CallerFrame, HANDSHAKE_TIMEOUT, ResponseFrame, encode_frame, exchange_handshake, measure_frame,
+    run_connection,
 };
 use super::liveness::Role;
 use super::{Lane, Protocol, TransportError};
 
-/// The unsent bytes of one connection. A larger frame is queued alone.
-const QUEUE_BYTES: usize = 32 << 20;
+/// The unsent messages and the unanswered requests of one connection.
+const QUEUE_BYTES: usize = 64 << 20;
 /// For this long after a failed attempt to connect, calls fail at once.
 const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
 /// A connection without traffic for one or two such periods is closed, which ends its pings.
@@ -35,31 +38,50 @@ pub(in crate::server) struct Transport<P: Protocol> {
     tasks: Tasks,
     next_call_id: AtomicU64,
     /// For each lane, by peer address.
-    links: [RwLock<HashMap<String, Link<P>>>; 3],
+    links: [RwLock<HashMap<String, Link<P>>>; 4],
 }
 
 /// The queue of one connection.
 struct Link<P: Protocol> {
     queue: mpsc::UnboundedSender<Outgoing<P>>,
-    free_bytes: Arc<Semaphore>,
+    budget: ByteBudget,
 }
 
 impl<P: Protocol> Clone for Link<P> {
     fn clone(&self) -> Self {
-        Self { queue: self.queue.clone(), free_bytes: self.free_bytes.clone() }
+        Self { queue: self.queue.clone(), budget: self.budget.clone() }
     }
 }
 
-struct Outgoing<P: Protocol> {
-    frame: Bytes,
-    call: Option<(u64, Reply<P>)>,
-    _queue_space: OwnedSemaphorePermit,
+enum Outgoing<P: Protocol> {
+    Frame {
+        frame: Bytes,
+        call: Option<(u64, Reply<P>)>,
+        reservation: Reservation,
+    },
+    /// The caller of the call with this ID has left.
+    Cancel(u64),
 }
 
 impl<P: Protocol> Outgoing<P> {
     fn fail(self, reason: &io::Error) {
-        if let Some((_, reply)) = self.call {
+        if let Self::Frame { call: Some((_, reply)), .. } = self {
             let _ = reply.send(Err(reason.to_string()));
+        }
+    }
+}
+
+/// A queued call. Dropping it before the response has arrived cancels the call.
+struct PendingCall<P: Protocol> {
+    call_id: u64,
+    queue: mpsc::UnboundedSender<Outgoing<P>>,
+    response: oneshot::Receiver<Result<P::Response, String>>,
+}
+
+impl<P: Protocol> Drop for PendingCall<P> {
+    fn drop(&mut self) {
+        if !self.response.is_terminated() {
+            let _ = self.queue.send(Outgoing::Cancel(self.call_id));
         }
     }
 }
@@ -78,13 +100,15 @@ impl<P: Protocol> Transport<P> {
 
     /// Queues `message`. It is lost if the queue is full or the connection fails.
     pub fn send(&self, address: &str, lane: Lane, message: &P::Message) {
-        let frame = match encode_frame(&CallerFrame::<_, ()>::Message(message)) {
-            Ok(frame) => frame,
+        let frame = CallerFrame::<_, ()>::Message(message);
+        let size = match measure_frame(&frame) {
+            Ok(size) => size,
             Err(reason) => return tracing::error!(address, reason, "dropped a peer message"),
         };
         let link = self.get_link(address, lane);
-        if let Ok(space) = link.free_bytes.try_acquire_many_owned(compute_queue_cost(&frame)) {
-            let _ = link.queue.send(Outgoing { frame, call: None, _queue_space: space });
+        if let Some(reservation) = link.budget.try_reserve(size) {
+            let frame = encode_frame(&frame, size);
+            let _ = link.queue.send(Outgoing::Frame { frame, call: None, reservation });
         }
     }
 
@@ -97,15 +121,16 @@ impl<P: Protocol> Transport<P> {
     ) -> Result<P::Response, TransportError> {
         let make_error = |reason| TransportError { address: address.to_owned(), reason };
         let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let frame = encode_frame(&CallerFrame::<(), _>::Request { call_id, request })
-            .map_err(make_error)?;
-        let link = self.get_link(address, lane);
-        let (reply, response) = oneshot::channel();
-        let space = link.free_bytes.acquire_many_owned(compute_queue_cost(&frame)).await;
-        let space = space.expect("the semaphore is never closed");
-        let _ =
-            link.queue.send(Outgoing { frame, call: Some((call_id, reply)), _queue_space: space });
-        response.await.unwrap_or_else(|_| Err("this node is stopping".into())).map_err(make_error)
+        let request = CallerFrame::<(), _>::Request { call_id, request };
+        let size = measure_frame(&request).map_err(make_error)?;
+        let Link { queue, budget } = self.get_link(address, lane);
+        let reservation = budget.reserve(size).await;
+        let (frame, (reply, response)) = (encode_frame(&request, size), oneshot::channel());
+        drop(request);
+        let _ = queue.send(Outgoing::Frame { frame, call: Some((call_id, reply)), reservation });
+        let mut call = PendingCall { call_id, queue, response };
+        let response = (&mut call.response).await;
+        response.unwrap_or_else(|_| Err("this node is stopping".into())).map_err(make_error)
     }
 
     fn get_link(&self, address: &str, lane: Lane) -> Link<P> {
@@ -121,16 +146,10 @@ impl<P: Protocol> Transport<P> {
                 self.connector.clone(),
                 receiver,
             ));
-            Link { queue, free_bytes: Arc::new(Semaphore::new(QUEUE_BYTES)) }
+            Link { queue, budget: ByteBudget::new(QUEUE_BYTES) }
         };
         links.write().entry(address.to_owned()).or_insert_with(start_link).clone()
     }
-}
-
-fn compute_queue_cost(frame: &Bytes) -> u32 {
-    /// Covers the allocation and the queue entry of a small frame.
-    const OVERHEAD_BYTES: usize = 256;
-    (frame.len() + OVERHEAD_BYTES).min(QUEUE_BYTES) as u32
 }
 
 async fn run_link<P: Protocol>(
@@ -141,6 +160,9 @@ async fn run_link<P: Protocol>(
 ) {
     let mut has_reported_mismatch = false;
     while let Some(first) = queue.recv().await {
+        if matches!(first, Outgoing::Cancel(_)) {
+            continue;
+        }
         let connect = async {
             let mut stream = connector.connect(&address).await?;
             exchange_handshake(&mut stream, P::VERSION, &local_name).await?;
@@ -176,29 +198,33 @@ async fn run_calls<P: Protocol>(
     first: Outgoing<P>,
     queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
 ) -> io::Error {
-    let pending = Mutex::new(HashMap::<u64, Reply<P>>::new());
+    let pending = Mutex::new(HashMap::<u64, (Reply<P>, Reservation)>::new());
     let was_used = AtomicBool::new(false);
     let prepare_frame = |outgoing: Outgoing<P>| {
         was_used.store(true, Ordering::Relaxed);
-        if let Some((call_id, reply)) = outgoing.call {
-            if reply.is_closed() {
-                return None;
+        match outgoing {
+            Outgoing::Frame { call: Some((_, reply)), .. } if reply.is_closed() => None,
+            Outgoing::Frame { frame, call, reservation } => {
+                if let Some((call_id, reply)) = call {
+                    pending.lock().insert(call_id, (reply, reservation));
+                }
+                Some(frame)
             }
-            pending.lock().insert(call_id, reply);
+            Outgoing::Cancel(call_id) => {
+                let was_sent = pending.lock().remove(&call_id).is_some();
+                was_sent.then(|| codec::encode(&CallerFrame::<(), ()>::Cancel { call_id }).into())
+            }
         }
-        Some(outgoing.frame)
     };
-    let handle_frame = |frame: ResponseFrame<P::Response>| {
-        if let Some(reply) = pending.lock().remove(&frame.call_id) {
+    let handle_frame = |frame: ResponseFrame<P::Response>, _| {
+        if let Some((reply, _)) = pending.lock().remove(&frame.call_id) {
             let _ = reply.send(frame.result);
         }
     };
     let wait_until_idle = async {
         loop {
             sleep(IDLE_TIMEOUT).await;
-            let mut pending = pending.lock();
-            pending.retain(|_, reply| !reply.is_closed());
-            if pending.is_empty() && !was_used.swap(false, Ordering::Relaxed) {
+            if pending.lock().is_empty() && !was_used.swap(false, Ordering::Relaxed) {
                 return io::Error::other("the connection is idle");
             }
         }
@@ -209,7 +235,7 @@ async fn run_calls<P: Protocol>(
         error = wait_until_idle => error,
         error = run_connection(stream, role, Some(first), queue, prepare_frame, handle_frame) => error,
     };
-    for (_, reply) in pending.into_inner() {
+    for (reply, _) in pending.into_inner().into_values() {
         let _ = reply.send(Err(error.to_string()));
     }
     error

@@ -35,7 +35,7 @@ impl Handler<Echo> for mpsc::UnboundedSender<u32> {
     }
 }
 
-async fn bind_listener() -> (Arc<TcpListener>, String) {
+pub(super) async fn bind_listener() -> (Arc<TcpListener>, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (Arc::new(listener), address)
