@@ -76,3 +76,9 @@ until the cluster time has had no step for 10 minutes.
 
 Not repaired: the write times of payloads and the minimum residency in the placement history. A future value delays
 an upload or a demotion, which costs money but changes no answer, and the former would need a visit of every payload row.
+
+## In the simulation
+
+Two clocks jump by up to 140 years in 40% of the seeds, beside all other faults, and 15% start with two wrong
+clocks. Clients take request IDs from the nodes. An audit fails a seed if a node confirms a wrong time, a new
+request ID is refused, or a group with a TTL of 12 minutes disappears early.

@@ -196,7 +196,7 @@ impl Probe {
             if state.round_trip_time.is_none() && is_handshake_failure(status) {
                 let advice = match failure {
                     ProbeFailure::InvalidCertificate => {
-                        "TIERMEM_CA_CERTIFICATE must be the ca.pem of this cluster, and the clock must be right"
+                        "TIERMEM_CA_CERTIFICATE must be the ca.pem of this cluster"
                     }
                     ProbeFailure::Unreachable => peer.channels.get_handshake_advice(),
                 };

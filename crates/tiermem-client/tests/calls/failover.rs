@@ -132,6 +132,15 @@ async fn expired_id_is_reissued_with_the_time_of_the_error() {
 }
 
 #[tokio::test]
+async fn id_from_the_future_is_reissued_with_the_time_of_the_error() {
+    let mut refusal = Error::invalid_argument("issue_time_us is far above cluster_time_us");
+    refusal.detail.cluster_time_us = CLUSTER_TIME_US / 2;
+    let cluster = MockCluster::start([Fault::Reject(refusal)]).await;
+    commit_value(&cluster.connect()).await.unwrap();
+    assert_eq!(cluster.state.lock().attempted_ids[1].issue_time_us, CLUSTER_TIME_US / 2);
+}
+
+#[tokio::test]
 async fn listing_continues_after_an_empty_page() {
     let cluster = MockCluster::start([]).await;
     let names: Vec<_> = cluster.connect().list_groups("n", "").try_collect().await.unwrap();

@@ -211,6 +211,21 @@ fn removed_namespace_ttl_deletes_no_group_that_awaits_its_refresh() {
     assert!(!expire_group(&mut shard, &groups[299], 9000));
 }
 
+#[test]
+fn clamp_lowers_future_ttl_starts_except_those_of_later_commits() {
+    let (mut shard, address) = (Shard::new(), create_namespace_address());
+    set_ttl(&mut shard, &address, Some(1000), 90_000);
+    let groups = create_groups(&mut shard, 140);
+    shard.apply(Command::ClampTimes { aging_time: AgingTime(50), ttl_time: AgingTime(200) });
+    let get_expiry_time =
+        |shard: &Shard, index: usize| shard.get_group(&groups[index]).unwrap().get_expiry_time().0;
+    assert_eq!(get_expiry_time(&shard, 139), 91_000, "the pass must still be queued");
+    shard.commit(&groups[139], vec![Operation::SetTtlStart { time: AgingTime(700) }]);
+    shard.apply(Command::CollectGarbage { request_floor_us: 0 });
+    assert_eq!([0, 138, 139].map(|index| get_expiry_time(&shard, index)), [1200, 1700, 1700]);
+    assert_eq!(shard.get_group(&groups[0]).unwrap().placement.last_access_time, AgingTime(50));
+}
+
 /// `Shard::apply` recomputes the counts, the requirements and the indexes after each command.
 #[test]
 fn random_changes_keep_counts_and_indexes_consistent() {

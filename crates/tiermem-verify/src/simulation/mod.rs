@@ -10,6 +10,7 @@
 mod archive;
 mod auditor;
 mod client;
+mod clocks;
 mod cluster;
 mod machine;
 mod nemesis;

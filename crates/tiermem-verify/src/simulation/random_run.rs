@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tiermem_proto::{Tier, api};
 
+use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults};
 use super::nemesis::Nemesis;
 use super::overrides::run_override_client;
 use super::{Cluster, ClusterOptions, SimulatedClient, run_scenario};
@@ -78,6 +79,9 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
     if random.random_bool(0.15) {
         options.config.split.group_count = 4;
     }
+    if random.random_bool(0.15) {
+        options.initial_clock_skews_us = (0..2).map(|_| draw_clock_skew_us(&mut random)).collect();
+    }
     run_scenario(options, async |cluster| run_workload(cluster, workload).await)
 }
 
@@ -99,6 +103,10 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
             })
         })
         .collect();
+    let clock_audit = tokio::spawn(run_clock_audit(cluster.clone(), workload.clone()));
+    if cluster.random.lock().random_bool(0.4) {
+        tokio::spawn(run_clock_faults(cluster.clone(), workload.clone()));
+    }
     let mut nemesis = Nemesis::new(cluster.clone());
     nemesis.run(FAULT_DURATION).await;
     cluster.recover().await?;
@@ -114,6 +122,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
     workload.stop();
+    clock_audit.await?;
     for client in clients {
         client.await?;
     }
