@@ -82,3 +82,13 @@ an upload or a demotion, which costs money but changes no answer, and the former
 Two clocks jump by up to 140 years in 40% of the seeds, beside all other faults, and 15% start with two wrong
 clocks. Clients take request IDs from the nodes. An audit fails a seed if a node confirms a wrong time, a new
 request ID is refused, or a group with a TTL of 12 minutes disappears early.
+
+## With real processes
+
+A preloaded library shifted `CLOCK_REALTIME` of two of five nodes by 90 days. Each row has 20 groups with a TTL of 7 days.
+
+| Build | Groups lost | Commits that failed afterwards |
+|---|---|---|
+| Format 3, 5 s of skew | 10 | 8 of 20 |
+| The same directories after the upgrade | No further one | 0 of 20 |
+| Then 13 s of skew | 0 | 0 of 20, and 0 of 20 during the skew |

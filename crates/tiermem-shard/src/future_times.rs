@@ -54,11 +54,11 @@ impl Writer<'_> {
     }
 
     pub fn clamp_group_times(&mut self, group: &GroupKey, aging_time: AgingTime) -> Result<()> {
+        self.refresh_group(group, aging_time)?;
         let ttl_limit = self.get_ttl_start_limit();
         self.update_group(group, |record| {
             record.ttl_start_time = record.ttl_start_time.min(ttl_limit);
             record.overrides.own.clamp_ttl_start(ttl_limit);
-            record.overrides.inherited.clamp_ttl_start(ttl_limit);
             let placement = &mut record.placement;
             placement.hold_time = placement.hold_time.map(|time| time.min(aging_time));
             if placement.last_access_time > aging_time {

@@ -222,7 +222,7 @@ fn clamp_lowers_future_ttl_starts_except_those_of_later_commits() {
     assert_eq!(get_expiry_time(&shard, 139), 91_000, "the pass must still be queued");
     shard.commit(&groups[139], vec![Operation::SetTtlStart { time: AgingTime(700) }]);
     shard.apply(Command::CollectGarbage { request_floor_us: 0 });
-    assert_eq!([0, 138, 139].map(|index| get_expiry_time(&shard, index)), [1200, 1700, 1700]);
+    assert_eq!([0, 138, 139].map(|index| get_expiry_time(&shard, index)), [1200, 1200, 1700]);
     assert_eq!(shard.get_group(&groups[0]).unwrap().placement.last_access_time, AgingTime(50));
 }
 
