@@ -131,7 +131,7 @@ def test_metrics_count_requests_and_match_the_status(tiered: Cluster) -> None:
     [
         ("GET", "health/live", {}, 200, "live"),
         ("GET", "health/ready", {}, 200, "ready"),
-        ("GET", "health/archive", {}, 200, "no upload has failed"),
+        ("GET", "health/archive", {}, 200, "no request has failed"),
         ("POST", "api/overview", {}, 405, "read-only"),
         ("GET", "../Cargo.toml", {}, 404, "does not exist"),
         ("GET", "api/overview?range=1y", {}, 400, '"1y"'),
@@ -277,6 +277,28 @@ def test_dashboard_follows_nodes_that_stop_restart_and_join(page: Page) -> None:
         events = [json.loads(line) for line in lines]
         assert all({"timestamp", "level", "target", "fields"} <= event.keys() for event in events)
         assert any(event["fields"].get("name") == "node-2" for event in events)
+
+
+def test_dashboard_and_status_agree_without_an_archive_and_without_a_quorum(page: Page) -> None:
+    with run_cluster() as cluster:
+        status = ["status", "--endpoints", cluster.endpoints.split(",")[0], "--timeout", 60]
+        page.goto(cluster.dashboard_urls[0])
+        expect(page.locator("#health")).to_have_text("Healthy")
+        description = json.loads((cluster.directory / "data/cluster.json").read_text())
+        os.kill(description["archive"]["pid"], signal.SIGKILL)
+        expect(page.locator("#health")).to_have_text("Needs attention")
+        expect(page.locator("#problems")).to_contain_text("reads from the archive fail")
+        wait_until(lambda: "needs attention" in run_command(*status))
+        assert sum_metric(cluster, "condition", code="archive_read_failing") > 0
+        wait_until(lambda: send_request(f"{cluster.dashboard_urls[0]}health/archive")[0] == 503)
+
+        for pid in cluster.node_pids[2:]:
+            os.kill(pid, signal.SIGKILL)
+        expect(page.locator("#health")).to_have_text("Unavailable")
+        expect(page.locator("#tiles .card", has_text="Groups")).to_contain_text("unknown")
+        report = json.loads(run_command(*status, "--json"))
+        assert (report["health"], report["conditions"][0]["code"]) == ("unavailable", "no_quorum")
+        expect(page.locator("#problems li").first).to_have_text(report["problems"][0])
 
 
 def test_credentials_require_tls_and_an_admin_login(page: Page, tmp_path: Path) -> None:

@@ -5,6 +5,7 @@
 //! identity     the format version and the node name
 //! peers        the last known peer addresses, which are additional seeds
 //! archive-url  the `archive.url` with which the node became a member
+//! history      the points of the dashboard
 //! segments/    the NVMe tier
 //! index/ log/  the metadata, which peers can restore
 //! quarantine/  the latest corrupt index and log, for diagnosis; the next erasure pass deletes it
@@ -28,6 +29,7 @@ const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
 const ARCHIVE_URL_FILE: &str = "archive-url";
+const HISTORY_FILE: &str = "history";
 const SEGMENTS: &str = "segments";
 const INDEX: &str = "index";
 const LOG: &str = "log";
@@ -86,6 +88,16 @@ impl DataDirectory {
     pub fn read_peer_addresses(&self) -> Vec<String> {
         let content = fs::read_to_string(self.path.join(PEERS_FILE)).unwrap_or_default();
         content.lines().map(str::to_owned).collect()
+    }
+
+    /// Reads the history of the dashboard. It is dispensable, so an unreadable file counts as empty.
+    pub fn read_history(&self) -> String {
+        fs::read_to_string(self.path.join(HISTORY_FILE)).unwrap_or_default()
+    }
+
+    /// Replaces the history of the dashboard.
+    pub fn write_history(&self, content: &str) -> io::Result<()> {
+        self.replace_file(HISTORY_FILE, content)
     }
 
     /// Replaces the stored peer addresses.

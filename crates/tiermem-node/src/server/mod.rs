@@ -78,7 +78,7 @@ impl NodeServer {
             options.get_local_endpoint(),
             &host.security,
         )?);
-        let monitor = Monitor::new(gateway.clone(), &host.security)?;
+        let monitor = Monitor::new(gateway.clone(), &host.security, host.directory.clone())?;
         Ok(Self { boot, gateway, client_listener, http_listener, monitor, host })
     }
 

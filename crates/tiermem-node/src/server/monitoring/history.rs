@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::sample::{Counters, Gauges, NodeHealth, Sample};
 
 pub(super) const SAMPLE_INTERVAL_SECONDS: u64 = 5;
+const FORMAT_VERSION: u32 = 1;
 pub(super) const POINT_COUNT: u64 = 120;
 /// The name of each time range, and the seconds between its points.
 pub(super) const RANGES: [(&str, u64); 4] =
@@ -67,6 +68,19 @@ pub(super) fn trim_series(series: &mut Series, time: u64, step_seconds: u64) {
 }
 
 impl History {
+    /// The format version and the points, as JSON.
+    pub fn encode(&self) -> String {
+        serde_json::to_string(&(FORMAT_VERSION, &self.series)).expect("all keys are integers")
+    }
+
+    /// Restores the result of [`Self::encode`]. Any other `text` yields an empty history.
+    pub fn decode(text: &str) -> Self {
+        match serde_json::from_str(text) {
+            Ok((FORMAT_VERSION, series)) => Self { series, ..Self::default() },
+            _ => Self::default(),
+        }
+    }
+
     /// Adds the `sample` that was taken at the Unix `time` in seconds.
     pub fn record(&mut self, time: u64, sample: &Sample) {
         let previous = self.totals.replace((time, sample.counters.clone()));
@@ -120,6 +134,17 @@ mod tests {
         });
         assert_eq!(points.collect::<Vec<_>>(), [(60, 15, 34, 4), (120, 5, 1, 5)]);
         assert_eq!(history.build_report(0, 60).points.len(), 2);
+    }
+
+    #[test]
+    fn stored_points_continue_in_a_new_process() {
+        let mut history = History::default();
+        record_total(&mut history, 50, 10);
+        let text = history.encode();
+        let mut history = History::decode(&text);
+        record_total(&mut history, 60, 20);
+        assert_eq!(history.series[1][&60].counters.success_count, 30);
+        assert!(History::decode(&text[..text.len() / 2]).series[1].is_empty());
     }
 
     #[test]

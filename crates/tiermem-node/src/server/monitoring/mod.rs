@@ -14,7 +14,7 @@ mod requests;
 mod routes;
 mod sample;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -27,8 +27,12 @@ use self::overview::Collector;
 use self::readiness::Readiness;
 pub(super) use self::requests::{Measured, Operation, RequestMetrics};
 use self::sample::Sample;
+use super::directory::DataDirectory;
 use super::grpc::Gateway;
 use super::security::Security;
+
+/// A restart loses at most this much history.
+const HISTORY_WRITE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The monitoring state of a process. It outlives the boots of the node.
 pub(super) struct Monitor {
@@ -37,6 +41,8 @@ pub(super) struct Monitor {
     has_credentials: bool,
     readiness: Readiness,
     history: Mutex<History>,
+    /// An HTTP connection that outlives the server must not keep the directory locked.
+    directory: Weak<DataDirectory>,
     /// Locked for a whole collection, so that concurrent viewers share its result.
     collector: tokio::sync::Mutex<Collector>,
 }
@@ -46,21 +52,30 @@ fn get_unix_time() -> Duration {
 }
 
 impl Monitor {
-    pub fn new(gateway: Arc<Gateway>, security: &Security) -> Result<Arc<Self>, SecurityError> {
+    pub fn new(
+        gateway: Arc<Gateway>,
+        security: &Security,
+        directory: Arc<DataDirectory>,
+    ) -> Result<Arc<Self>, SecurityError> {
         let acceptor = security.identity.as_ref().map(|identity| identity.create_acceptor());
         Ok(Arc::new(Self {
             gateway,
             acceptor: acceptor.transpose()?.unwrap_or_default(),
             has_credentials: security.credentials.is_some(),
             readiness: Readiness::default(),
-            history: Mutex::default(),
+            history: Mutex::new(History::decode(&directory.read_history())),
+            directory: Arc::downgrade(&directory),
             collector: Collector::new(security).into(),
         }))
     }
 
     /// Samples the node and serves `listener`, until the future is dropped.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        tokio::join!(self.record_history(), listener::serve(self.clone(), listener));
+        tokio::join!(
+            self.record_history(),
+            self.store_history(),
+            listener::serve(self.clone(), listener)
+        );
     }
 
     /// Samples at multiples of the interval in Unix time, so that the samples of all nodes align.
@@ -71,6 +86,19 @@ impl Monitor {
             tokio::time::sleep(Duration::from_secs(time) - now).await;
             if let Ok(sample) = self.take_sample().await {
                 self.history.lock().record(time, &sample);
+            }
+        }
+    }
+
+    /// Without the stored history, a restart would remove this node's share from past points.
+    async fn store_history(&self) {
+        loop {
+            tokio::time::sleep(HISTORY_WRITE_INTERVAL).await;
+            let Some(directory) = self.directory.upgrade() else { return };
+            let content = self.history.lock().encode();
+            let write = tokio::task::spawn_blocking(move || directory.write_history(&content));
+            if let Ok(Err(error)) = write.await {
+                tracing::warn!(%error, "cannot store the history of the dashboard");
             }
         }
     }
