@@ -22,9 +22,19 @@ impl Client {
 
     /// Deletes a tenant that has no tokens and no namespaces.
     pub async fn delete_tenant(&self, name: &str) -> Result<()> {
+        self.send_tenant_deletion(name, false).await
+    }
+
+    /// Deletes a tenant with its tokens and data. Once it has begun, the cluster finishes the
+    /// deletion even if this call fails.
+    pub async fn delete_tenant_recursively(&self, name: &str) -> Result<()> {
+        self.send_tenant_deletion(name, true).await
+    }
+
+    async fn send_tenant_deletion(&self, name: &str, recursive: bool) -> Result<()> {
         let call =
             |mut stub: AccessClient<_>, request| async move { stub.delete_tenant(request).await };
-        let request = DeleteTenantRequest { name: name.to_owned() };
+        let request = DeleteTenantRequest { name: name.to_owned(), recursive };
         self.call_access(Semantics::Idempotent, request, call).await.map(drop)
     }
 

@@ -67,6 +67,8 @@ pub enum Command {
         /// The request floor of a shard.
         floor_us: u64,
     },
+    /// Begins or finishes the deletion of a tenant.
+    TenantDeletion(crate::TenantDeletionStep),
 }
 
 impl ClusterMap {
@@ -77,9 +79,8 @@ impl ClusterMap {
             Command::Register(info) => self.register(info)?,
             Command::MarkDown(node) if self.is_up(node) => self.set_state(node, NodeState::Down),
             Command::MarkDown(_) => {}
-            Command::Access(command) => {
-                std::sync::Arc::make_mut(&mut self.access).apply(command)?;
-            }
+            Command::Access(command) => self.change_access(command)?,
+            Command::TenantDeletion(step) => self.apply_deletion_step(step)?,
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {
                 for (shard, change) in changes {

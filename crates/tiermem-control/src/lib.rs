@@ -13,6 +13,7 @@ mod format_3;
 mod map;
 mod map_extension;
 mod splits;
+mod tenant_deletion;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
@@ -25,3 +26,4 @@ pub use map::{
 };
 pub use map_extension::MapExtension;
 pub use splits::SplitRequest;
+pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

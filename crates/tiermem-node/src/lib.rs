@@ -41,7 +41,7 @@ mod split;
 mod status;
 mod warnings;
 
-pub use data::{CommitUpload, DataStream, ExportStream};
+pub use data::{Caller, CommitUpload, DataStream, ExportStream};
 pub use environment::{Clock, Environment, Network, NodeOptions};
 pub use raft_host::{ShardSnapshot, load_replica_snapshots};
 pub use service::NodeService;

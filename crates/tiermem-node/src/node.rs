@@ -128,6 +128,7 @@ impl Node {
         raft_host::start(&node, receiver)?;
         cluster::start(&node);
         node.tasks.spawn(cluster_time::run_sampling(node.clone()));
+        node.tasks.spawn(cluster::resume_tenant_deletions(node.clone()));
         crate::quota::start(&node);
         holder::start(&node);
         crate::split::start(&node);

@@ -64,6 +64,8 @@ pub(crate) enum MemberRequest {
     Heartbeat { from: NodeId, info: NodeInfo, map_version: u64, reports: Vec<ShardReport> },
     /// For the control leader. Yields `Map`.
     Control(tiermem_control::Command),
+    /// For the control leader. Yields `Map`, with every committed change.
+    ReadMap,
     /// Yields `Done`.
     AdoptMap(ClusterMap),
     /// Yields `Done`.

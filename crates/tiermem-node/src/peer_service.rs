@@ -72,6 +72,7 @@ impl Node {
                     self.get_led_shard(ShardId::CONTROL)?.propose_control(&command).await?;
                     Response::Map(ClusterMap::clone(&self.get_map()))
                 }
+                MemberRequest::ReadMap => Response::Map(cluster::read_current_map(self).await?),
                 MemberRequest::AdoptMap(map) => {
                     let has_issued_tokens = map.access.last_token_id > 0;
                     self.cluster.adopt_map(map);

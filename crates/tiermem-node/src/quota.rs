@@ -1,7 +1,7 @@
 //! The quota of stored bytes: how much each tenant stores, and whether a commit may add to it.
 //!
-//! Only tenants with such a quota are measured, and nothing is stored or replicated for it.
-//! - Each leader counts the logical bytes in its shards in a paced scan, again and again. Between
+//! Only tenants with such a quota are measured. `tiermem_shard::accounting` defines what counts.
+//! - Each leader counts the bytes in its shards in a paced scan, again and again. Between
 //!   two scans it adds the change of each commit.
 //! - The nodes exchange their counts through the control leader. Without one, they keep the latest
 //!   counts of the other shards, so the data path never waits for the control group.
@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tiermem_control::ClusterMap;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, ShardId};
-use tiermem_shard::query;
+use tiermem_shard::{Command, accounting, query};
 use tiermem_storage::index::IndexRead;
 use tokio::time::sleep;
 
@@ -25,11 +26,15 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// A scan pauses for `SCAN_PAUSE` after this many rows, and so reads at most 50,000 a second.
 const SCAN_PAGE_ROWS: usize = 250;
 const SCAN_PAUSE: Duration = Duration::from_millis(5);
+/// The pause after each `CountMetadata` entry, which reads about four pages of rows.
+const COUNT_PAUSE: Duration = SCAN_PAUSE.saturating_mul(4);
 /// What the start of a range read costs, in rows.
 const SEEK_COST_ROWS: usize = 10;
 
-/// Logical bytes, by tenant.
-pub(crate) type TenantBytes = BTreeMap<Arc<str>, u64>;
+/// The name and the incarnation of a tenant, so that it inherits no count of a deleted one.
+type TenantId = (Arc<str>, u64);
+/// Stored bytes, by tenant.
+pub(crate) type TenantBytes = BTreeMap<TenantId, u64>;
 /// The counts of some shards.
 pub(crate) type UsageReport = BTreeMap<ShardId, TenantBytes>;
 
@@ -59,7 +64,7 @@ struct LocalCounts {
     unreported_change: SignedBytes,
 }
 
-type SignedBytes = BTreeMap<Arc<str>, i64>;
+type SignedBytes = BTreeMap<TenantId, i64>;
 
 impl LocalCounts {
     /// What the shard adds to `remote`.
@@ -69,18 +74,18 @@ impl LocalCounts {
 }
 
 impl UsageState {
-    fn get_count(&mut self, shard: ShardId, tenant: &Arc<str>) -> &mut i64 {
+    fn get_count(&mut self, shard: ShardId, tenant: &TenantId) -> &mut i64 {
         self.local.entry(shard).or_default().bytes.entry(tenant.clone()).or_default()
     }
 
-    fn add_change(&mut self, shard: ShardId, tenant: &Arc<str>, change: i64) {
+    fn add_change(&mut self, shard: ShardId, tenant: &TenantId, change: i64) {
         *self.get_count(shard, tenant) += change;
         if let Some(counts) = self.local.get_mut(&shard).filter(|counts| !counts.is_reported) {
             *counts.unreported_change.entry(tenant.clone()).or_default() += change;
         }
     }
 
-    fn sum_bytes(&self, tenant: &str) -> u64 {
+    fn sum_bytes(&self, tenant: &TenantId) -> u64 {
         let local = self.local.values().filter_map(|counts| counts.get_contribution().get(tenant));
         self.remote.get(tenant).copied().unwrap_or(0).saturating_add_signed(local.sum())
     }
@@ -93,7 +98,7 @@ impl UsageState {
                 *total = total.saturating_add_signed(*bytes);
             }
         }
-        let convert = |(tenant, bytes): (&Arc<str>, &i64)| (tenant.clone(), (*bytes).max(0) as u64);
+        let convert = |(tenant, bytes): (&TenantId, &i64)| (tenant.clone(), (*bytes).max(0) as u64);
         let scanned = self.local.iter().filter(|(_, counts)| counts.is_scanned);
         scanned.map(|(id, counts)| (*id, counts.bytes.iter().map(convert).collect())).collect()
     }
@@ -108,41 +113,47 @@ impl UsageState {
 }
 
 impl TenantUsage {
-    /// The logical bytes of `tenant` in the whole cluster.
-    pub fn get_stored_bytes(&self, tenant: &str) -> u64 {
-        self.state.lock().sum_bytes(tenant)
+    /// The stored bytes of `tenant` in the whole cluster, if `map` gives it a quota of them.
+    pub fn get_stored_bytes(&self, map: &ClusterMap, tenant: &str) -> Option<u64> {
+        CommitQuota::find_in_map(map, tenant)
+            .map(|quota| self.state.lock().sum_bytes(&quota.tenant))
     }
 }
 
 /// The quota that applies to one commit.
 pub(crate) struct CommitQuota {
-    tenant: Arc<str>,
+    tenant: TenantId,
     limit_bytes: u64,
 }
 
 impl CommitQuota {
     /// Returns `None` if `tenant` has no quota of stored bytes.
     pub fn find(node: &Node, tenant: &str) -> Option<Self> {
-        let map = node.get_map();
-        let (tenant, quota) = map.access.tenants.get_key_value(tenant)?;
-        quota.stored_bytes.map(|limit_bytes| Self { tenant: tenant.clone(), limit_bytes })
+        Self::find_in_map(&node.get_map(), tenant)
     }
 
-    /// Refuses a commit with `commit_bytes` of data if they do not fit.
+    fn find_in_map(map: &ClusterMap, tenant: &str) -> Option<Self> {
+        let (name, quota) = map.access.tenants.get_key_value(tenant)?;
+        let limit_bytes = quota.stored_bytes?;
+        Some(Self { tenant: (name.clone(), map.get_incarnation(tenant)?), limit_bytes })
+    }
+
+    /// Refuses a write that adds `commit_bytes` if they do not fit.
     pub fn check_space(&self, node: &Node, commit_bytes: u64) -> Result<()> {
         let Self { tenant, limit_bytes } = self;
-        let stored_bytes = node.tenant_usage.get_stored_bytes(tenant);
-        if stored_bytes.saturating_add(commit_bytes) <= *limit_bytes {
+        let stored_bytes = node.tenant_usage.state.lock().sum_bytes(tenant);
+        if commit_bytes == 0 || stored_bytes.saturating_add(commit_bytes) <= *limit_bytes {
             return Ok(());
         }
+        let (name, _) = tenant;
         let message = format!(
-            "tenant {tenant:?} stores {stored_bytes} bytes, and {commit_bytes} more would exceed \
-             its quota of {limit_bytes} bytes; delete data or raise the quota"
+            "tenant {name:?} stores {stored_bytes} bytes with names and metadata, and {commit_bytes} \
+             more would exceed its quota of {limit_bytes} bytes; delete data or raise the quota"
         );
         Err(Error::new(ErrorKind::QuotaExceeded, message))
     }
 
-    /// Runs `commit`, which has `commit_bytes` of data, and counts how it changes `group`.
+    /// Runs `commit`, which adds at most `commit_bytes`, and counts how it changes `group`.
     pub async fn count_commit<T>(
         &self,
         node: &Node,
@@ -151,8 +162,8 @@ impl CommitQuota {
         commit: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let measure_group = || {
-            let record = node.check_index(query::get_group(&shard.take_snapshot().rows, group));
-            record.map(|record| record.map_or(0, |record| record.logical_bytes as i64))
+            let bytes = accounting::measure_group_and_namespace(&shard.take_snapshot().rows, group);
+            node.check_index(bytes).map(|bytes| bytes as i64)
         };
         let previous_bytes = measure_group()?;
         let response = commit.await?;
@@ -170,10 +181,10 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(run_exchanges(node.clone()));
 }
 
-fn list_measured_tenants(node: &Node) -> Vec<Arc<str>> {
+fn list_measured_tenants(node: &Node) -> Vec<TenantId> {
     let map = node.get_map();
     let tenants = map.access.tenants.iter().filter(|(_, quota)| quota.stored_bytes.is_some());
-    tenants.map(|(name, _)| name.clone()).collect()
+    tenants.filter_map(|(name, _)| Some((name.clone(), map.get_incarnation(name)?))).collect()
 }
 
 async fn run_scans(node: Arc<Node>) {
@@ -194,12 +205,13 @@ async fn run_scans(node: Arc<Node>) {
     }
 }
 
-async fn scan_shard(node: &Node, id: ShardId, tenants: &[Arc<str>]) -> Result<()> {
+async fn scan_shard(node: &Node, id: ShardId, tenants: &[TenantId]) -> Result<()> {
     let (usage, mut row_count) = (&node.tenant_usage.state, 0);
     for tenant in tenants {
-        let rows = node.get_led_shard(id)?.take_snapshot().rows;
+        let shard = node.get_led_shard(id)?;
+        let rows = shard.take_snapshot().rows;
         let previous_count = *usage.lock().get_count(id, tenant);
-        let bytes = node.check_index(sum_tenant_bytes(&rows, tenant, &mut row_count).await)?;
+        let bytes = sum_tenant_bytes(node, &shard, &rows, &tenant.0, &mut row_count).await?;
         // The commits since the snapshot stay counted.
         *usage.lock().get_count(id, tenant) += bytes as i64 - previous_count;
     }
@@ -210,12 +222,29 @@ async fn scan_shard(node: &Node, id: ShardId, tenants: &[Arc<str>]) -> Result<()
     Ok(())
 }
 
+/// Has the shard count the names and metadata in `groups`, which format 3 created. The next scan
+/// finds the result in their rows.
+async fn count_metadata(node: &Node, shard: &Shard, mut groups: Vec<GroupKey>) -> Result<()> {
+    while !groups.is_empty() {
+        shard.propose(&Command::CountMetadata(groups.clone())).await?;
+        sleep(COUNT_PAUSE).await;
+        let rows = shard.take_snapshot().rows;
+        for group in std::mem::take(&mut groups) {
+            let record = node.check_index(query::get_group(&rows, &group))?;
+            groups.extend(record.filter(|record| !record.is_metadata_counted()).map(|_| group));
+        }
+    }
+    Ok(())
+}
+
 /// `row_count` is the number of rows that have been read since the latest pause.
 async fn sum_tenant_bytes(
+    node: &Node,
+    shard: &Shard,
     rows: &impl IndexRead,
     tenant: &str,
     row_count: &mut usize,
-) -> tiermem_storage::Result<u64> {
+) -> Result<u64> {
     let mut pace = async |page_length: usize| {
         *row_count += SEEK_COST_ROWS + page_length;
         if *row_count >= SCAN_PAGE_ROWS {
@@ -225,14 +254,21 @@ async fn sum_tenant_bytes(
     };
     let (mut bytes, mut cursor) = (0, String::new());
     loop {
-        let page = query::list_namespaces(rows, tenant, "", &cursor, SCAN_PAGE_ROWS)?;
+        let page = query::list_all_namespaces(rows, tenant, "", &cursor, SCAN_PAGE_ROWS);
+        let page = node.check_index(page)?;
         pace(page.names.len()).await;
         for namespace in &page.names {
+            bytes += accounting::measure_namespace(tenant, namespace);
             let (prefix, mut after) = (GroupKey::encode_prefix(tenant, namespace, ""), None);
             loop {
-                let mut groups =
-                    query::list_groups_with_prefix(rows, &prefix, after.as_ref(), SCAN_PAGE_ROWS)?;
-                bytes += groups.iter().map(|(_, record)| record.logical_bytes).sum::<u64>();
+                let groups =
+                    query::list_groups_with_prefix(rows, &prefix, after.as_ref(), SCAN_PAGE_ROWS);
+                let (mut groups, mut uncounted) = (node.check_index(groups)?, Vec::new());
+                for (group, record) in &groups {
+                    bytes += record.sum_charged_bytes(group);
+                    uncounted.extend((!record.is_metadata_counted()).then(|| group.clone()));
+                }
+                count_metadata(node, shard, uncounted).await?;
                 pace(groups.len()).await;
                 if groups.len() < SCAN_PAGE_ROWS {
                     break;
@@ -283,7 +319,7 @@ mod tests {
 
     #[test]
     fn shard_counts_once_while_its_leader_changes() {
-        let (shard, tenant) = (ShardId(1), Arc::<str>::from("a"));
+        let (shard, tenant) = (ShardId(1), (Arc::from("a"), 0));
         let create_sum = |bytes| TenantBytes::from([(tenant.clone(), bytes)]);
         // Another node leads the shard, which has 100 bytes. All other shards have 1,000.
         let mut state = UsageState { remote: create_sum(1100), ..UsageState::default() };
@@ -291,12 +327,12 @@ mod tests {
         assert!(state.create_report(|_| true).is_empty());
         *state.get_count(shard, &tenant) += 100;
         state.local.get_mut(&shard).unwrap().is_scanned = true;
-        assert_eq!(state.sum_bytes("a"), 1105);
+        assert_eq!(state.sum_bytes(&tenant), 1105);
 
         assert_eq!(state.create_report(|_| true), [(shard, create_sum(105))].into());
         state.adopt_answer(&[shard], create_sum(1000));
-        assert_eq!(state.sum_bytes("a"), 1105);
+        assert_eq!(state.sum_bytes(&tenant), 1105);
         assert!(state.create_report(|_| false).is_empty());
-        assert_eq!(state.sum_bytes("a"), 1105);
+        assert_eq!(state.sum_bytes(&tenant), 1105);
     }
 }

@@ -9,7 +9,7 @@ use tiermem_storage::StorageError;
 
 use crate::node::Node;
 use crate::peer::Genesis;
-use crate::{CommitUpload, DataStream, Environment, NodeOptions, cluster, data, status};
+use crate::{Caller, CommitUpload, DataStream, Environment, NodeOptions, cluster, data, status};
 
 /// One boot of a node. It answers `Unavailable` until it belongs to a cluster, and `NotLeader`
 /// for the shards that it does not lead. Dropping the future of any call is safe.
@@ -62,17 +62,21 @@ impl NodeService {
     }
 
     /// Serves `Memory.Commit`.
-    pub async fn commit(
+    pub async fn commit<'a>(
         &self,
-        tenant: &str,
+        caller: impl Into<Caller<'a>>,
         request: &api::CommitRequest,
     ) -> Result<api::CommitResponse> {
-        self.begin_commit(tenant, request)?.finish().await
+        self.begin_commit(caller, request)?.finish().await
     }
 
     /// Starts to serve `Memory.CommitStream`. It fails at once if this node does not lead.
-    pub fn begin_commit(&self, tenant: &str, header: &api::CommitRequest) -> Result<CommitUpload> {
-        CommitUpload::begin(self.get_node()?.clone(), tenant, header)
+    pub fn begin_commit<'a>(
+        &self,
+        caller: impl Into<Caller<'a>>,
+        header: &api::CommitRequest,
+    ) -> Result<CommitUpload> {
+        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header)
     }
 
     /// Serves `Memory.Read`.
@@ -139,12 +143,12 @@ impl NodeService {
     }
 
     /// Serves `Memory.SetOverrides`.
-    pub async fn set_overrides(
+    pub async fn set_overrides<'a>(
         &self,
-        tenant: &str,
+        caller: impl Into<Caller<'a>>,
         request: &api::SetOverridesRequest,
     ) -> Result<api::SetOverridesResponse> {
-        data::set_overrides(self.get_node()?, tenant, request).await
+        data::set_overrides(self.get_node()?, caller.into(), request).await
     }
 
     /// Serves `Memory.GetOverrides`.
@@ -176,12 +180,12 @@ impl NodeService {
     }
 
     /// Serves `Memory.DeleteNamespace`.
-    pub async fn delete_namespace(
+    pub async fn delete_namespace<'a>(
         &self,
-        tenant: &str,
+        caller: impl Into<Caller<'a>>,
         request: &api::DeleteNamespaceRequest,
     ) -> Result<api::DeleteNamespaceResponse> {
-        data::delete_namespace(self.get_node()?, tenant, request).await
+        data::delete_namespace(self.get_node()?, caller.into(), request).await
     }
 
     /// Serves `Memory.GetRouting`.

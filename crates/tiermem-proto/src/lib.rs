@@ -2,6 +2,7 @@
 
 pub mod boundary;
 pub mod codec;
+pub mod digest;
 pub mod durable_fs;
 mod error;
 pub mod fault;

@@ -28,6 +28,8 @@ pub enum Command {
         tenant: String,
         /// The namespace.
         namespace: String,
+        /// The checks before the write.
+        guard: tiermem_proto::codec::Extension<crate::WriteGuard>,
     },
     /// Persists touches: raises `last_access_time`, lowers `due_time` and clears an older hold.
     Touch(Vec<Touch>),
@@ -129,6 +131,8 @@ pub enum Command {
         change: OverrideChange,
         /// A time on the TTL clock.
         ttl_time: AgingTime,
+        /// The checks before the write.
+        guard: tiermem_proto::codec::Extension<crate::WriteGuard>,
     },
     /// Queues all namespaces and groups to have their later times lowered to these.
     ClampTimes {
@@ -137,6 +141,16 @@ pub enum Command {
         /// The limit for the starts of TTLs.
         ttl_time: AgingTime,
     },
+    /// Refuses the writes of `tenant` from older maps, and deletes a bounded number of its
+    /// namespaces. Yields [`Outcome::DeletedNamespaces`].
+    DeleteTenant {
+        /// The name of the tenant.
+        tenant: String,
+        /// The first version of the cluster map without the tenant.
+        map_version: u64,
+    },
+    /// Counts the names and metadata of a bounded number of objects in groups of format 3.
+    CountMetadata(Vec<GroupKey>),
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.
@@ -339,6 +353,8 @@ pub enum Outcome {
         /// The released subset of the candidates.
         segments: Vec<SegmentId>,
     },
+    /// The namespaces that this entry deleted; empty once the tenant has none left.
+    DeletedNamespaces(Vec<String>),
 }
 
 /// The result of a commit or a namespace deletion.

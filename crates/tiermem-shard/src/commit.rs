@@ -25,13 +25,18 @@ impl Writer<'_> {
         if !self.shard.range.contains(commit.group.as_bytes()) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
-        self.execute_once(commit.request, |writer| writer.execute_commit(commit))
+        let group = commit.group.clone();
+        self.execute_once(commit.request, commit.extension.guard, group.as_bytes(), |writer| {
+            writer.execute_commit(commit)
+        })
     }
 
     fn execute_commit(&mut self, commit: Commit) -> Result<Execution> {
         if let Err(error) = validate_commit(&commit) {
             return Ok(Execution::Malformed(error));
         }
+        // Replicas may have applied a commit of format 3 with a build that counts no metadata.
+        let metadata_bytes = commit.extension.guard.digest.map(|_| 0);
         let Commit { group, conditions, operations, time, due_time, .. } = commit;
         let mut existing = rows::get_group_row(&self.rows, &group)?;
         if let Some(record) = &existing
@@ -64,7 +69,9 @@ impl Writer<'_> {
         let (indexed, record) = match existing {
             Some(record) => (record.get_index_entries(), GroupRecord { version, ..record }),
             None => {
-                (IndexEntries::NONE, create_group(version, self.register_group(&group, version)?))
+                let mut record = create_group(version, self.register_group(&group, version)?);
+                record.extension.metadata_bytes = metadata_bytes;
+                (IndexEntries::NONE, record)
             }
         };
         let names = operations.iter().filter_map(|operation| match operation {
@@ -165,6 +172,7 @@ fn create_group(version: u64, inherited: Overrides) -> GroupRecord {
         ttl_start_time: AgingTime::default(),
         overrides: GroupOverrides { inherited, ..GroupOverrides::default() },
         range_deletions: Vec::new(),
+        extension: Default::default(),
     }
 }
 
@@ -207,7 +215,7 @@ impl GroupEditor<'_, '_> {
             Operation::Delete { name } => {
                 if let (key, Some(object)) = self.get_object(&name)? {
                     self.has_deleted_objects = true;
-                    self.release_object(object)?;
+                    self.release_object(&key, object)?;
                     self.writer.delete(&key);
                 }
             }
@@ -228,14 +236,20 @@ impl GroupEditor<'_, '_> {
         let key = keys::encode_object(self.group, self.record.created_version, name);
         let mut object = get_row(&self.writer.rows, &key)?;
         if let Some(hidden) = object.take_if(|object| self.record.is_object_hidden(&key, object)) {
-            self.release_object(hidden)?;
+            self.release_object(&key, hidden)?;
             self.writer.delete(&key);
         }
         Ok((key, object))
     }
 
-    fn release_object(&mut self, object: ObjectRow) -> Result<()> {
-        self.writer.release_object(self.group, &mut self.record, object)
+    fn release_object(&mut self, key: &Key, object: ObjectRow) -> Result<()> {
+        self.writer.release_object(self.group, &mut self.record, key, object)
+    }
+
+    fn put_object(&mut self, key: &Key, object: &ObjectRow) {
+        self.record.record_object_write(key);
+        self.record.charge_object(self.group, key, object);
+        self.writer.put(key, object);
     }
 
     fn put_value(
@@ -262,14 +276,13 @@ impl GroupEditor<'_, '_> {
                     "cannot put kind {kind} onto object {name:?}, which is a trace; delete it first"
                 ))));
             }
-            Some(object) => self.release_object(object)?,
+            Some(object) => self.release_object(&key, object)?,
             None => {}
         }
         self.record.object_count += 1;
         self.record.overrides.add_object(kind, target);
         let payloads = self.add_payloads(kind, payloads)?;
-        self.record.record_object_write(&key);
-        self.writer.put(&key, &ObjectRow::Value { kind, metadata, payloads, target });
+        self.put_object(&key, &ObjectRow::Value { kind, metadata, payloads, target });
         Ok(Ok(()))
     }
 
@@ -281,6 +294,9 @@ impl GroupEditor<'_, '_> {
     ) -> Result<Result<(), Error>> {
         let version = self.record.version;
         let (key, existing) = self.get_object(name)?;
+        if let Some(object) = &existing {
+            self.record.uncharge_object(self.group, &key, object)?;
+        }
         let mut trace = match existing {
             Some(ObjectRow::Trace(trace)) => trace,
             Some(ObjectRow::Value { kind, .. }) => {
@@ -314,8 +330,7 @@ impl GroupEditor<'_, '_> {
                 self.writer.seal_tail(self.group, &mut trace);
             }
         }
-        self.record.record_object_write(&key);
-        self.writer.put(&key, &ObjectRow::Trace(trace));
+        self.put_object(&key, &ObjectRow::Trace(trace));
         Ok(Ok(()))
     }
 

@@ -1,9 +1,27 @@
 //! The fields that a commit has gained since format 3.
 
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::is_default;
+use tiermem_proto::digest::ContentDigest;
 
 /// Stored in an [`Extension`](tiermem_proto::codec::Extension). The default of each field must
 /// mean the behavior of format 3.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct CommitExtension {}
+pub struct CommitExtension {
+    /// The checks before the commit.
+    #[serde(rename = "g", skip_serializing_if = "is_default")]
+    pub guard: WriteGuard,
+}
+
+/// What apply checks before it executes a write of a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct WriteGuard {
+    /// Must equal the digest in a stored result of the request ID. Format 3 wrote none.
+    #[serde(rename = "d")]
+    pub digest: Option<ContentDigest>,
+    /// A version of the cluster map in which the tenant existed. It must not have been deleted since.
+    #[serde(rename = "v")]
+    pub map_version: u64,
+}

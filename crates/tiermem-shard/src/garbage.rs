@@ -16,7 +16,9 @@ use crate::rows::{
     self, ChunkRow, Garbage, GarbageKind, IndexEntries, NamespaceRow, ObjectRow, TraceRow, get_row,
 };
 use crate::writer::Writer;
-use crate::{GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, Usage, WriteOutcome};
+use crate::{
+    GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, Usage, WriteGuard, WriteOutcome,
+};
 
 /// The number of rows of deleted traces, groups and namespaces that a write removes itself.
 pub(crate) const INLINE_ROW_BUDGET: usize = 128;
@@ -82,8 +84,10 @@ impl Writer<'_> {
         &mut self,
         group: &GroupKey,
         record: &mut GroupRecord,
+        key: &[u8],
         object: ObjectRow,
     ) -> Result<()> {
+        record.uncharge_object(group, key, &object)?;
         record.object_count.decrease(1)?;
         record.overrides.remove_object(object.kind(), object.target())?;
         record.logical_bytes.decrease(object.size())?;
@@ -118,6 +122,7 @@ impl Writer<'_> {
     pub fn delete_namespace(
         &mut self,
         request: RequestKey,
+        guard: WriteGuard,
         tenant: &str,
         namespace: &str,
     ) -> Result<WriteOutcome> {
@@ -130,18 +135,23 @@ impl Writer<'_> {
         if !self.shard.range.overlaps_prefix(&prefix) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
-        self.execute_once(request, |writer| {
-            let key = keys::encode_namespace(&prefix);
-            if let Some(row) = get_row::<NamespaceRow>(&writer.rows, &key)? {
-                writer.delete(&key);
-                writer.record_deletion(&key)?;
-                writer.shard.group_count.decrease(row.group_count)?;
-                writer.collector.deleted_namespace_count += 1;
-                let rows = Key::new(Table::Groups).with_bytes(&prefix).into_prefix_range();
-                writer.discard(Garbage { kind: GarbageKind::Namespace, rows })?;
+        self.execute_once(request, guard, &prefix, |writer| {
+            if let Some(row) = get_row(&writer.rows, &keys::encode_namespace(&prefix))? {
+                writer.remove_namespace(&prefix, &row)?;
             }
             Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false })
         })
+    }
+
+    /// Deletes the namespace with the encoded `prefix`, whose stored row is `row`.
+    pub fn remove_namespace(&mut self, prefix: &[u8], row: &NamespaceRow) -> Result<()> {
+        let key = keys::encode_namespace(prefix);
+        self.delete(&key);
+        self.record_deletion(&key)?;
+        self.shard.group_count.decrease(row.group_count)?;
+        self.collector.deleted_namespace_count += 1;
+        let rows = Key::new(Table::Groups).with_bytes(prefix).into_prefix_range();
+        self.discard(Garbage { kind: GarbageKind::Namespace, rows }).map(drop)
     }
 
     /// Collects `garbage` within the budget and queues the remainder.

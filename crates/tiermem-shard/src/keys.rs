@@ -20,6 +20,7 @@
 //! | `Deletions` | sequence number | hash of a deleted group or namespace |
 //! | `Uploads` | | the packs of the open uploads |
 //! | `Uploads` | key in `Files` | nothing; the upload is fenced |
+//! | `TenantFences` | hash of a deleted tenant | `TenantFence` |
 //!
 //! The rows of a group carry its full key, so they are neighbors in each
 //! table. They also carry a version, so the rows of a deleted group never mix with those of its
@@ -60,6 +61,7 @@ pub(crate) enum Table {
     Erasure = 20,
     Deletions = 21,
     Uploads = 22,
+    TenantFences = 30,
 }
 
 /// A row key or a prefix of one.

@@ -14,6 +14,7 @@
 //!
 //! The private module `keys` describes the row layout.
 
+pub mod accounting;
 mod command;
 mod commit;
 mod commit_extension;
@@ -39,12 +40,13 @@ mod requirement;
 mod rows;
 mod shard_extension;
 mod split;
+mod tenant_deletion;
 pub mod uploads;
 mod verify;
 mod writer;
 
 pub use command::*;
-pub use commit_extension::CommitExtension;
+pub use commit_extension::{CommitExtension, WriteGuard};
 pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use dram_entries::DramEntries;
 pub use files::is_pack_released;
@@ -115,8 +117,10 @@ pub fn apply_batch<'a>(
 fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome> {
     match command {
         Command::Commit(commit) => return writer.commit(commit).map(Outcome::Write),
-        Command::DeleteNamespace { request, tenant, namespace } => {
-            return writer.delete_namespace(request, &tenant, &namespace).map(Outcome::Write);
+        Command::DeleteNamespace { request, tenant, namespace, guard } => {
+            return writer
+                .delete_namespace(request, *guard, &tenant, &namespace)
+                .map(Outcome::Write);
         }
         Command::BeginMigration(groups) => {
             return writer.begin_migration(&groups).map(Outcome::Began);
@@ -162,10 +166,16 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::FinishSegmentCheck { node, boot, damaged } => {
             writer.finish_segment_check(node, boot, damaged)?;
         }
-        Command::SetOverrides(change @ OverrideChange { time: ttl_time, .. })
-        | Command::SetOverridesAt { change, ttl_time } => {
-            return writer.set_overrides(change, ttl_time).map(Outcome::Write);
+        Command::SetOverrides(change @ OverrideChange { time, .. }) => {
+            return writer.set_overrides(change, time, WriteGuard::default()).map(Outcome::Write);
         }
+        Command::SetOverridesAt { change, ttl_time, guard } => {
+            return writer.set_overrides(change, ttl_time, *guard).map(Outcome::Write);
+        }
+        Command::DeleteTenant { tenant, map_version } => {
+            return writer.delete_tenant(&tenant, map_version).map(Outcome::DeletedNamespaces);
+        }
+        Command::CountMetadata(groups) => writer.count_metadata(&groups)?,
         Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,
         Command::SetKindTargets { targets, time } => writer.set_kind_targets(targets, time)?,
         Command::Expire { groups, time } => writer.expire_groups(&groups, time)?,

@@ -11,7 +11,9 @@ use crate::keys::{self, Key, Table};
 use crate::request::Execution;
 use crate::rows::{Garbage, GarbageKind, NamespaceRow, get_object, get_row};
 use crate::writer::Writer;
-use crate::{KindTargets, OverrideAddress, OverrideChange, Overrides, Receipt, Ttl, WriteOutcome};
+use crate::{
+    KindTargets, OverrideAddress, OverrideChange, Overrides, Receipt, Ttl, WriteGuard, WriteOutcome,
+};
 
 impl Overrides {
     fn apply_change(&mut self, change: &OverrideChange, ttl_time: AgingTime) {
@@ -60,6 +62,7 @@ impl Writer<'_> {
         &mut self,
         change: OverrideChange,
         ttl_time: AgingTime,
+        guard: WriteGuard,
     ) -> Result<WriteOutcome> {
         if let Err(error) = change.address.validate_names() {
             return Ok(WriteOutcome::Refused(error));
@@ -68,7 +71,7 @@ impl Writer<'_> {
         if !self.shard.range.overlaps_prefix(&prefix) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
-        self.execute_once(change.request, |writer| {
+        self.execute_once(change.request, guard, &prefix, |writer| {
             writer.record_ttl_start(ttl_time);
             let result = match &change.address {
                 OverrideAddress::Namespace { .. } => {

@@ -46,8 +46,9 @@ pub fn get_payload(
 pub fn get_request_result(
     index: &dyn IndexRead,
     request: RequestKey,
+    digest: Option<tiermem_proto::digest::ContentDigest>,
 ) -> Result<Option<WriteOutcome>> {
-    RequestBucket::load(index, request)?.find_result(index)
+    RequestBucket::load(index, request, digest)?.find_result(index)
 }
 
 /// Reads up to `limit` rows of the version log of `group`, from `start` upward. Start at the

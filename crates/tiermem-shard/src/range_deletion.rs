@@ -152,7 +152,7 @@ impl Writer<'_> {
             let object: ObjectRow = codec::decode(&value)?;
             *budget = budget.saturating_sub(object.count_rows());
             if object.version() < version {
-                self.release_object(group, record, object)?;
+                self.release_object(group, record, &key, object)?;
                 self.delete(&key);
             }
         }

@@ -143,6 +143,8 @@ pub struct GroupRecord {
     pub overrides: GroupOverrides,
     /// Their objects count in the totals above until they are collected. The oldest is first.
     pub range_deletions: Vec<RangeDeletion>,
+    /// The fields that were added after format 3.
+    pub extension: tiermem_proto::codec::Extension<crate::accounting::GroupExtension>,
 }
 
 /// The references of this shard to one file. The row of a segment is removed with its last

@@ -9,7 +9,7 @@ use tiermem_storage::Result;
 
 use crate::request_results::RequestBucket;
 use crate::writer::Writer;
-use crate::{Receipt, RequestKey, WriteOutcome};
+use crate::{Receipt, RequestKey, WriteGuard, WriteOutcome};
 
 /// The first execution of a write. Unless it is applied, its changes are discarded.
 pub(crate) enum Execution {
@@ -25,12 +25,19 @@ pub(crate) enum Execution {
 }
 
 impl Writer<'_> {
-    /// Runs `execute` and records its result, unless `request` has a result or has expired.
+    /// Runs `execute` and records its result, unless `request` has a result or has expired, or the
+    /// tenant of the encoded key `target` has been deleted.
     pub fn execute_once(
         &mut self,
         request: RequestKey,
+        guard: WriteGuard,
+        target: &[u8],
         execute: impl FnOnce(&mut Self) -> Result<Execution>,
     ) -> Result<WriteOutcome> {
+        if self.is_tenant_deleted(target, guard.map_version)? {
+            let message = "the tenant was deleted while the write was in flight";
+            return Ok(WriteOutcome::Refused(Error::new(ErrorKind::PermissionDenied, message)));
+        }
         let floor_us = self.shard.request_floor_us;
         if request.issue_time_us < floor_us {
             let message = format!(
@@ -41,7 +48,7 @@ impl Writer<'_> {
             error.detail.cluster_time_us = floor_us;
             return Ok(WriteOutcome::Refused(error));
         }
-        let bucket = RequestBucket::load(&self.rows, request)?;
+        let bucket = RequestBucket::load(&self.rows, request, guard.digest)?;
         if let Some(outcome) = bucket.find_result(&self.rows)?
             && !is_planted(Bug::NoDeduplication)
         {

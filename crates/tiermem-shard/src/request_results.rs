@@ -6,14 +6,16 @@
 //! A bucket row is a sequence of entries: the nonce, the low 16 bits of the issue time, the length
 //! of the result in one byte, and the result. A result has a row of its own if its bucket is full,
 //! or if it is too long, in which case its entry has length 0.
+//!
+//! A result is followed by the digest of its request as an `Option`, unless format 3 wrote it.
 
 use bytes::Bytes;
+use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{Error, codec};
 use tiermem_storage::index::IndexRead;
 use tiermem_storage::{Result, StorageError};
 
 use crate::keys::{self, Key};
-use crate::rows::get_row;
 use crate::writer::Writer;
 use crate::{Receipt, RequestKey, WriteOutcome};
 
@@ -40,11 +42,11 @@ fn split_entry<'a>(
 /// bucket stays full.
 pub(crate) fn redact_row(key: &Bytes, value: &[u8]) -> Result<Vec<u8>> {
     let redact_result = |encoded: &[u8]| -> Result<Vec<u8>> {
-        let mut result: Result<Receipt, Error> = codec::decode(encoded)?;
+        let (mut result, digest) = codec::decode_prefix::<Result<Receipt, Error>>(encoded)?;
         if let Err(Error { message, .. }) = &mut result {
             *message = format!("{REDACTED_MESSAGE:0$.0$}", message.len());
         }
-        Ok(codec::encode(&result))
+        Ok([&codec::encode(&result), digest].concat())
     };
     if **key != *keys::encode_request_bucket(keys::KeyReader::new(key).read_integer()?) {
         return redact_result(value);
@@ -64,14 +66,19 @@ pub(crate) fn redact_row(key: &Bytes, value: &[u8]) -> Result<Vec<u8>> {
 /// The results in the bucket of one request.
 pub(crate) struct RequestBucket {
     request: RequestKey,
+    digest: Option<ContentDigest>,
     key: Key,
     entries: Bytes,
 }
 
 impl RequestBucket {
-    pub fn load(index: &dyn IndexRead, request: RequestKey) -> Result<Self> {
+    pub fn load(
+        index: &dyn IndexRead,
+        request: RequestKey,
+        digest: Option<ContentDigest>,
+    ) -> Result<Self> {
         let key = keys::encode_request_bucket(request.issue_time_us);
-        Ok(Self { request, entries: index.get(&key)?.unwrap_or_default(), key })
+        Ok(Self { request, digest, entries: index.get(&key)?.unwrap_or_default(), key })
     }
 
     fn encode_id(&self) -> [u8; ID_LENGTH] {
@@ -98,19 +105,35 @@ impl RequestBucket {
         Ok(None)
     }
 
-    /// Reads the recorded result of the request: `Duplicate` or `Refused`.
+    /// Reads the recorded result of the request: `Duplicate` or `Refused`. It is `Refused` too if the
+    /// result belongs to a request with another digest.
     pub fn find_result(&self, index: &dyn IndexRead) -> Result<Option<WriteOutcome>> {
-        let result: Option<Result<Receipt, Error>> = match self.find_entry()? {
+        let encoded = match self.find_entry()? {
             None if !self.is_full() => None,
-            None | Some([]) => get_row(index, &keys::encode_request(self.request))?,
-            Some(result) => Some(codec::decode(result)?),
+            None | Some([]) => index.get(&keys::encode_request(self.request))?,
+            Some(result) => Some(self.entries.slice_ref(result)),
         };
-        Ok(result.map(|result| result.map_or_else(WriteOutcome::Refused, WriteOutcome::Duplicate)))
+        let Some(encoded) = encoded else { return Ok(None) };
+        let (result, digest) = codec::decode_prefix::<Result<Receipt, Error>>(&encoded)?;
+        let digest: Option<ContentDigest> =
+            if digest.is_empty() { None } else { codec::decode(digest)? };
+        if digest.zip(self.digest).is_some_and(|(stored, requested)| stored != requested) {
+            let mut error = Error::invalid_argument(
+                "the request ID was already used for a write with other content; this write was \
+                 not applied, and needs a new request ID",
+            );
+            error.detail.recorded = true;
+            return Ok(Some(WriteOutcome::Refused(error)));
+        }
+        Ok(Some(result.map_or_else(WriteOutcome::Refused, WriteOutcome::Duplicate)))
     }
 
     /// Stores the result of the request. The bucket must not have changed since it was loaded.
     pub fn record_result(self, writer: &mut Writer<'_>, result: Result<&Receipt, &Error>) {
-        let encoded = codec::encode(&result);
+        let mut encoded = codec::encode(&result);
+        if self.digest.is_some() {
+            codec::append_encoding(&self.digest, &mut encoded);
+        }
         let length = u8::try_from(encoded.len()).unwrap_or(0);
         if length == 0 || self.is_full() {
             writer.rows.put(&*keys::encode_request(self.request), &encoded);

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ShardExtension {
+    /// The highest map version in the fence of a deleted tenant.
+    #[serde(rename = "t", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub tenant_fence_version: u64,
     /// No TTL of the shard starts later. `None` until the rows of format 3 have been checked.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub max_ttl_start: Option<tiermem_proto::AgingTime>,

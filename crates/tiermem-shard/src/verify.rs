@@ -100,6 +100,7 @@ struct Contents {
     object_count: u64,
     chunk_count: u64,
     logical_bytes: u64,
+    metadata_bytes: u64,
     /// Only the object counts are set.
     overrides: GroupOverrides,
     payloads: BTreeMap<Slot, PayloadRecord>,
@@ -122,6 +123,7 @@ fn read_contents(
         contents.object_count += 1;
         contents.overrides.add_object(object.kind(), object.target());
         contents.logical_bytes += object.size();
+        contents.metadata_bytes += record.measure_object(group, &key, &object);
         if record.is_object_hidden(&key, &object) {
             continue;
         }
@@ -178,6 +180,11 @@ fn verify_group(
         shard.range.contains(group.as_bytes())
             && record.version.max(record.placement.epoch.0) <= shard.counter,
         format_args!("{group:?} with {record:?} is outside the range or counter of {shard:?}"),
+    )?;
+    check_equal(
+        format_args!("metadata_bytes of {group:?}"),
+        record.extension.metadata_bytes.unwrap_or(0),
+        contents.metadata_bytes,
     )?;
     let start = Slot { version: record.created_version, ordinal: 0 };
     let mut usage = Usage::default();

@@ -9,11 +9,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
-use futures::TryStreamExt;
 use serde_json::json;
 use tiermem_client::Client;
 use tiermem_client::api::{CreateTokenRequest, PutTenantRequest, Tenant, TokenInfo};
-use tiermem_proto::DEFAULT_TENANT;
 
 use crate::connection::{Connection, ReportArguments};
 use crate::output::{format_bytes, print_diagnostic, print_json, print_line, print_table};
@@ -31,7 +29,7 @@ pub enum TenantCommand {
     Delete {
         /// Name of the tenant
         name: String,
-        /// First revoke all its tokens and delete all its namespaces
+        /// Also revoke all its tokens and delete all its namespaces
         #[arg(long)]
         recursive: bool,
         #[command(flatten)]
@@ -44,7 +42,7 @@ pub enum TenantCommand {
 pub struct QuotaArguments {
     /// Name of the tenant: up to 63 characters from a-z, 0-9, - and _
     name: String,
-    /// Limit of its logical bytes, such as 10GiB, or "none"
+    /// Limit of its data, names and metadata, such as 10GiB, or "none"
     #[arg(long, value_name = "SIZE", value_parser = parse_size_limit)]
     max_bytes: Option<u64>,
     /// Limit of its requests to each node in one second, or "none"
@@ -115,10 +113,10 @@ impl TenantCommand {
             }
             Self::Delete { name, recursive, connection } => {
                 let client = connection.create_client()?;
-                if recursive {
-                    empty_tenant(&client, &name).await?;
+                match recursive {
+                    true => Ok(client.delete_tenant_recursively(&name).await?),
+                    false => Ok(client.delete_tenant(&name).await?),
                 }
-                Ok(client.delete_tenant(&name).await?)
             }
         }
     }
@@ -138,21 +136,6 @@ impl QuotaArguments {
         let request = PutTenantRequest { name, create, max_bytes, max_requests_per_second };
         Ok(client.put_tenant(request).await?)
     }
-}
-
-async fn empty_tenant(client: &Client, name: &str) -> Result<()> {
-    ensure!(name != DEFAULT_TENANT, "tenant {name:?} cannot be deleted");
-    let tenant_client = client.with_tenant(name)?;
-    for token in client.list_tokens().await? {
-        if token.tenant.as_deref() == Some(name) {
-            client.revoke_token(token.id).await?;
-        }
-    }
-    let mut namespaces = tenant_client.list_all_namespaces();
-    while let Some(namespace) = namespaces.try_next().await? {
-        tenant_client.delete_namespace(namespace.as_str()).await?;
-    }
-    Ok(())
 }
 
 fn print_tenants(tenants: &[Tenant], as_json: bool) -> Result<()> {

@@ -30,13 +30,18 @@ pub(crate) async fn set_time_scale(node: &Arc<Node>, scale: f64) -> Result<()> {
     submit_and_broadcast(node, command).await.map(drop)
 }
 
-/// As [`submit`], and waits until each reachable node has the map.
+/// As [`submit`], and waits until each reachable node has the map. It fails unless those include a
+/// majority of the control replicas, on which a refresh without a control leader relies.
 pub(crate) async fn submit_and_broadcast(node: &Arc<Node>, command: Command) -> Result<ClusterMap> {
     let map = submit(node, command).await?;
     let is_running = |state| matches!(state, NodeState::Up | NodeState::Draining);
     let nodes = map.nodes.iter().filter(|(_, node)| is_running(node.state)).map(|(id, _)| id);
-    let adopt = |id: &NodeId| node.call(*id, MemberRequest::AdoptMap(map.clone()), CALL_TIMEOUT);
-    let _: Vec<Result<Response>> = join_all(nodes.map(adopt)).await;
+    let adopt = async |id: &NodeId| {
+        let request = MemberRequest::AdoptMap(map.clone());
+        node.call::<Response>(*id, request, CALL_TIMEOUT).await.ok().map(|_| *id)
+    };
+    let adopted = join_all(nodes.map(adopt)).await;
+    super::refresh::require_control_majority(&map, adopted.into_iter().flatten())?;
     Ok(map)
 }
 

@@ -6,7 +6,9 @@ mod admin;
 mod admission;
 mod control_leader;
 mod heartbeat;
+mod refresh;
 mod shutdown;
+mod tenant_deletion;
 mod view;
 
 pub(crate) use activity::Activity;
@@ -14,4 +16,6 @@ pub(crate) use addresses::{AddressReport, answer_address_exchange};
 pub(crate) use admin::{declare_lost, drain, set_time_scale, submit, submit_and_broadcast};
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use heartbeat::{answer_heartbeat, start};
+pub(crate) use refresh::{read_current_map, refresh_map};
+pub(crate) use tenant_deletion::resume_tenant_deletions;
 pub(crate) use view::{ClusterRecord, ClusterView};

@@ -4,16 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::api::{commit_request::Imported, condition::Expected};
+use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, SegmentId, api, limits};
 use tiermem_shard::{
     Command, Commit, Condition, LOCAL_COPY_COUNT, NewPayload, ObjectKind, Operation, Outcome,
-    PayloadRecord, Receipt, RequestKey, WriteOutcome, query,
+    PayloadRecord, Receipt, RequestKey, WriteGuard, WriteOutcome, query,
 };
 use tiermem_storage::Payload;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
+use super::caller::{Caller, TenantScope};
 use super::upload::Value;
 use crate::migration;
 use crate::node::Node;
@@ -61,15 +63,6 @@ pub(super) fn resolve_request_id(
     Ok(id)
 }
 
-/// An ID counts for the encoded key `target` alone. Reused for another group, it would otherwise
-/// acknowledge a write that was never applied. The hash is cryptographic, so that no tenant can
-/// choose an ID that collides with one of another tenant.
-pub(super) fn convert_request_id(id: api::RequestId, target: &[u8]) -> RequestKey {
-    let nonce = (u128::from(id.nonce_high) << 64) | u128::from(id.nonce_low);
-    let hash = tiermem_security::compute_sha256(&[&nonce.to_be_bytes(), target]);
-    RequestKey { issue_time_us: id.issue_time_us, nonce: std::array::from_fn(|index| hash[index]) }
-}
-
 fn convert_receipt(receipt: Receipt) -> api::CommitResponse {
     let Receipt { version, first_offsets, skipped_puts } = receipt;
     api::CommitResponse { version, first_offsets, skipped_puts }
@@ -79,12 +72,11 @@ fn convert_receipt(receipt: Receipt) -> api::CommitResponse {
 pub(super) fn resolve_failure(
     node: &Node,
     shard: &Shard,
-    target: &[u8],
-    request: api::RequestId,
+    request: RequestKey,
+    guard: WriteGuard,
     error: Error,
 ) -> Result<api::CommitResponse> {
-    let result =
-        query::get_request_result(&shard.take_snapshot().rows, convert_request_id(request, target));
+    let result = query::get_request_result(&shard.take_snapshot().rows, request, guard.digest);
     match node.check_index(result)? {
         Some(WriteOutcome::Duplicate(receipt)) => Ok(convert_receipt(receipt)),
         Some(WriteOutcome::Refused(recorded)) => Err(recorded),
@@ -119,6 +111,8 @@ pub(super) async fn propose_write(
 pub(super) struct PreparedCommit {
     pub group: GroupKey,
     pub request: api::RequestId,
+    pub scope: TenantScope,
+    pub digest: ContentDigest,
     pub header: api::CommitRequest,
     pub values: Vec<Value>,
     /// The payloads to write through to DRAM.
@@ -127,7 +121,7 @@ pub(super) struct PreparedCommit {
 
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
-        let Self { group, request, header, values, cached } = self;
+        let Self { group, request, scope, digest, header, values, cached } = self;
         let now = node.get_aging_time();
         let import_time = header.imported.map(|imported| match imported {
             Imported::LastAccessTimeUs(time_us) => {
@@ -140,15 +134,17 @@ impl PreparedCommit {
         let conditions = convert_conditions(&header);
         let mut operations = convert_operations(header, values);
         operations.push(Operation::SetTtlStart { time: node.get_ttl_start_time()? });
-        let mut command = Command::Commit(Commit {
-            request: convert_request_id(request, group.as_bytes()),
+        let mut commit = Commit {
+            request: scope.convert_request_id(request, group.as_bytes()),
             group: group.clone(),
             conditions,
             operations,
             time,
             due_time: migration::compute_commit_due_time(node, time),
             extension: Default::default(),
-        });
+        };
+        commit.extension.guard = scope.create_guard(digest);
+        let mut command = Command::Commit(commit);
         for _ in 0..MAX_COPY_ROUNDS {
             match propose_write(node, shard, request, &command).await? {
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
@@ -254,17 +250,19 @@ async fn replace_stale_copies(
 
 pub(crate) async fn delete_namespace(
     node: &Arc<Node>,
-    tenant: &str,
+    caller: Caller<'_>,
     request: &api::DeleteNamespaceRequest,
 ) -> Result<api::DeleteNamespaceResponse> {
     limits::validate_name("namespace", &request.namespace)?;
+    let (tenant, scope) = (caller.tenant, TenantScope::resolve(node, caller)?);
     let prefix = GroupKey::encode_prefix(tenant, &request.namespace, "");
     let shard = node.find_key_leader(&prefix)?;
     let id = resolve_request_id(node, &shard, request.request_id)?;
     let command = Command::DeleteNamespace {
-        request: convert_request_id(id, &prefix),
+        request: scope.convert_request_id(id, &prefix),
         tenant: tenant.to_owned(),
         namespace: request.namespace.clone(),
+        guard: scope.create_guard(ContentDigest::of_namespace_deletion(&request.namespace)).into(),
     };
     if let WriteOutcome::Applied { .. } = propose_write(node, &shard, id, &command).await? {
         node.evict_namespace(&prefix);

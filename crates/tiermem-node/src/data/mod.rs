@@ -1,5 +1,6 @@
 //! The data path of a shard leader.
 
+mod caller;
 mod commit;
 mod copy_batch;
 mod fetch;
@@ -13,6 +14,7 @@ mod relay;
 mod replicate;
 mod upload;
 
+pub use caller::Caller;
 pub(crate) use commit::delete_namespace;
 pub(crate) use copy_batch::CopyBatches;
 pub(crate) use group::{

@@ -3,11 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
-use tiermem_shard::{Command, OverrideAddress, OverrideChange, Overrides, Target, query};
+use tiermem_shard::{
+    Command, OverrideAddress, OverrideChange, Overrides, Target, accounting, query,
+};
 
-use super::commit::{convert_request_id, propose_write, resolve_failure, resolve_request_id};
+use super::caller::{Caller, TenantScope};
+use super::commit::{propose_write, resolve_failure, resolve_request_id};
 use crate::node::Node;
+use crate::quota::CommitQuota;
 
 fn build_address(
     tenant: &str,
@@ -27,9 +32,10 @@ fn build_address(
 
 pub(crate) async fn set_overrides(
     node: &Arc<Node>,
-    tenant: &str,
+    caller: Caller<'_>,
     request: &api::SetOverridesRequest,
 ) -> Result<api::SetOverridesResponse> {
+    let (tenant, scope) = (caller.tenant, TenantScope::resolve(node, caller)?);
     let prefix = limits::validate_override_change(tenant, request)?;
     let shard = node.find_key_leader(&prefix)?;
     // A deposed leader must not refuse a pin from its old state.
@@ -42,18 +48,34 @@ pub(crate) async fn set_overrides(
         request.object.as_deref(),
     );
     let target = request.target.map(Target::from_message);
+    let key = scope.convert_request_id(id, &prefix);
+    let guard = scope.create_guard(ContentDigest::of_override_change(request));
     let change = OverrideChange {
-        request: convert_request_id(id, &prefix),
+        request: key,
         address: address.clone(),
         target,
         ttl: request.ttl_us.map(|ttl_us| (ttl_us > 0).then(|| Duration::from_micros(ttl_us))),
         time: node.get_aging_time(),
     };
-    let command = Command::SetOverridesAt { change, ttl_time: node.get_ttl_start_time()? };
-    let propose = async { propose_write(node, &shard, id, &command).await.map(drop) };
+    let sets_value = change.target.flatten().is_some() || change.ttl.flatten().is_some();
+    let command = Command::SetOverridesAt {
+        change,
+        guard: guard.into(),
+        ttl_time: node.get_ttl_start_time()?,
+    };
+    let propose = async {
+        if let Some(quota) = CommitQuota::find(node, tenant)
+            && sets_value
+            && request.group.is_none()
+            && !node.check_index(accounting::has_namespace(&shard.take_snapshot().rows, &prefix))?
+        {
+            quota.check_space(node, accounting::measure_namespace(tenant, &request.namespace))?;
+        }
+        propose_write(node, &shard, id, &command).await.map(drop)
+    };
     let leadership = shard.get_leadership()?;
     if let Err(error) = leadership.admit_target(&address, target.flatten(), propose).await {
-        resolve_failure(node, &shard, &prefix, id, error)?;
+        resolve_failure(node, &shard, key, guard, error)?;
     }
     let result = node.write_to_later_shards(&shard, &prefix, &command).await;
     result.map_err(|error| error.with_request_id(id))?;

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{Error, GroupKey, Location, Result, api, codec};
-use tiermem_shard::{NewPayload, ObjectKind};
+use tiermem_shard::{NewPayload, ObjectKind, accounting, query};
 use tiermem_storage::Payload;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tokio::sync::oneshot;
 
+use super::caller::{Caller, TenantScope};
 use super::commit::{self, PreparedCommit};
 use super::load::LoadPermit;
 use super::pins::Pin;
@@ -55,7 +57,11 @@ pub struct CommitUpload {
     node: Arc<Node>,
     shard: Arc<Shard>,
     group: GroupKey,
-    /// The request, without its data.
+    request_id: api::RequestId,
+    scope: TenantScope,
+    /// One for each of `values`.
+    hashers: Vec<ValueHasher>,
+    /// The request, without its data and its ID.
     header: api::CommitRequest,
     operation_count: u64,
     payload_count: u64,
@@ -76,18 +82,23 @@ pub struct CommitUpload {
 impl CommitUpload {
     pub(crate) fn begin(
         node: Arc<Node>,
-        tenant: &str,
+        caller: Caller<'_>,
         request: &api::CommitRequest,
     ) -> Result<Self> {
         limits::validate_commit(request)?;
+        let (tenant, scope) = (caller.tenant, TenantScope::resolve(&node, caller)?);
         let group = GroupKey::new(tenant, &request.namespace, &request.group);
+        let shard = node.find_led_shard(&group)?;
         let mut upload = Self {
-            shard: node.find_led_shard(&group)?,
+            request_id: commit::resolve_request_id(&node, &shard, request.request_id)?,
+            shard,
+            scope,
+            hashers: Vec::with_capacity(request.puts.len() + request.appends.len()),
             permit: node.load_limiter.admit(tenant)?,
             quota: CommitQuota::find(&node, tenant),
             node,
             group,
-            header: request.clone(),
+            header: api::CommitRequest { request_id: None, ..request.clone() },
             operation_count: limits::count_operations(request),
             payload_count: 0,
             values: Vec::new(),
@@ -113,11 +124,13 @@ impl CommitUpload {
     }
 
     fn add_value(&mut self, kind: ObjectKind) {
+        self.hashers.push(ValueHasher::default());
         self.values.push(Value { kind, size: 0, record_sizes: Vec::new(), payloads: Vec::new() });
     }
 
     fn receive(&mut self, value_index: usize, data: Bytes) {
         self.values[value_index].size += data.len() as u64;
+        self.hashers[value_index].add_data(&data);
         self.received_bytes += data.len();
         if let Some(pin) = &self.pin {
             pin.expire_after(IDLE_TIMEOUT);
@@ -132,6 +145,7 @@ impl CommitUpload {
     fn receive_records(&mut self, value_index: usize, records: Vec<Bytes>) {
         for record in records {
             self.values[value_index].record_sizes.push(record.len() as u32);
+            self.hashers[value_index].start_record(record.len() as u32);
             self.receive(value_index, record);
         }
     }
@@ -164,23 +178,22 @@ impl CommitUpload {
 
     /// Makes the remaining payloads durable, and commits.
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
-        let request = commit::resolve_request_id(&self.node, &self.shard, self.header.request_id)?;
+        let (request, scope) = (self.request_id, self.scope);
+        let digest = ContentDigest::of_commit(&self.header, &self.hashers);
         reach_failpoint(self.node.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
-            return commit::resolve_failure(
-                &self.node,
-                &self.shard,
-                self.group.as_bytes(),
-                request,
-                error,
-            );
+            let key = scope.convert_request_id(request, self.group.as_bytes());
+            let guard = scope.create_guard(digest);
+            return commit::resolve_failure(&self.node, &self.shard, key, guard, error);
         }
-        let counting =
-            self.quota.take().map(|quota| (quota, self.group.clone(), self.sum_data_bytes()));
+        let counting = match self.quota.take() {
+            Some(quota) => Some((quota, self.group.clone(), self.measure_commit()?)),
+            None => None,
+        };
         let Self { node, shard, group, header, values, cached, pin: _pin, permit: _permit, .. } =
             self;
         reach_failpoint(node.id, "Commit.after_copies").await;
-        let commit = PreparedCommit { group, request, header, values, cached };
+        let commit = PreparedCommit { group, request, scope, digest, header, values, cached };
         match counting {
             None => commit.run(&node, &shard).await,
             Some((quota, group, bytes)) => {
@@ -191,24 +204,36 @@ impl CommitUpload {
         }
     }
 
-    fn sum_data_bytes(&self) -> u64 {
-        self.values.iter().map(|value| value.size).sum()
+    /// The most that the commit, as received so far, can add to the stored bytes of its tenant.
+    fn measure_commit(&self) -> Result<u64> {
+        let Self { node, group, header, values, .. } = self;
+        if limits::is_deletion(header) {
+            return Ok(0);
+        }
+        let mut bytes: u64 = values.iter().map(|value| value.size).sum();
+        for put in &header.puts {
+            bytes += accounting::measure_value(group, put.name.len(), &put.metadata);
+        }
+        for (append, value) in header.appends.iter().zip(&values[header.puts.len()..]) {
+            let record_count = value.record_sizes.len() as u64;
+            bytes += accounting::measure_trace(group, append.name.len(), record_count);
+        }
+        let rows = self.shard.take_snapshot().rows;
+        Ok(bytes + node.check_index(accounting::measure_creation(&rows, group))?)
     }
 
     fn check_quota(&self) -> Result<()> {
-        match &self.quota {
-            Some(quota) if !self.values.is_empty() => {
-                quota.check_space(&self.node, self.sum_data_bytes())
-            }
-            _ => Ok(()),
-        }
+        let Some(quota) = &self.quota else { return Ok(()) };
+        quota.check_space(&self.node, self.measure_commit()?)
     }
 
-    /// Ends a stream that exceeds the quota, unless it repeats a request that has a result.
+    /// Ends a stream that exceeds the quota, unless its request ID has a result. Only the digest of
+    /// the whole stream tells whether that result is the answer.
     fn check_quota_early(&mut self) -> Result<()> {
         let Err(error) = self.check_quota() else { return Ok(()) };
-        let Some(request) = self.header.request_id else { return Err(error) };
-        commit::resolve_failure(&self.node, &self.shard, self.group.as_bytes(), request, error)?;
+        let key = self.scope.convert_request_id(self.request_id, self.group.as_bytes());
+        let result = query::get_request_result(&self.shard.take_snapshot().rows, key, None);
+        self.node.check_index(result)?.ok_or(error)?;
         self.quota = None;
         Ok(())
     }

@@ -53,6 +53,12 @@ impl Principal {
         }
     }
 
+    /// Fails if `table` shows that the token has been revoked.
+    pub fn require_valid_token(&self, table: &AccessTable) -> Result<()> {
+        let revoked_id = self.token_id.filter(|id| !table.tokens.contains_key(id));
+        revoked_id.map_or(Ok(()), |id| Err(create_token_denial(id)))
+    }
+
     /// Removes the names of other tenants from the shard boundaries, unless the caller is an admin.
     pub fn redact_routing(&self, mut routing: api::Routing) -> api::Routing {
         if self.role == Role::Tenant {
@@ -146,9 +152,7 @@ impl AccessControl {
             return Ok(());
         }
         let (map, tenant) = (get_map(service)?, principal.get_tenant());
-        if let Some(id) = principal.token_id.filter(|id| !map.access.tokens.contains_key(id)) {
-            return Err(create_token_denial(id));
-        }
+        principal.require_valid_token(&map.access)?;
         // A node forwards as an admin, so a forwarded request counts once.
         match (map.access.get_quota(tenant)?.requests_per_second, principal.role, metering) {
             (Some(rate), Role::Tenant, Metering::Counted) => self.rate_limiter.admit(tenant, rate),

@@ -8,14 +8,11 @@ use tonic::{Request, Response};
 
 use super::access::Metering;
 use super::grpc::{Effect, Gateway, Reply, run_until_stopped};
-use crate::{NodeService, cluster};
+use crate::NodeService;
 
 /// Commits `command`, and returns a table that includes it once the reachable nodes have it.
 async fn change_access(service: &NodeService, command: AccessCommand) -> Result<AccessTable> {
-    let change = cluster::submit_and_broadcast(
-        service.get_node()?,
-        tiermem_control::Command::Access(command),
-    );
+    let change = service.change_access(command);
     let map = run_until_stopped(service, Effect::Possible, change).await?;
     Ok(AccessTable::clone(&map.access))
 }
@@ -26,7 +23,7 @@ impl Access for Gateway {
         &self,
         request: Request<api::PutTenantRequest>,
     ) -> Reply<api::AccessChangeResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let api::PutTenantRequest { name, create, max_bytes, max_requests_per_second } =
             request.into_inner();
         limits::validate_tenant(&name)?;
@@ -41,13 +38,14 @@ impl Access for Gateway {
         &self,
         request: Request<api::DeleteTenantRequest>,
     ) -> Reply<api::AccessChangeResponse> {
-        let (service, name) = (self.authorize_admin(&request)?, request.into_inner().name);
+        let service = self.confirm_admin(&request).await?;
+        let api::DeleteTenantRequest { name, recursive } = request.into_inner();
         limits::validate_tenant(&name)?;
-        // Data that outlived its tenant would belong to the next tenant of the same name.
-        let table = service.get_node()?.get_map().access.clone();
-        if table.tenants.contains_key(name.as_str()) {
+        let map = service.get_node()?.get_map();
+        let incarnation = map.get_incarnation(&name);
+        if incarnation.is_some() && !recursive {
             let has_token =
-                table.tokens.values().any(|token| token.tenant.as_deref() == Some(&name));
+                map.access.tokens.values().any(|token| token.tenant.as_deref() == Some(&name));
             let mut namespaces = self.get_forwarder(&name)?.list_all_namespaces();
             if has_token || futures::TryStreamExt::try_next(&mut namespaces).await?.is_some() {
                 return Err(Error::invalid_argument(format!(
@@ -56,8 +54,9 @@ impl Access for Gateway {
                 ))
                 .into());
             }
-            change_access(&service, AccessCommand::DeleteTenant(name)).await?;
         }
+        let deletion = service.delete_tenant(&name, incarnation);
+        run_until_stopped(&service, Effect::Possible, deletion).await?;
         Ok(Response::new(api::AccessChangeResponse {}))
     }
 
@@ -65,14 +64,14 @@ impl Access for Gateway {
         &self,
         request: Request<api::ListTenantsRequest>,
     ) -> Reply<api::TenantList> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let node = service.get_node()?;
-        let table = node.get_map().access.clone();
-        let tenants = table.tenants.iter().map(|(name, quota)| api::Tenant {
+        let map = node.get_map();
+        let tenants = map.access.tenants.iter().map(|(name, quota)| api::Tenant {
             name: name.to_string(),
             max_bytes: quota.stored_bytes,
             max_requests_per_second: quota.requests_per_second,
-            stored_bytes: quota.stored_bytes.map(|_| node.tenant_usage.get_stored_bytes(name)),
+            stored_bytes: node.tenant_usage.get_stored_bytes(&map, name),
         });
         Ok(Response::new(api::TenantList { tenants: tenants.collect() }))
     }
@@ -81,7 +80,7 @@ impl Access for Gateway {
         &self,
         request: Request<api::CreateTokenRequest>,
     ) -> Reply<api::CreateTokenResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let api::CreateTokenRequest { tenant, admin, label } = request.get_ref().clone();
         if admin != tenant.is_empty() {
             return Err(Error::invalid_argument("set exactly one of `tenant` and `admin`").into());
@@ -107,13 +106,13 @@ impl Access for Gateway {
         &self,
         request: Request<api::RevokeTokenRequest>,
     ) -> Reply<api::AccessChangeResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         change_access(&service, AccessCommand::RevokeToken(request.get_ref().id)).await?;
         Ok(Response::new(api::AccessChangeResponse {}))
     }
 
     async fn list_tokens(&self, request: Request<api::ListTokensRequest>) -> Reply<api::TokenList> {
-        let table = self.authorize_admin(&request)?.get_node()?.get_map().access.clone();
+        let table = self.confirm_admin(&request).await?.get_node()?.get_map().access.clone();
         let tokens = table.tokens.iter().map(|(id, token)| api::TokenInfo {
             id: *id,
             tenant: token.tenant.as_deref().map(String::from),

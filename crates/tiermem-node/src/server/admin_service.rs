@@ -54,7 +54,7 @@ impl Admin for Gateway {
         &self,
         request: Request<api::SetTimeScaleRequest>,
     ) -> Reply<api::SetTimeScaleResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let call = service.set_time_scale(request.get_ref().time_scale);
         run_until_stopped(&service, Effect::Possible, call).await?;
         Ok(Response::new(api::SetTimeScaleResponse {}))
@@ -64,7 +64,7 @@ impl Admin for Gateway {
         &self,
         request: Request<api::DeclareLostRequest>,
     ) -> Reply<api::DeclareLostResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         run_until_stopped(&service, Effect::Possible, service.declare_lost(request.get_ref()))
             .await?;
         Ok(Response::new(api::DeclareLostResponse {}))
@@ -74,19 +74,19 @@ impl Admin for Gateway {
         &self,
         request: Request<api::SplitShardRequest>,
     ) -> Reply<api::SplitShardResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let call = service.split_shard(request.get_ref());
         Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
     }
 
     async fn erase(&self, request: Request<api::EraseRequest>) -> Reply<api::EraseResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let poll = service.erase(request.get_ref().token);
         Ok(Response::new(run_until_stopped(&service, Effect::None, poll).await?))
     }
 
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))
             .await?;
         Ok(Response::new(api::DrainResponse {}))

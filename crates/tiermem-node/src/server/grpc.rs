@@ -105,6 +105,28 @@ impl Gateway {
         self.get_service()
     }
 
+    /// As [`Self::authorize_admin`], after a refresh of the cluster map, because this node may have
+    /// missed a revocation. Only a token that cannot be revoked passes if the refresh fails.
+    pub async fn confirm_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+        let (service, principal) = (self.authorize_admin(request)?, get_principal(request)?);
+        let node = service.get_node()?;
+        let refresh =
+            run_until_stopped(&service, Effect::None, crate::cluster::refresh_map(node)).await;
+        principal.require_valid_token(&node.get_map().access)?;
+        if let (Err(error), Some(id)) = (refresh, principal.token_id) {
+            return Err(Error::unavailable(format!(
+                "cannot check whether token {id} has been revoked: {error}; use the admin.token of \
+                 the credentials directory"
+            )));
+        }
+        Ok(service)
+    }
+
+    /// The `map_version` of a [`crate::Caller`]. It must be read before the call is authorized.
+    pub fn get_map_version(&self) -> Result<u64> {
+        Ok(self.get_service()?.get_node()?.get_map().version)
+    }
+
     pub fn replace_service(&self, service: Arc<NodeService>) {
         *self.service.write() = service;
     }

@@ -14,7 +14,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::access::{Metering, Principal};
 use super::grpc::{Effect, Gateway, Reply, convert_receive_error, run_until_stopped};
 use super::monitoring::{Measured, Operation};
-use crate::{CommitUpload, NodeService};
+use crate::{Caller, CommitUpload, NodeService};
 
 /// A move takes as long as its group is large, so the deadline of the caller is the real limit.
 const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -53,6 +53,10 @@ impl Gateway {
         let result =
             run_until_stopped(&service, effect, run_locally(&service, tenant, &message)).await;
         let result = timer.record(result);
+        if matches!(effect, Effect::None) {
+            // A query that was delayed past the deletion of its tenant may have read the next one.
+            self.access.admit(&service, &principal, Metering::Exempt)?;
+        }
         if may_forward && is_not_leader(&result) {
             let forwarder = self.get_principal_forwarder(&principal)?;
             // Boxed, so that the common path does not carry the state of a whole client call.
@@ -89,10 +93,13 @@ impl Gateway {
 impl Memory for Gateway {
     async fn commit(&self, request: Request<api::CommitRequest>) -> Reply<api::CommitResponse> {
         let request_id = request.get_ref().request_id;
+        let map_version = self.get_map_version()?;
+        let write = async |service: &NodeService, tenant: &str, message: &api::CommitRequest| {
+            service.commit(Caller { tenant, map_version }, message).await
+        };
         let metering = Metering::for_commit(request.get_ref());
         let forward = async |client: Client, message| client.commit(message).await;
-        let result =
-            self.dispatch(request, Effect::Possible, metering, NodeService::commit, forward).await;
+        let result = self.dispatch(request, Effect::Possible, metering, write, forward).await;
         create_write_reply(result, request_id)
     }
 
@@ -221,14 +228,13 @@ impl Memory for Gateway {
         request: Request<api::SetOverridesRequest>,
     ) -> Reply<api::SetOverridesResponse> {
         let request_id = request.get_ref().request_id;
+        let map_version = self.get_map_version()?;
+        let write =
+            async |service: &NodeService, tenant: &str, message: &api::SetOverridesRequest| {
+                service.set_overrides(Caller { tenant, map_version }, message).await
+            };
         let forward = async |client: Client, message| client.set_overrides(message).await;
-        let call = self.dispatch(
-            request,
-            Effect::Possible,
-            Metering::Counted,
-            NodeService::set_overrides,
-            forward,
-        );
+        let call = self.dispatch(request, Effect::Possible, Metering::Counted, write, forward);
         create_write_reply(call.await, request_id)
     }
 
@@ -269,16 +275,15 @@ impl Memory for Gateway {
         request: Request<api::DeleteNamespaceRequest>,
     ) -> Reply<api::DeleteNamespaceResponse> {
         let request_id = request.get_ref().request_id;
+        let map_version = self.get_map_version()?;
+        let write =
+            async |service: &NodeService, tenant: &str, message: &api::DeleteNamespaceRequest| {
+                service.delete_namespace(Caller { tenant, map_version }, message).await
+            };
         let forward = async |client: Client, message: api::DeleteNamespaceRequest| {
             client.delete_namespace(message).await
         };
-        let call = self.dispatch(
-            request,
-            Effect::Possible,
-            Metering::Exempt,
-            NodeService::delete_namespace,
-            forward,
-        );
+        let call = self.dispatch(request, Effect::Possible, Metering::Exempt, write, forward);
         create_write_reply(call.await, request_id)
     }
 

@@ -65,9 +65,11 @@ impl Caller {
         match call.ok_or_else(|| Error::invalid_argument("the request has no call"))? {
             Call::Commit(request) => {
                 let mut timer = metrics.start_timer(Operation::Commit);
+                let map_version = timer.check(service.get_node())?.get_map().version;
+                let caller = crate::Caller { tenant, map_version };
                 timer.check(access.admit(service, principal, Metering::for_commit(&request)))?;
                 timer
-                    .record(Box::pin(service.commit(tenant, &request)).await)
+                    .record(Box::pin(service.commit(caller, &request)).await)
                     .map(CallResult::Commit)
             }
             Call::Read(request) => {
@@ -75,6 +77,8 @@ impl Caller {
                 timer.check(access.admit(service, principal, Metering::Counted))?;
                 let read = data::read_small(timer.check(service.get_node())?, tenant, &request);
                 let response = timer.record(Box::pin(read).await)?;
+                // A read that was delayed past the deletion of its tenant may have read the next one.
+                access.admit(service, principal, Metering::Exempt)?;
                 if response.streamed {
                     access.defer_read(principal);
                 }

@@ -40,6 +40,8 @@ pub(crate) enum SplitCall {
     GetOldestAttempt,
     /// Yields `LiveBytes`.
     CountLiveBytes(Vec<PackId>),
+    /// Proposes one `Command::DeleteTenant`. Yields `DeletedCount`.
+    DeleteTenant { tenant: String, map_version: u64 },
 }
 
 impl SplitCall {
@@ -49,6 +51,7 @@ impl SplitCall {
                 CALL_TIMEOUT
             }
             Self::CheckPacks(_) | Self::GetOldestAttempt | Self::CountLiveBytes(_) => CALL_TIMEOUT,
+            Self::DeleteTenant { .. } => CALL_TIMEOUT,
             _ => SCAN_TIMEOUT,
         }
     }
@@ -62,6 +65,7 @@ enum SplitResult {
     Key(Bytes),
     OldestAttempt(Option<Epoch>),
     LiveBytes(Vec<u64>),
+    DeletedCount(usize),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +99,16 @@ impl Node {
                 let api::PrefetchResponse { groups, logical_bytes } =
                     leadership.prefetch_groups(&prefix, max_bytes).await?;
                 SplitResult::Prefetched { groups, logical_bytes }
+            }
+            SplitCall::DeleteTenant { tenant, map_version } => {
+                let command = Command::DeleteTenant { tenant: tenant.clone(), map_version };
+                let Outcome::DeletedNamespaces(namespaces) = shard.propose(&command).await? else {
+                    return Err(Error::internal("DeleteTenant did not yield DeletedNamespaces"));
+                };
+                for namespace in &namespaces {
+                    self.evict_namespace(&GroupKey::encode_prefix(&tenant, namespace, ""));
+                }
+                SplitResult::DeletedCount(namespaces.len())
             }
             SplitCall::SelectKey => {
                 SplitResult::Key(super::select_default_key(self, &shard).await?)
@@ -242,6 +256,26 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Fences `tenant` and deletes its namespaces in every key range. A child of a later split
+    /// inherits the fence.
+    pub(crate) async fn delete_tenant_in_all_shards(
+        self: &Arc<Self>,
+        tenant: &str,
+        map_version: u64,
+    ) -> Result<()> {
+        let mut key = Bytes::new();
+        loop {
+            let call = SplitCall::DeleteTenant { tenant: tenant.to_owned(), map_version };
+            let reply = self.call_owner(&key, call).await?;
+            match reply.result {
+                SplitResult::DeletedCount(0) if reply.end.is_empty() => return Ok(()),
+                SplitResult::DeletedCount(0) => key = reply.end,
+                SplitResult::DeletedCount(_) => {}
+                other => return Err(create_reply_error(&other)),
+            }
+        }
     }
 
     /// Spends what `response` has left of `max_bytes` on the other shards of a namespace.

@@ -39,8 +39,6 @@ const PAGE_LENGTH: usize = 256;
 const PAGE_DELAY: Duration = Duration::from_millis(1);
 /// How long an operator's call waits for the split.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Exceeds the interval of heartbeats, each of which brings the map of a node up to date.
-const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(run_requests(node.clone()));
@@ -186,21 +184,18 @@ async fn select_default_key(node: &Node, shard: &Shard) -> Result<Bytes> {
 }
 
 /// Returns a map with the shard `id`. Another node may have returned that ID a moment ago.
-async fn wait_for_shard(node: &Node, id: ShardId) -> Result<Arc<ClusterMap>> {
-    let deadline = Instant::now() + MAP_TIMEOUT;
-    loop {
-        let map = node.get_map();
-        if map.shards.contains_key(&id) {
-            return Ok(map);
-        }
-        if Instant::now() >= deadline {
-            return Err(match map.split_requests.values().any(|request| request.child == id) {
-                true => Error::unavailable(format!("the split that creates shard {id} is open")),
-                false => Error::invalid_argument(format!("shard_id {id} names no data shard")),
-            });
-        }
-        tokio::time::sleep(ROUND_INTERVAL / 4).await;
+async fn fetch_map_with_shard(node: &Arc<Node>, id: ShardId) -> Result<Arc<ClusterMap>> {
+    if !node.get_map().shards.contains_key(&id) {
+        cluster::refresh_map(node).await?;
     }
+    let map = node.get_map();
+    if map.shards.contains_key(&id) {
+        return Ok(map);
+    }
+    Err(match map.split_requests.values().any(|request| request.child == id) {
+        true => Error::unavailable(format!("the split that creates shard {id} is open")),
+        false => Error::invalid_argument(format!("shard_id {id} names no data shard")),
+    })
 }
 
 /// Serves `Admin.SplitShard`.
@@ -220,7 +215,7 @@ pub(crate) async fn split_shard(
             encode_after_group(&GroupKey::new(tenant, namespace, group))
         }
         (id, "", "") => {
-            let map = wait_for_shard(node, ShardId(id)).await?;
+            let map = fetch_map_with_shard(node, ShardId(id)).await?;
             let start_key = &map.shards[&ShardId(id)].range.start;
             match map.split_requests.get(&ShardId(id)) {
                 Some(request) => request.key.clone(),

@@ -137,7 +137,12 @@ impl Shard {
 
     pub fn build_namespace_deletion(&mut self, namespace: &str) -> Command {
         let request = self.create_request();
-        Command::DeleteNamespace { request, tenant: "t".into(), namespace: namespace.into() }
+        Command::DeleteNamespace {
+            request,
+            tenant: "t".into(),
+            namespace: namespace.into(),
+            guard: Default::default(),
+        }
     }
 
     /// Empties the garbage queue, and returns the number of commands that this took.

@@ -12,3 +12,4 @@ mod random_commands;
 mod range_deletions;
 mod recording_index;
 mod splits;
+mod tenants;

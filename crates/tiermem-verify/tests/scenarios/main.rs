@@ -26,4 +26,5 @@ mod promotions;
 mod scrubs;
 mod splits;
 mod stalled_streams;
+mod tenants;
 mod warm_copies;

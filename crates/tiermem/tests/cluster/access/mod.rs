@@ -4,6 +4,9 @@ mod credentials;
 mod isolation;
 mod listeners;
 mod quotas;
+mod request_ids;
+mod stale_maps;
+mod tenant_deletion;
 mod tokens;
 
 use std::fmt::Debug;

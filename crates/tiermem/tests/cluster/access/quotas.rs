@@ -48,7 +48,9 @@ async fn stored_bytes_are_limited_across_shards_and_deletes_always_work() {
     let commit_large = || get_group(8).commit().put("value", large.clone()).request_id(request_id);
     let version = commit_large().await.unwrap().version;
     secure.set_quotas(Some(17 * MIB), None).await;
-    secure.wait_for_stored_bytes(16 * MIB).await;
+    // Each namespace, group and object counts 64 bytes and its path, such as a, user-0, g, value.
+    let (group_bytes, object_bytes, record_bytes) = ((64 + 7) + (64 + 8), 64 + 13, 16);
+    secure.wait_for_stored_bytes(16 * MIB + 9 * (group_bytes + object_bytes)).await;
 
     for size in [MIB + 1, 30 * MIB] {
         let result = get_group(9).commit().put("value", generate_data(3, size)).await;
@@ -67,7 +69,8 @@ async fn stored_bytes_are_limited_across_shards_and_deletes_always_work() {
     secure.set_quotas(Some(MIB), None).await;
     secure.cluster.kill_all();
     secure.cluster.launch_healthy().await;
-    secure.wait_for_stored_bytes(16 * MIB + 3 * MIB / 4).await;
+    let metadata_bytes = 10 * group_bytes + 11 * object_bytes + record_bytes;
+    secure.wait_for_stored_bytes(16 * MIB + 3 * MIB / 4 + metadata_bytes).await;
     expect_error(get_group(0).commit().put("small", "x").await, QuotaExceeded);
     assert_eq!(get_group(8).get("value").await.unwrap().unwrap(), large);
     get_group(8).commit().delete("value").await.unwrap();
@@ -75,7 +78,8 @@ async fn stored_bytes_are_limited_across_shards_and_deletes_always_work() {
     for index in 0..8 {
         client.delete_namespace(format!("user-{index}").as_str()).await.unwrap();
     }
-    secure.wait_for_stored_bytes(0).await;
+    // The empty group of user-8 remains.
+    secure.wait_for_stored_bytes(group_bytes).await;
     get_group(0).commit().put("small", "x").await.unwrap();
 }
 
@@ -125,4 +129,41 @@ async fn read_that_leaves_the_pipeline_counts_once() {
     for _ in 0..3 {
         assert_eq!(group.get("large").await.unwrap().unwrap(), value);
     }
+}
+
+#[tokio::test]
+async fn names_metadata_and_empty_items_count_against_the_quota() {
+    let secure = SecureCluster::start().await;
+    let client = secure.connect(Some(&secure.create_tenant("a").await));
+    secure.set_quotas(Some(1024), None).await;
+    let build_put = |name: String| api::Put { name, ..Default::default() };
+    let metadata = [("key".into(), "x".repeat(2000))].into();
+    let append = api::Append { name: "trace".into(), records: vec![Default::default(); 2000] };
+    let empty = CommitRequest { namespace: "n".into(), group: "g".into(), ..Default::default() };
+    let build_puts = |puts| CommitRequest { puts, ..empty.clone() };
+    let cases = [
+        ("metadata", build_puts(vec![api::Put { metadata, ..build_put("a".into()) }])),
+        ("object name", build_puts(vec![build_put("x".repeat(1000))])),
+        ("empty objects", build_puts((0..100).map(|n| build_put(n.to_string())).collect())),
+        ("empty records", CommitRequest { appends: vec![append], ..empty.clone() }),
+        ("empty group", CommitRequest { group: "x".repeat(1000), ..empty.clone() }),
+    ];
+    for (case_name, commit) in cases {
+        let result = client.commit(commit).await.map_err(|error| error.kind());
+        assert_eq!(result, Err(QuotaExceeded), "case: {case_name}");
+    }
+    let set_ttl = |namespace: String| {
+        let ttl_us = Some(1 << 40);
+        client.set_overrides(api::SetOverridesRequest { namespace, ttl_us, ..Default::default() })
+    };
+    expect_error(set_ttl("x".repeat(1000)).await, QuotaExceeded);
+    set_ttl("x".repeat(500)).await.unwrap();
+    client.commit(empty.clone()).await.unwrap();
+    secure.wait_for_stored_bytes((64 + 501) + (64 + 2) + (64 + 3)).await;
+    expect_error(set_ttl("y".repeat(500)).await, QuotaExceeded);
+
+    // Above the quota, the writes that add nothing still work.
+    secure.set_quotas(Some(1), None).await;
+    client.commit(empty).await.unwrap();
+    set_ttl("n".into()).await.unwrap();
 }

@@ -200,7 +200,7 @@ async fn tokens_work_while_the_control_group_is_down() {
     let (token, revoked) = (secure.create_tenant("a").await, secure.create_tenant("a").await);
     admin.revoke_token(revoked.get_parts().id).await.unwrap();
     let quota =
-        api::PutTenantRequest { name: "a".into(), max_bytes: Some(100), ..Default::default() };
+        api::PutTenantRequest { name: "a".into(), max_bytes: Some(1000), ..Default::default() };
     admin.put_tenant(quota.clone()).await.unwrap();
 
     let (status, routing) = (admin.get_status().await.unwrap(), admin.get_routing().await.unwrap());

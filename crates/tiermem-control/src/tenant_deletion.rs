@@ -1,0 +1,86 @@
+//! The steps of the deletion of a tenant in the cluster map.
+//!
+//! The first step removes the tenant and its tokens. Its name stays reserved until every shard has
+//! fenced its writes and deleted its data, which the second step reports.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{Error, ErrorKind, limits};
+
+use crate::{AccessCommand, ClusterMap};
+
+/// What keeps a tenant apart from deleted tenants of the same name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TenantDeletions {
+    /// For each unfinished deletion, the first map version without the tenant.
+    pub pending: BTreeMap<String, u64>,
+    /// The map version in which the latest deletion began.
+    latest_version: u64,
+    /// For each tenant, `latest_version` at its creation, unless that was 0.
+    incarnations: Arc<BTreeMap<String, u64>>,
+}
+
+/// A step of a deletion. Each may be delayed or repeated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum TenantDeletionStep {
+    /// Has no effect unless `incarnation` is the result of [`ClusterMap::get_incarnation`].
+    Begin { name: String, incarnation: Option<u64> },
+    /// All shards have applied the deletion that began in `map_version`.
+    Finish { name: String, map_version: u64 },
+}
+
+impl ClusterMap {
+    /// A number that no earlier tenant with the name `tenant` had; `None` if there is no such tenant.
+    pub fn get_incarnation(&self, tenant: &str) -> Option<u64> {
+        let incarnation = self.extension.tenant_deletions.incarnations.get(tenant);
+        self.access.tenants.contains_key(tenant).then(|| incarnation.copied().unwrap_or(0))
+    }
+
+    pub(crate) fn change_access(&mut self, command: AccessCommand) -> Result<(), Error> {
+        let new_name = match &command {
+            AccessCommand::PutTenant { name, .. } if self.get_incarnation(name).is_none() => {
+                name.clone()
+            }
+            _ => return Arc::make_mut(&mut self.access).apply(command),
+        };
+        let deletions = &mut self.extension.tenant_deletions;
+        if deletions.pending.contains_key(&new_name) {
+            let message = format!(
+                "tenant {new_name:?} is still being deleted; `tiermem tenant delete` waits for the end"
+            );
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+        Arc::make_mut(&mut self.access).apply(command)?;
+        if deletions.latest_version != 0 {
+            Arc::make_mut(&mut deletions.incarnations).insert(new_name, deletions.latest_version);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn apply_deletion_step(&mut self, step: TenantDeletionStep) -> Result<(), Error> {
+        match step {
+            TenantDeletionStep::Begin { name, incarnation } => {
+                limits::validate_tenant(&name)?;
+                let is_pending = self.extension.tenant_deletions.pending.contains_key(&name);
+                if !is_pending && self.get_incarnation(&name) == incarnation {
+                    self.change_access(AccessCommand::DeleteTenant(name.clone()))?;
+                    let deletions = &mut self.extension.tenant_deletions;
+                    deletions.latest_version = self.version + 1;
+                    Arc::make_mut(&mut deletions.incarnations).remove(&name);
+                    deletions.pending.insert(name, deletions.latest_version);
+                }
+            }
+            TenantDeletionStep::Finish { name, map_version } => {
+                let pending = &mut self.extension.tenant_deletions.pending;
+                if pending.get(&name) == Some(&map_version) {
+                    pending.remove(&name);
+                }
+            }
+        }
+        Ok(())
+    }
+}

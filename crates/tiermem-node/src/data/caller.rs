@@ -1,0 +1,55 @@
+//! Binds a write to the tenant that made it, and never to a later tenant of the same name.
+
+use tiermem_proto::digest::ContentDigest;
+use tiermem_proto::{Result, api};
+use tiermem_shard::{RequestKey, WriteGuard};
+
+use crate::node::Node;
+
+/// The tenant that makes a write. A bare name stands for the tenant that has it now.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller<'a> {
+    /// The name of the tenant.
+    pub tenant: &'a str,
+    /// At most the version of the cluster map in which the caller was authorized.
+    pub map_version: u64,
+}
+
+impl<'a> From<&'a str> for Caller<'a> {
+    fn from(tenant: &'a str) -> Self {
+        Self { tenant, map_version: u64::MAX }
+    }
+}
+
+/// What a write carries of its [`Caller`].
+#[derive(Clone, Copy)]
+pub(super) struct TenantScope {
+    map_version: u64,
+    incarnation: u64,
+}
+
+impl TenantScope {
+    /// Fails if the tenant does not exist.
+    pub fn resolve(node: &Node, caller: Caller<'_>) -> Result<Self> {
+        let map = node.get_map();
+        map.access.get_quota(caller.tenant)?;
+        let incarnation = map.get_incarnation(caller.tenant).unwrap_or(0);
+        Ok(Self { map_version: map.version.min(caller.map_version), incarnation })
+    }
+
+    pub fn create_guard(self, digest: ContentDigest) -> WriteGuard {
+        WriteGuard { digest: Some(digest), map_version: self.map_version }
+    }
+
+    /// An ID counts for the encoded key `target` of one incarnation of a tenant alone. The hash is
+    /// cryptographic, so that no tenant can choose an ID that collides with one of another tenant.
+    /// Incarnation 0 is left out, so that a retry finds a result that format 3 has stored.
+    pub fn convert_request_id(self, id: api::RequestId, target: &[u8]) -> RequestKey {
+        let nonce = (u128::from(id.nonce_high) << 64) | u128::from(id.nonce_low);
+        let incarnation = self.incarnation.to_be_bytes();
+        let incarnation = if self.incarnation == 0 { &[][..] } else { &incarnation };
+        let hash = tiermem_security::compute_sha256(&[&nonce.to_be_bytes(), target, incarnation]);
+        let nonce = std::array::from_fn(|index| hash[index]);
+        RequestKey { issue_time_us: id.issue_time_us, nonce }
+    }
+}
