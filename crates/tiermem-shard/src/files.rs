@@ -149,6 +149,7 @@ impl Writer<'_> {
         let record = self.get_file(FileId::Pack(pack))?;
         if is_pack_released(&self.shard, pack, record.as_ref()) {
             self.load_file(FileId::Pack(pack))?.current = None;
+            self.remove_pack_contents(pack);
         }
         Ok(())
     }

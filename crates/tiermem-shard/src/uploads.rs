@@ -3,15 +3,21 @@
 //! A leader records an upload before it sends the first request, so its successors know the name of
 //! every pack that may appear in the archive. An upload is *open* until all its requests have been
 //! answered, or until it is *fenced*: an object occupies its name for ever.
+//!
+//! Invariant: once [`is_inventory_complete`] holds, every pack in the archive is an open upload, or has a
+//! row in the shard that wrote it or in a descendant of that shard.
+
+pub mod inventory;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Epoch, FileId, PackId};
+use tiermem_proto::{Epoch, FileId, PackId, ShardId};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
-use crate::keys::{self, Key, Table};
+use self::inventory::PackContents;
+use crate::keys::{self, Key, KeyReader, Table};
 use crate::rows::get_row;
 use crate::writer::Writer;
 use crate::{Outcome, query};
@@ -25,6 +31,58 @@ pub enum UploadStep {
     End(PackId),
     /// The archive has an object under each of these names.
     Fence(Vec<PackId>),
+    /// As `End`, for an upload that has succeeded. The pack gets a row.
+    Complete {
+        /// The uploaded pack.
+        pack: PackId,
+        /// The size of its object.
+        size: u64,
+        /// What erasure needs to know about it.
+        contents: PackContents,
+    },
+    /// These packs exist with these sizes. Each gets a row unless it has one.
+    Register(Vec<(PackId, u64)>),
+    /// Every orphan in a listing of the archive has been registered.
+    ConfirmInventory,
+}
+
+/// The second byte of the key of the row that `ConfirmInventory` writes. That of a fenced upload is
+/// `Table::Files`.
+const INVENTORY_TAG: u8 = 0;
+/// The second byte of the key of a [`PackContents`].
+const CONTENTS_TAG: u8 = 1;
+
+fn encode_inventory_flag() -> Key {
+    Key::new(Table::Uploads).with_bytes(&[INVENTORY_TAG])
+}
+
+fn encode_pack_contents(pack: PackId) -> Key {
+    let prefix = Key::new(Table::Uploads).with_bytes(&[CONTENTS_TAG]);
+    prefix.with_bytes(&keys::encode_file(FileId::Pack(pack)))
+}
+
+fn get_pack_contents(index: &dyn IndexRead, pack: PackId) -> Result<Option<PackContents>> {
+    get_row(index, &encode_pack_contents(pack))
+}
+
+/// Whether the orphans that format 3 left without a row have been registered.
+pub fn is_inventory_complete(index: &dyn IndexRead) -> Result<bool> {
+    Ok(index.get(&encode_inventory_flag())?.is_some())
+}
+
+/// Lists up to `limit` fenced uploads of `shard`, from the highest epoch down.
+pub fn list_newest_fenced_uploads(
+    index: &dyn IndexRead,
+    shard: ShardId,
+    limit: usize,
+) -> Result<Vec<PackId>> {
+    let prefix = Key::new(Table::Uploads).with_bytes(&keys::select_packs().start);
+    let range = prefix.with_integer(shard.0.into()).into_prefix_range();
+    let packs = range.scan_reverse(index).take(limit).map(|row| {
+        let file_key = row?.0.slice(1..);
+        Ok(KeyReader::new(&file_key).read_file()?.pack())
+    });
+    packs.filter_map(Result::transpose).collect()
 }
 
 fn encode_fenced_upload(pack: PackId) -> Key {
@@ -67,6 +125,15 @@ impl Writer<'_> {
             }
             UploadStep::Begin(_) => {}
             UploadStep::End(pack) => drop(open_uploads.remove(&pack)),
+            UploadStep::Complete { pack, size, contents } => {
+                open_uploads.remove(&pack);
+                self.register_pack(pack, size)?;
+                self.put(&encode_pack_contents(pack), &contents);
+            }
+            UploadStep::Register(packs) => {
+                packs.into_iter().try_for_each(|(pack, size)| self.register_pack(pack, size))?;
+            }
+            UploadStep::ConfirmInventory => self.put(&encode_inventory_flag(), &()),
             UploadStep::Fence(packs) => {
                 for pack in packs.into_iter().filter(|pack| open_uploads.remove(pack)) {
                     self.put(&encode_fenced_upload(pack), &());
@@ -75,6 +142,10 @@ impl Writer<'_> {
         }
         self.put(&Key::new(Table::Uploads), &open_uploads);
         Ok(outcome)
+    }
+
+    pub fn remove_pack_contents(&mut self, pack: PackId) {
+        self.delete(&encode_pack_contents(pack));
     }
 
     /// The parent of a split ends or fences the open uploads. The child must only never DELETE them.

@@ -37,7 +37,6 @@ struct ClaimGuard<'a> {
     groups: Vec<GroupKey>,
     epoch: Option<Epoch>,
     completed_count: usize,
-    may_upload: bool,
 }
 
 impl Drop for ClaimGuard<'_> {
@@ -51,9 +50,6 @@ impl Drop for ClaimGuard<'_> {
         claims.epochs.retain(|epoch| Some(*epoch) != self.epoch);
         drop(claims);
         let abandoned_count = self.groups.len() - self.completed_count;
-        if abandoned_count > 0 && self.may_upload {
-            self.engine.schedule_orphan_sweep();
-        }
         self.engine.node.migration_counters.record_jobs(self.completed_count, abandoned_count);
     }
 }
@@ -119,10 +115,7 @@ impl Engine {
         deferred.extend(jobs.extract_if(.., is_blocked).map(|job| job.group));
         claims.groups.extend(jobs.iter().map(|job| (job.group.clone(), (batch_id, job.purpose))));
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
-        // A demotion without fresh payloads uploads too, if it finds an archive copy corrupt.
-        let is_demotion = |job: &Job| job.target == Some(DurableTier::Archive);
-        let may_upload = jobs.iter().any(|job| job.needs_upload() || is_demotion(job));
-        ClaimGuard { engine: self, batch_id, groups, epoch: None, completed_count: 0, may_upload }
+        ClaimGuard { engine: self, batch_id, groups, epoch: None, completed_count: 0 }
     }
 
     /// Returns the first failure of a copy. Housekeeping closes the attempt afterwards.

@@ -1,18 +1,20 @@
 //! Removes the bytes and names of deleted data from the archive.
 //!
-//! The index does not know where the dead payloads of a group are, so the leader reads the
-//! directories of the packs that the archive lists, once in its term. It has the live payloads moved
-//! out of each pack that has a dead payload of a group with a deletion, and waits until `packs` has deleted it under the
-//! deletion rule. Only the end of a pass is recorded, so a new leader repeats it.
+//! The index does not know where the dead payloads of a group are, but it has the hashes of the groups
+//! in each pack. The leader reads the directories of the packs that match a deletion, and once in its
+//! term those of the packs without hashes. It has the live payloads moved out of each pack that has a
+//! dead payload of a group with a deletion, and waits until `packs` has deleted it under the deletion
+//! rule. Only the end of a pass is recorded, so a new leader repeats it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use tiermem_proto::{FileId, PackId, Result};
+use tiermem_proto::{FileId, KeyRange, PackId, Result};
 use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
-use tiermem_shard::{Command, query};
+use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
+use tiermem_shard::{Command, Lineage};
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::{Instant, sleep};
 
@@ -21,14 +23,15 @@ use super::packs::REQUEST_CONCURRENCY;
 use crate::erasure::{LiveBytes, load_hashes, measure_age, request_evacuation};
 
 const MAX_RUNNING_COUNT: usize = 128;
+const MAX_POLLED_COUNT: usize = 4096;
 /// The bounds of the time between two requests to empty one pack, each of which costs a GET.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
-/// The longest pause before a listing or a failed pass is repeated. The first is `RETRY_DELAY`.
+/// The longest pause before a poll or a failed pass is repeated. The first is `RETRY_DELAY`.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
-/// The hashes of the groups and namespaces in each pack; `None` if its directory is corrupt.
-type Contents = BTreeMap<PackId, Option<Box<[u64]>>>;
+/// What the directories of packs without recorded contents say; `None` for a corrupt or missing one.
+type Contents = BTreeMap<PackId, Option<PackContents>>;
 
 impl Engine {
     pub(super) async fn run_pack_erasure(&self) {
@@ -91,22 +94,25 @@ impl Engine {
             self.fence_abandoned_uploads().await?;
         }
         self.report_activity("reads their directories".to_owned());
-        self.read_contents(contents, last_epoch).await?;
-        self.evacuate_packs(self.select_packs(contents, &hashes).await?, last_epoch).await?;
+        self.complete_inventory().await?;
+        let record = self.get_shard_record()?;
+        let Lineage { root_range, split_counter } =
+            record.lineage.unwrap_or(Lineage { root_range: record.range, split_counter: 0 });
+        let query = InventoryQuery { shard: self.shard.id, last_epoch, split_counter, after: None };
+        let candidates = self.find_candidate_packs(&root_range, query, &hashes, contents).await?;
+        self.evacuate_packs(&root_range, self.select_packs(candidates, &hashes).await?).await?;
         let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
         self.propose_erasure_step(step).await
     }
 
-    /// Selects the packs of `contents` that may have a payload of the deletions with `hashes`.
+    /// Selects the `candidates` that may have a dead payload of the deletions with `hashes`.
     async fn select_packs(
         &self,
-        contents: &Contents,
+        candidates: BTreeSet<PackId>,
         hashes: &BTreeSet<u64>,
     ) -> Result<Vec<PackId>> {
         let is_affected = |content: &[u64]| content.iter().any(|hash| hashes.contains(hash));
-        let affected =
-            contents.iter().filter(|(_, content)| content.as_deref().is_none_or(is_affected));
-        let mut directories = self.read_directories(affected.map(|(pack, _)| *pack).collect());
+        let mut directories = self.read_directories(candidates);
         let (mut packs, mut live_bytes) = (Vec::new(), LiveBytes::default());
         while let Some((pack, directory)) = directories.next().await {
             if let Ok(entries) = directory {
@@ -130,48 +136,45 @@ impl Engine {
         stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY)
     }
 
-    /// Makes `contents` describe the packs of [`Self::list_candidate_packs`].
-    async fn read_contents(&self, contents: &mut Contents, last_epoch: u64) -> Result<()> {
-        let mut packs = self.list_candidate_packs(last_epoch).await?;
-        contents.retain(|pack, _| packs.remove(pack));
-        let mut directories = self.read_directories(packs);
+    /// Finds the packs of `query`, among the rows of the shards in `range`, that may have a group of the
+    /// deletions with `hashes`.
+    async fn find_candidate_packs(
+        &self,
+        range: &KeyRange,
+        query: InventoryQuery,
+        hashes: &BTreeSet<u64>,
+        contents: &mut Contents,
+    ) -> Result<BTreeSet<PackId>> {
+        let hashes = BTreeSet::from_iter(hashes.iter().map(|hash| *hash as u32));
+        let is_affected =
+            |content: &PackContents| content.0.iter().any(|hash| hashes.contains(hash));
+        let (mut candidates, mut unknown_packs) = (BTreeSet::new(), BTreeSet::new());
+        let visit = |(pack, content)| match content {
+            Some(content) => candidates.extend(is_affected(&content).then_some(pack)),
+            None => drop(unknown_packs.insert(pack)),
+        };
+        self.node.scan_inventories(range, query, visit).await?;
+        contents.retain(|pack, _| unknown_packs.remove(pack));
+        let mut directories = self.read_directories(unknown_packs);
         while let Some((pack, directory)) = directories.next().await {
             let content = match directory {
                 Ok(entries) => {
-                    let hashes = entries.iter().flat_map(|entry| hash_group_scopes(&entry.group));
-                    Some(BTreeSet::from_iter(hashes).into_iter().collect())
+                    Some(PackContents::from_groups(entries.iter().map(|entry| &entry.group)))
                 }
-                Err(StorageError::NotFound(_)) => continue,
-                Err(StorageError::Corrupt(_)) => None,
+                Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => None,
                 Err(error) => return Err(error.into()),
             };
             contents.insert(pack, content);
             self.node.segments.scheduler().acquire_cpu_step().await;
         }
-        Ok(())
+        let affected =
+            contents.iter().filter(|(_, content)| content.as_ref().is_none_or(is_affected));
+        candidates.extend(affected.map(|(pack, _)| *pack));
+        Ok(candidates)
     }
 
-    /// Lists the packs that may have the groups that this shard had at `last_epoch`. Before a
-    /// split, its relatives packed them.
-    async fn list_candidate_packs(&self, last_epoch: u64) -> Result<BTreeSet<PackId>> {
-        let mut writers = vec![(self.shard.id, last_epoch)];
-        if let Some(lineage) = self.get_shard_record()?.lineage {
-            let map = self.node.get_map();
-            let relatives = map.data_shards().filter(|(id, shard)| {
-                *id != self.shard.id && shard.range.overlaps(&lineage.root_range)
-            });
-            writers.extend(relatives.map(|(id, _)| (id, lineage.split_counter)));
-        }
-        let mut packs = BTreeSet::new();
-        for (shard, last_epoch) in writers {
-            let listed = self.node.packs.list_packs(shard).await?.into_iter();
-            packs.extend(listed.map(|(pack, _)| pack).filter(|pack| pack.epoch.0 <= last_epoch));
-        }
-        Ok(packs)
-    }
-
-    /// Returns once the archive lists none of `packs`.
-    async fn evacuate_packs(&self, packs: Vec<PackId>, last_epoch: u64) -> Result<()> {
+    /// Returns once `packs` are deleted: no shard in `range` has a row of them.
+    async fn evacuate_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
         // When each request is repeated, and the pause after that.
         let first_request = (Instant::now(), MIN_REQUEST_INTERVAL);
         let mut remaining =
@@ -187,12 +190,21 @@ impl Engine {
                         (Instant::now() + *interval, (2 * *interval).min(MAX_REQUEST_INTERVAL));
                 }
             }
-            let requests = stream::iter(due_packs).map(|pack| self.evacuate_pack(pack));
-            requests.buffered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
+            let requests = stream::iter(due_packs.clone()).map(|pack| self.evacuate_pack(pack));
+            let results: Vec<_> = requests.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+            let is_present = BTreeMap::from_iter(due_packs.into_iter().zip(results));
             sleep((progress_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
-            let (listed, previous_count) =
-                (self.list_candidate_packs(last_epoch).await?, remaining.len());
-            remaining.retain(|pack, _| listed.contains(pack));
+            let polled = Vec::from_iter(remaining.keys().copied().take(MAX_POLLED_COUNT));
+            let (live_bytes, previous_count) =
+                (self.node.sum_pack_rows(range, &polled).await?, remaining.len());
+            for (pack, live_bytes) in polled.into_iter().zip(live_bytes) {
+                // A lost pack keeps its row while it has live payloads. A released one that is absent
+                // may still have versions in the bucket, so only the removal of its row counts.
+                if live_bytes.is_none_or(|bytes| bytes > 0 && is_present.get(&pack) == Some(&false))
+                {
+                    remaining.remove(&pack);
+                }
+            }
             if remaining.len() < previous_count {
                 progress_time = Instant::now();
             }
@@ -200,22 +212,18 @@ impl Engine {
         Ok(())
     }
 
-    /// Starts to empty `pack`.
-    async fn evacuate_pack(&self, pack: PackId) -> Result<()> {
+    /// Starts to empty `pack`, and returns whether the archive has it.
+    async fn evacuate_pack(&self, pack: PackId) -> Result<bool> {
         let file = FileId::Pack(pack);
         match self.node.packs.read_directory(pack).await {
             Ok(entries) => request_evacuation(&self.node, file, entries).await,
-            Err(StorageError::NotFound(_)) => return Ok(()),
+            Err(StorageError::NotFound(_)) => return Ok(false),
             // Repair finds the groups in a file without its directory.
             Err(StorageError::Corrupt(_)) => {
                 self.shard.propose(&Command::MarkDamaged(vec![file])).await?;
             }
             Err(error) => return Err(error.into()),
         }
-        if self.node.check_index(query::get_file(&self.shard.take_snapshot().rows, file))?.is_none()
-        {
-            self.schedule_orphan_sweep();
-        }
-        Ok(())
+        Ok(true)
     }
 }

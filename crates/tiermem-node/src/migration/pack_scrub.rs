@@ -1,7 +1,7 @@
 //! The scrub of the packs of a shard, by its leader.
 //!
-//! A listing finds missing and truncated packs at a thousandth of a request each. A slower pass
-//! reads every pack. A damaged pack is marked, and repair then replaces its copies.
+//! A listing finds missing, truncated and orphaned packs at a thousandth of a request each. A slower
+//! pass reads every pack. A damaged pack is marked, and repair then replaces its copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::api::ScrubCounters;
-use tiermem_proto::{FileId, PackId, Result};
+use tiermem_proto::{FileId, PackId, Result, ShardId};
 use tiermem_shard::{Command, FileRecord, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::format_pack_path;
@@ -89,22 +89,28 @@ impl Engine {
         let mut delay = interval.min(MAX_START_DELAY);
         loop {
             sleep(delay).await;
-            let result = self.find_missing_packs().await;
+            let result = self.compare_listing_with_rows().await;
             delay = if result.is_ok() { interval } else { interval.min(MAX_START_DELAY) };
         }
     }
 
-    /// Verifies the packs that the archive does not list with their size. The listing alone is no
-    /// proof, because a pack may be newer than it.
-    async fn find_missing_packs(&self) -> Result<()> {
-        let (mut cursor, mut sizes, mut listed_shards) = (None, BTreeMap::new(), BTreeSet::new());
+    async fn list_packs_within_budget(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
+        let listed = self.node.packs.list_packs(shard).await?;
+        self.acquire_scrub_budget((1 + listed.len() / LISTED_PACKS_PER_REQUEST) as u64, 0).await;
+        Ok(listed)
+    }
+
+    /// Registers the orphans, and verifies the packs that the archive does not list with their size.
+    /// The listing alone is no proof, because a pack may be newer than it.
+    async fn compare_listing_with_rows(&self) -> Result<()> {
+        let own_packs = self.list_packs_within_budget(self.shard.id).await?;
+        self.register_orphans(&own_packs).await?;
+        let (mut cursor, mut sizes) = (None, BTreeMap::from_iter(own_packs));
+        let mut listed_shards = BTreeSet::from([self.shard.id]);
         loop {
             for (pack, record) in self.read_pack_page(&mut cursor)? {
                 if listed_shards.insert(pack.shard) {
-                    let listed = self.node.packs.list_packs(pack.shard).await?;
-                    let request_count = 1 + listed.len() / LISTED_PACKS_PER_REQUEST;
-                    self.acquire_scrub_budget(request_count as u64, 0).await;
-                    sizes.extend(listed);
+                    sizes.extend(self.list_packs_within_budget(pack.shard).await?);
                 }
                 if sizes.get(&pack) != Some(&record.length) {
                     self.scrub_pack(pack, record.length).await?;

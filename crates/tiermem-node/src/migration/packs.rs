@@ -1,8 +1,10 @@
-//! The life cycle of packs: deletion of released ones, compaction and the sweep for orphans.
+//! The life cycle of packs: deletion of released ones, and compaction.
 //!
 //! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state, and the
 //! shards that share it since a split have released it too. That stays
 //! true for ever, so a deposed leader or a late DELETE cannot remove live data.
+
+mod orphans;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,14 +20,12 @@ use tiermem_shard::uploads::needs_tombstone;
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PROBE_INTERVAL;
-use tokio::time::Instant;
 
 use super::engine::{Engine, PAGE_LENGTH};
 use super::shared_packs::SharedPacks;
 
-/// The time from a failed upload or a change of leader to the next sweep.
+/// The time from a change of leader to the first listing of a shard that has had none.
 pub(super) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
-const ORPHAN_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 pub(super) const REQUEST_CONCURRENCY: usize = 8;
 /// The limits of one round of compaction.
 const COMPACTED_BYTES: u64 = 6 * PACK_BYTES;
@@ -51,13 +51,14 @@ impl PackState {
 }
 
 impl Engine {
-    pub(super) fn schedule_orphan_sweep(&self) {
-        let mut sweep_time = self.sweep_time.lock();
-        *sweep_time = (Instant::now() + ORPHAN_SWEEP_DELAY).min(*sweep_time);
-    }
-
     pub(super) async fn run_pack_loop(self: Arc<Self>) {
-        futures::future::join(self.run_pack_collection(), self.run_pack_erasure()).await;
+        futures::future::join4(
+            self.run_pack_collection(),
+            self.run_pack_erasure(),
+            self.run_first_listing(),
+            self.run_tombstone_checks(),
+        )
+        .await;
     }
 
     async fn run_pack_collection(&self) {
@@ -65,13 +66,6 @@ impl Engine {
         loop {
             let mut result = self.process_packs(&mut state).await;
             result = self.fence_abandoned_uploads().await.and(result);
-            if *self.sweep_time.lock() <= Instant::now() {
-                *self.sweep_time.lock() = Instant::now() + ORPHAN_SWEEP_INTERVAL;
-                if let Err(error) = self.sweep_orphans().await {
-                    self.schedule_orphan_sweep();
-                    result = Err(error);
-                }
-            }
             self.pause_after("packs", result).await;
         }
     }
@@ -101,7 +95,8 @@ impl Engine {
             return Ok(true);
         }
         let (mut released, mut sparse, mut is_settled) = (Vec::new(), Vec::new(), true);
-        let mut after = None;
+        // A pack gets its row before its references, so that of an open attempt is no garbage yet.
+        let (mut after, mut pending_bytes) = (None, 0);
         loop {
             let rows = self.shard.take_snapshot().rows;
             let shard = self.node.check_index(query::get_shard(&rows))?;
@@ -114,6 +109,7 @@ impl Engine {
                     released.push(pack);
                 } else if record.live_bytes == 0 || shard.open_attempts.contains(&pack.epoch) {
                     is_settled = false;
+                    pending_bytes += record.length.saturating_sub(record.live_bytes);
                 } else if !record.is_damaged && state.is_sparse(pack, record, prices) {
                     sparse.push((pack, *record));
                 }
@@ -140,7 +136,8 @@ impl Engine {
         let packs = sparse.iter().map(|(pack, _)| *pack);
         let foreign_bytes = self.measure_shared_packs(&shard, packs, &mut state.shared).await?;
         sparse.retain(|(pack, record)| state.is_sparse(*pack, record, prices));
-        let excess_bytes = count_excess_bytes(&shard, prices).saturating_sub(foreign_bytes);
+        let excess_bytes =
+            count_excess_bytes(&shard, prices).saturating_sub(foreign_bytes + pending_bytes);
         if excess_bytes > 0 && !sparse.is_empty() {
             return self.compact_packs(sparse, excess_bytes, state).await;
         }
@@ -213,24 +210,5 @@ impl Engine {
             }
         }
         Ok(self.evacuate_files(&requests, Purpose::PackCompaction).await?.is_empty())
-    }
-
-    /// Deletes the packs of closed attempts that no entry has ever named.
-    async fn sweep_orphans(&self) -> Result<()> {
-        let listed = self.node.packs.list_packs(self.shard.id).await?;
-        for page in listed.chunks(PAGE_LENGTH) {
-            let (rows, mut orphans) = (self.shard.take_snapshot().rows, Vec::new());
-            let shard = self.node.check_index(query::get_shard(&rows))?;
-            for (pack, _) in page {
-                let record = self.node.check_index(query::get_file(&rows, FileId::Pack(*pack)))?;
-                if record.is_none() && is_pack_released(&shard, *pack, None) {
-                    orphans.push(*pack);
-                }
-            }
-            drop(rows);
-            self.delete_packs(orphans).await?;
-            tokio::time::sleep(PAGE_DELAY).await;
-        }
-        Ok(())
     }
 }

@@ -8,6 +8,7 @@
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, PackId, Result};
+use tiermem_shard::uploads::inventory::PackContents;
 use tiermem_shard::uploads::{UploadStep, list_abandoned_uploads};
 use tiermem_shard::{Command, Outcome};
 use tiermem_storage::pack::{OpenRequests, PackBuilder};
@@ -25,10 +26,15 @@ impl Engine {
             return Err(Error::unavailable(message));
         }
         reach_failpoint(self.node.id, "Upload.before_put").await;
+        let contents = PackContents::from_groups(builder.list_groups());
         let open_requests = OpenRequests::default();
         let result = self.node.packs.upload_counted(pack, builder, &open_requests).await;
         if open_requests.is_empty() {
-            self.propose_upload_step(UploadStep::End(pack)).await?;
+            let step = match result {
+                Ok(size) => UploadStep::Complete { pack, size, contents },
+                Err(_) => UploadStep::End(pack),
+            };
+            self.propose_upload_step(step).await?;
         }
         Ok(result?)
     }
@@ -43,7 +49,7 @@ impl Engine {
         let requests = stream::iter(packs.clone()).map(|pack| self.node.packs.fence_upload(pack));
         requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         // Some of the packs may have arrived before their fence.
-        self.schedule_orphan_sweep();
+        self.register_packs(self.measure_packs(packs.clone()).await?).await?;
         self.propose_upload_step(UploadStep::Fence(packs)).await.map(drop)
     }
 

@@ -3,6 +3,8 @@
 //! Each reply names the end of the range for which it holds. A caller covers a key range by calling
 //! again from there, so no split, known to it or not, can make it skip a key.
 
+mod inventory;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::{compute_namespace_end, resolve_in_namespace};
 use tiermem_proto::{Epoch, Error, ErrorKind, FileId, GroupKey, KeyRange, PackId, Result, api};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
+use tiermem_shard::uploads::inventory::{InventoryPage, InventoryQuery};
 use tiermem_shard::{
     Command, Lineage, Outcome, ShardRecord, WriteOutcome, is_pack_released, query,
 };
@@ -40,6 +43,10 @@ pub(crate) enum SplitCall {
     GetOldestAttempt,
     /// Yields `LiveBytes`.
     CountLiveBytes(Vec<PackId>),
+    /// Yields `Inventory`.
+    ReadInventory(InventoryQuery),
+    /// Yields `PackRows`.
+    FindPackRows(Vec<PackId>),
     /// Proposes one `Command::DeleteTenant`. Yields `DeletedCount`.
     DeleteTenant { tenant: String, map_version: u64 },
 }
@@ -61,10 +68,16 @@ impl SplitCall {
 enum SplitResult {
     Write(WriteOutcome),
     ReleasedPacks(Vec<PackId>),
-    Prefetched { groups: Vec<String>, logical_bytes: u64 },
+    Prefetched {
+        groups: Vec<String>,
+        logical_bytes: u64,
+    },
     Key(Bytes),
     OldestAttempt(Option<Epoch>),
     LiveBytes(Vec<u64>),
+    Inventory(InventoryPage),
+    /// The live bytes of each pack that has a row.
+    PackRows(Vec<Option<u64>>),
     DeletedCount(usize),
 }
 
@@ -109,6 +122,12 @@ impl Node {
                     self.evict_namespace(&GroupKey::encode_prefix(&tenant, namespace, ""));
                 }
                 SplitResult::DeletedCount(namespaces.len())
+            }
+            SplitCall::ReadInventory(query) => {
+                SplitResult::Inventory(self.serve_inventory(&shard, query).await?)
+            }
+            SplitCall::FindPackRows(packs) => {
+                SplitResult::PackRows(self.find_pack_rows(&shard, packs).await?)
             }
             SplitCall::SelectKey => {
                 SplitResult::Key(super::select_default_key(self, &shard).await?)
@@ -171,13 +190,18 @@ impl Node {
     async fn list_released_packs(&self, shard: &Shard, packs: Vec<PackId>) -> Result<Vec<PackId>> {
         let (rows, mut released) = (shard.take_linearizable_snapshot().await?.rows, Vec::new());
         let record = self.check_index(query::get_shard(&rows))?;
-        for pack in packs.into_iter().filter(|pack| !self.pack_pins.is_pinned(*pack)) {
+        for pack in packs {
             let file = self.check_index(query::get_file(&rows, FileId::Pack(pack)))?;
             let is_released = match pack.shard == shard.id {
                 true => is_pack_released(&record, pack, file.as_ref()),
                 false => file.is_none_or(|file| file.live_bytes == 0),
             };
-            released.extend(is_released.then_some(pack));
+            let is_pinned = self.pack_pins.is_pinned(pack);
+            // The caller would remove the last row of the pack, and no shard would delete it.
+            if is_pinned && file.is_none() {
+                return Err(Error::unavailable(format!("a read still uses the pack {pack:?}")));
+            }
+            released.extend((is_released && !is_pinned).then_some(pack));
         }
         Ok(released)
     }

@@ -73,6 +73,11 @@ impl PackBuilder {
         Ok(offset)
     }
 
+    /// The groups of the payloads added so far. A group may appear more than once.
+    pub fn list_groups(&self) -> impl Iterator<Item = &GroupKey> {
+        self.runs.iter().map(|run| &run.group)
+    }
+
     /// The payload bytes added so far.
     pub fn payload_bytes(&self) -> u64 {
         self.buffer.content_length() as u64

@@ -295,7 +295,9 @@ fn files_of_failed_commits_and_moves_are_collected() -> Result<()> {
 
 #[test]
 fn pack_whose_upload_completes_after_the_sweep_is_collected() -> Result<()> {
-    run_script(async |scenario| {
+    let mut options = ClusterOptions::new(0);
+    options.config.scrub.metadata_interval = std::time::Duration::from_secs(600);
+    run_script_with_options(options, async |scenario| {
         let objects = scenario.cluster.archive.objects();
         scenario.write_turn(0).await?;
         let breakpoint = scenario.breakpoints.set("Move.after_copy");

@@ -1,5 +1,7 @@
 //! Erasure under migrations, crashes and outages.
 
+mod archive_requests;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
