@@ -319,6 +319,18 @@ def test_credentials_require_tls_and_an_admin_login(page: Page, tmp_path: Path) 
         assert get_statuses((tmp_path / "admin.token").read_text().strip()) == {200}
         assert [get_statuses(token) for token in (None, "wrong", tenant_token)] == [{401}] * 3
         assert send_request(f"{url}health/ready", ca=ca) == (200, "ready\n")
+        metrics_token = run_command("token", "create", "--metrics", *connection)
+        headers = {"Authorization": f"Bearer {metrics_token}"}
+        statuses = [send_request(url + path, headers, ca=ca)[0] for path in DATA_PATHS]
+        assert statuses == [200, 401, 401, 401]
+        assert get_statuses(metrics_token[:-16] + "0" * 16) == {401}
+        with (
+            tiermem.Client(cluster.endpoints, token=metrics_token, ca_certificate=ca) as client,
+            pytest.raises(tiermem.PermissionDeniedError, match="can only read /metrics"),
+        ):
+            client.group("tiers", "dram").stat()
+        run_command("token", "revoke", metrics_token.split(".")[2], *connection)
+        wait_until(lambda: get_statuses(metrics_token) == {401})
         assert url.startswith("https://")
         assert send_request(f"{url}health/live")[0] == 0
 

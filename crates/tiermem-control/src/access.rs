@@ -26,7 +26,7 @@ pub struct Quota {
 /// A token, without its secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenRecord {
-    /// `None` for an admin token.
+    /// `None` for an admin token, and [`Self::METRICS_SCOPE`] for a metrics token.
     pub tenant: Option<Arc<str>>,
     /// The SHA-256 of the secret.
     pub secret_hash: [u8; 32],
@@ -34,6 +34,17 @@ pub struct TokenRecord {
     pub label: String,
     /// The wall-clock time of its creation.
     pub creation_time_us: u64,
+}
+
+impl TokenRecord {
+    /// The `tenant` of a token that can only read metrics. It is not a valid tenant name, so the
+    /// token matches neither a tenant nor the admin role.
+    pub const METRICS_SCOPE: &str = "(metrics)";
+
+    /// Whether the token can only read metrics.
+    pub fn is_for_metrics(&self) -> bool {
+        self.tenant.as_deref() == Some(Self::METRICS_SCOPE)
+    }
 }
 
 /// A change of the [`AccessTable`]. Repeating one has no further effect.
@@ -119,7 +130,7 @@ impl AccessTable {
             }
             AccessCommand::CreateToken(token) if self.find_token(&token.secret_hash).is_some() => {}
             AccessCommand::CreateToken(token) => {
-                if let Some(tenant) = &token.tenant {
+                if let Some(tenant) = token.tenant.as_ref().filter(|_| !token.is_for_metrics()) {
                     validate_tenant(tenant).and_then(|()| self.get_quota(tenant))?;
                 }
                 validate_bound("label", &token.label)?;

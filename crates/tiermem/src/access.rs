@@ -58,11 +58,14 @@ pub enum TokenCommand {
     /// Create a token and print it; it cannot be shown again
     Create {
         /// Tenant to whose data the token gives access
-        #[arg(value_name = "TENANT", required_unless_present = "admin")]
+        #[arg(value_name = "TENANT", required_unless_present_any = ["admin", "metrics"])]
         tenant_name: Option<String>,
         /// Create an admin token instead
         #[arg(long, conflicts_with = "tenant_name")]
         admin: bool,
+        /// Create a token that can only read /metrics instead
+        #[arg(long, conflicts_with_all = ["tenant_name", "admin"])]
+        metrics: bool,
         /// Note for `token list`
         #[arg(long, value_name = "TEXT", default_value = "")]
         label: String,
@@ -166,9 +169,13 @@ impl TokenCommand {
     /// Runs the subcommand.
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Create { tenant_name, admin, label, output, connection } => {
-                let request =
-                    CreateTokenRequest { tenant: tenant_name.unwrap_or_default(), admin, label };
+            Self::Create { tenant_name, admin, metrics, label, output, connection } => {
+                let request = CreateTokenRequest {
+                    tenant: tenant_name.unwrap_or_default(),
+                    admin,
+                    metrics,
+                    label,
+                };
                 create_token(&connection.create_client()?, request, output).await
             }
             Self::List(ReportArguments { json, connection }) => {

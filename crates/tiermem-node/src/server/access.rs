@@ -193,6 +193,19 @@ impl AccessControl {
     }
 }
 
+/// Whether `headers` have a valid metrics token, which [`AccessControl::authenticate`] refuses.
+pub(super) fn has_metrics_token(service: &NodeService, headers: &HeaderMap) -> bool {
+    let token = extract_bearer_token(headers).ok().flatten().and_then(TokenParts::parse);
+    token
+        .zip(get_map(service).ok())
+        .is_some_and(|(token, map)| is_metrics_token(&map.access, &token))
+}
+
+fn is_metrics_token(table: &AccessTable, token: &TokenParts<'_>) -> bool {
+    let record = table.tokens.get(&token.id);
+    record.is_some_and(|record| record.is_for_metrics() && record.secret_hash == token.secret_hash)
+}
+
 fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
     let Some(value) = headers.get(AUTHORIZATION) else { return Ok(None) };
     let token = value.to_str().ok().and_then(|value| value.strip_prefix("Bearer "));
@@ -209,6 +222,9 @@ fn check_token_is_known(table: &AccessTable, id: u64) -> Result<()> {
 }
 
 fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Principal> {
+    if is_metrics_token(table, &parts) {
+        return Err(create_denial(format!("token {} can only read /metrics", parts.id)));
+    }
     let TokenParts { tenant, id, secret_hash } = parts;
     check_token_is_known(table, id)?;
     let record = (table.tokens.get(&id))

@@ -81,17 +81,24 @@ impl Access for Gateway {
         request: Request<api::CreateTokenRequest>,
     ) -> Reply<api::CreateTokenResponse> {
         let service = self.confirm_admin(&request).await?;
-        let api::CreateTokenRequest { tenant, admin, label } = request.get_ref().clone();
-        if admin != tenant.is_empty() {
-            return Err(Error::invalid_argument("set exactly one of `tenant` and `admin`").into());
+        let api::CreateTokenRequest { tenant, admin, metrics, label } = request.get_ref().clone();
+        if [admin, metrics, !tenant.is_empty()].into_iter().filter(|is_set| *is_set).count() != 1 {
+            return Err(Error::invalid_argument(
+                "set exactly one of `tenant`, `admin` and `metrics`",
+            )
+            .into());
         }
-        let tenant = Some(tenant.as_str()).filter(|_| !admin);
+        let tenant = Some(tenant.as_str()).filter(|name| !name.is_empty());
         tenant.map(limits::validate_tenant).transpose()?;
         let secret = Secret::generate();
         let (secret_hash, creation_time_us) =
             (secret.compute_hash(), service.get_node()?.get_unix_time_us());
-        let record =
-            TokenRecord { tenant: tenant.map(Into::into), secret_hash, label, creation_time_us };
+        let record = TokenRecord {
+            tenant: tenant.or(metrics.then_some(TokenRecord::METRICS_SCOPE)).map(Into::into),
+            secret_hash,
+            label,
+            creation_time_us,
+        };
         let table = change_access(&service, AccessCommand::CreateToken(record)).await?;
         // Only now is the map of this node certain to have a revocation of the caller's token.
         self.authorize(&request, Metering::Exempt)?;
