@@ -7,8 +7,9 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use crate::api::admin_client::AdminClient;
 use crate::api::{
     ClusterStatus, DeclareLostRequest, DeclareLostResponse, DrainRequest, DrainResponse,
-    GetStatusRequest, InitRequest, InitResponse, NodeStatus, SetTimeScaleRequest,
-    SetTimeScaleResponse, SplitShardRequest, SplitShardResponse,
+    GetPolicyRequest, GetStatusRequest, InitRequest, InitResponse, NodeStatus, Policy,
+    SetTimeScaleRequest, SetTimeScaleResponse, SplitShardRequest, SplitShardResponse,
+    UpdatePolicyRequest,
 };
 use crate::channel::ChannelFactory;
 use crate::retry::{RetryState, Semantics};
@@ -84,6 +85,24 @@ impl Client {
         let state = RetryState::new(Semantics::Idempotent, None);
         self.call_unary(Target::AnyNode, state, |attempt| async move {
             attempt.create_admin_stub().set_time_scale(request).await
+        })
+        .await
+    }
+
+    /// Returns the configuration values that all nodes follow.
+    pub async fn get_policy(&self) -> Result<Policy> {
+        let state = RetryState::new(Semantics::Read, None);
+        self.call_unary(Target::AnyNode, state, |attempt| async move {
+            attempt.create_admin_stub().get_policy(GetPolicyRequest {}).await
+        })
+        .await
+    }
+
+    /// Changes the cluster policy without a restart, and returns the result.
+    pub async fn update_policy(&self, request: UpdatePolicyRequest) -> Result<Policy> {
+        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
+        self.call_unary(Target::AnyNode, state, |attempt| async move {
+            attempt.create_admin_stub().update_policy(request.clone()).await
         })
         .await
     }

@@ -1,5 +1,6 @@
 //! The configuration file of tiermem. Every key is optional, and an unknown key is an error.
 
+mod cluster_policy;
 mod damping;
 mod erasure;
 mod file;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+pub use cluster_policy::PolicyValues;
 pub use damping::DampingConfig;
 pub use erasure::ErasureConfig;
 pub use file::ConfigError;

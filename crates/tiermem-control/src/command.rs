@@ -69,6 +69,8 @@ pub enum Command {
     },
     /// Begins or finishes the deletion of a tenant.
     TenantDeletion(crate::TenantDeletionStep),
+    /// Changes the cluster policy.
+    Policy(crate::PolicyCommand),
 }
 
 impl ClusterMap {
@@ -81,6 +83,7 @@ impl ClusterMap {
             Command::MarkDown(_) => {}
             Command::Access(command) => self.change_access(command)?,
             Command::TenantDeletion(step) => self.apply_deletion_step(step)?,
+            Command::Policy(command) => self.extension.policy.apply(command),
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {
                 for (shard, change) in changes {

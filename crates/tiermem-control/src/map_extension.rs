@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct MapExtension {
+    /// The configuration values that all nodes follow.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub policy: crate::ClusterPolicy,
     /// The deletions of tenants.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub tenant_deletions: crate::TenantDeletions,

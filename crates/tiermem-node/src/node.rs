@@ -44,7 +44,9 @@ pub(crate) struct Node {
     pub id: NodeId,
     pub boot: BootId,
     pub info: NodeInfo,
+    /// The file of this node. Read the keys of the cluster policy from `policy` instead.
     pub config: Config,
+    pub policy: cluster::PolicyState,
     pub environment: Environment,
     pub tasks: Tasks,
     pub cluster: ClusterView,
@@ -95,6 +97,7 @@ impl Node {
             id,
             boot,
             info,
+            policy: cluster::PolicyState::new(&config, &record.map.extension.policy),
             dram: DramTier::new(config.dram.capacity.as_u64())
                 .with_probation(config.damping.dram_probation),
             packs: PackStore::new(environment.archive.clone(), record.map.cluster_id)

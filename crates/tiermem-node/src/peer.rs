@@ -70,6 +70,8 @@ pub(crate) enum MemberRequest {
     AdoptMap(ClusterMap),
     /// Yields `Done`.
     DeclareLost(LostNodes),
+    /// For the control leader: the policy in the file of `from`. Yields `Done`.
+    VotePolicy { from: NodeId, values: tiermem_config::PolicyValues },
     /// For the control leader. Yields `Usage`.
     ExchangeUsage(crate::quota::UsageReport),
     /// For a shard leader. Yields `Outcome`.
@@ -130,6 +132,8 @@ pub(crate) struct Description {
     pub genesis: Option<Genesis>,
     /// All members must have the same.
     pub archive_url: String,
+    /// The vote of a founder for the first cluster policy.
+    pub policy: tiermem_config::PolicyValues,
     /// `init` takes the median of the wall clocks of all founders.
     pub wall_time_us: u64,
 }

@@ -73,6 +73,10 @@ impl Node {
                     Response::Map(ClusterMap::clone(&self.get_map()))
                 }
                 MemberRequest::ReadMap => Response::Map(cluster::read_current_map(self).await?),
+                MemberRequest::VotePolicy { from, values } => {
+                    self.policy.record_vote(from, values);
+                    Response::Done
+                }
                 MemberRequest::AdoptMap(map) => {
                     let has_issued_tokens = map.access.last_token_id > 0;
                     self.cluster.adopt_map(map);

@@ -51,6 +51,11 @@ impl Policy {
         }
     }
 
+    /// Adopts a changed `config`, and keeps the measured archive p99.
+    pub fn set_config(&mut self, config: &Config) {
+        *self = Self { archive_p99: self.archive_p99, ..Self::new(config) };
+    }
+
     /// The policy for a group with `requirement`.
     pub fn apply_requirement(&self, requirement: Requirement) -> Self {
         Self { requirement, ..self.clone() }

@@ -12,6 +12,7 @@ mod erase;
 mod fuzzing;
 mod logging;
 mod output;
+mod policy;
 mod server;
 mod shard;
 mod signal;
@@ -56,6 +57,9 @@ enum Command {
     /// Manage tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
+    /// Print or change the cluster policy: placement, prices, erasure and splits
+    #[command(subcommand)]
+    Policy(policy::PolicyCommand),
     /// List and split shards
     #[command(subcommand)]
     Shard(shard::ShardCommand),
@@ -133,6 +137,7 @@ impl Command {
             Self::Archive(ArchiveCommand::Run(arguments)) => arguments.run().await,
             Self::Tenant(command) => command.run().await,
             Self::Token(command) => command.run().await,
+            Self::Policy(command) => command.run().await,
             Self::Shard(command) => command.run().await,
             Self::Status(arguments) => arguments.print_cluster().await,
             Self::Put(arguments) => arguments.run().await,

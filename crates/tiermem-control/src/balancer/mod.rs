@@ -107,6 +107,11 @@ struct Round<'a> {
 }
 
 impl Balancer {
+    /// Replaces the options, after a change of the cluster policy.
+    pub fn set_options(&mut self, options: BalancerOptions) {
+        self.options = options;
+    }
+
     /// Starts without observations, so it changes nothing before reports arrive.
     pub fn new(options: BalancerOptions) -> Self {
         let latest_split = (ShardId::CONTROL, Duration::ZERO);

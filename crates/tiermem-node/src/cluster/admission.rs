@@ -92,6 +92,7 @@ impl NodeService {
             identity: Founder { info: self.options.info.clone(), boot: self.options.boot },
             map: self.get_map().ok(),
             genesis: self.genesis.get().cloned(),
+            policy: self.config().extract_policy(),
             wall_time_us: self.environment.clock.get_unix_time_us(),
             archive_url: self.config().archive.get_normalized_url().to_owned(),
         }
@@ -168,12 +169,14 @@ impl NodeService {
     pub async fn init(&self, peer_addresses: &[String], shard_count: u32) -> Result<String> {
         let descriptions = peer_addresses.iter().map(|address| self.fetch_description(address));
         let (mut founders, mut times_us) = (Vec::new(), Vec::new());
+        let mut policy_votes = Vec::new();
         for description in try_join_all(descriptions).await? {
             if let Some(map) = &description.map {
                 return Err(create_membership_error(&description.identity.info.name, map));
             }
             self.check_archive_url(&description)?;
             times_us.push(description.wall_time_us);
+            policy_votes.push(description.policy);
             founders.push(description.identity);
         }
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
@@ -181,8 +184,14 @@ impl NodeService {
         times_us.sort_unstable();
         let now_us = times_us.get(times_us.len() / 2).copied().unwrap_or_default();
         let policy = &self.config().policy;
-        let map =
+        let mut map =
             ClusterMap::create(cluster_id, &founders, shard_count, now_us, policy.time_scale)?;
+        let cluster_policy = &mut map.extension.policy;
+        if let Some(command) =
+            cluster_policy.plan_adoption(&Vec::from_iter(&policy_votes), founders.len())
+        {
+            cluster_policy.apply(command);
+        }
         let request = Request::Bootstrap(Genesis { map, boots });
         // The first founder accepts one genesis only, which decides between concurrent calls.
         let mut addresses: Vec<_> = founders.iter().map(|f| f.boot).zip(peer_addresses).collect();

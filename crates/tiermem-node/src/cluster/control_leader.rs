@@ -79,13 +79,17 @@ async fn propose_commands(
     Ok(())
 }
 
+fn get_balancer_options(node: &Node) -> BalancerOptions {
+    let config = &node.policy.get_config().cluster;
+    BalancerOptions {
+        max_moves_per_node: config.max_moves_per_node,
+        balance_interval: config.balance_interval,
+    }
+}
+
 impl ControlLeader {
     fn new(node: Arc<Node>) -> Self {
-        let config = &node.config.cluster;
-        let balancer = Balancer::new(BalancerOptions {
-            max_moves_per_node: config.max_moves_per_node,
-            balance_interval: config.balance_interval,
-        });
+        let balancer = Balancer::new(get_balancer_options(&node));
         let now = Duration::ZERO;
         Self { node, balancer, now, election_time: now, contact_times: BTreeMap::new() }
     }
@@ -107,6 +111,7 @@ impl ControlLeader {
         let contacts =
             self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_silence);
         let responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
+        self.balancer.set_options(get_balancer_options(&self.node));
         let command = self.balancer.plan_command(&self.node.get_map(), &responsive_nodes, self.now);
         propose_commands(control, command).await
     }
@@ -131,7 +136,7 @@ impl ControlLeader {
                 }
             } else if record.state == NodeState::Up
                 && is_established
-                && self.now - *contact_time > node.config.cluster.failure_timeout
+                && self.now - *contact_time > node.policy.get_config().cluster.failure_timeout
             {
                 commands.push(Command::MarkDown(id));
             }
@@ -145,8 +150,8 @@ impl ControlLeader {
         if has_future_origin || !map.has_ttl_clock() {
             commands.push(Command::AnchorClocks { time_us: wall_time_us });
         }
-        let scale = node.config.policy.time_scale;
-        if scale != map.configured_time_scale {
+        let scale = node.policy.get_config().policy.time_scale;
+        if node.policy.is_current(&map.extension.policy) && scale != map.configured_time_scale {
             commands.push(Command::SetTimeScale { wall_time_us, scale, is_configured: true });
         }
         commands

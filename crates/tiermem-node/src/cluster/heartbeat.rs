@@ -33,12 +33,13 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(run_heartbeats(node.clone()));
     node.tasks.spawn(run_rotating_heartbeats(node.clone()));
+    node.tasks.spawn(super::policy::run(node.clone()));
     node.tasks.spawn(control_leader::run(node.clone()));
 }
 
 pub(super) fn compute_heartbeat_interval(node: &Node) -> Duration {
     let interval = HEARTBEAT_INTERVAL_PER_NODE * node.get_map().nodes.len() as u32;
-    let limit = MAX_HEARTBEAT_INTERVAL.min(node.config.cluster.failure_timeout / 8);
+    let limit = MAX_HEARTBEAT_INTERVAL.min(node.policy.get_config().cluster.failure_timeout / 8);
     interval.min(limit).max(MIN_HEARTBEAT_INTERVAL)
 }
 

@@ -96,15 +96,17 @@ impl ErasureState {
 
 /// Runs the passes of `node`.
 pub(crate) async fn run(node: Arc<Node>) {
-    let (state, interval) = (&node.erasure, node.config.erasure.compute_pass_interval());
+    let state = &node.erasure;
+    let get_interval = || node.policy.get_config().erasure.compute_pass_interval();
     node.clock.wait_for_estimate().await;
     // A new node has nothing to erase. The offset keeps the passes of all nodes apart.
     if let Ok(None) = load_pass_time(&node) {
-        let offset_us = node.draw_random() % (interval.as_micros() as u64 / 2).max(1);
+        let offset_us = node.draw_random() % (get_interval().as_micros() as u64 / 2).max(1);
         store_pass_time(&node, node.get_unix_time_us().saturating_sub(offset_us));
     }
     let mut retry_delay = POLL_INTERVAL;
     while let Ok(age) = measure_pass_age(&node) {
+        let interval = get_interval();
         let Some((number, is_forced)) = state.start_pass(age >= interval) else {
             let _ = tokio::time::timeout((interval - age).min(MAX_SLEEP), state.request.notified())
                 .await;
@@ -197,7 +199,7 @@ pub(crate) fn describe_overdue_erasures(node: &Node) -> Vec<String> {
     if node.clock.get_confirmed_time_us().is_none() {
         return Vec::new();
     }
-    let deadline = node.config.erasure.deadline;
+    let deadline = node.policy.get_config().erasure.deadline;
     let mut activities = Vec::new();
     if load_pass_time(node).is_ok_and(|time| time.is_some_and(|t| measure_age(node, t) > deadline))
     {

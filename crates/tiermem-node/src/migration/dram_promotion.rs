@@ -103,7 +103,7 @@ impl Engine {
         let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
         Ok(record.filter(is_dram_allowed).and_then(|record| {
             let entry_count = record.placement.dram_entries.count_recent(now);
-            compute_residency(entry_count, hot_window, self.node.config.damping)
+            compute_residency(entry_count, hot_window, self.node.policy.get_config().damping)
         }))
     }
 

@@ -86,7 +86,7 @@ pub(super) struct Engine {
 
 impl Engine {
     pub fn new(node: Arc<Node>, shard: Arc<Shard>) -> Self {
-        let mut policy = Policy::new(&node.config);
+        let mut policy = Policy::new(&node.policy.get_config());
         if let Ok(record) = node.check_index(query::get_shard(&shard.take_snapshot().rows)) {
             policy.recover_archive_p99(record.policy_fingerprint);
         }

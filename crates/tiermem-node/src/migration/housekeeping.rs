@@ -30,10 +30,21 @@ fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
 }
 
 impl Engine {
+    /// Starts a loop that moves or discards data by policy, once the cluster has a policy.
+    pub(super) async fn run_with_policy<F: Future<Output = ()>>(
+        self: Arc<Self>,
+        run_loop: fn(Arc<Self>) -> F,
+    ) {
+        self.node.policy.wait_until_decided().await;
+        self.policy.lock().set_config(&self.node.policy.get_config());
+        run_loop(self).await;
+    }
+
     pub(super) async fn run_housekeeping(self: Arc<Self>) {
         let (mut latency_filter, mut ownerless) =
             (ArchiveLatencyFilter::new(&self.policy.lock()), BTreeSet::new());
         loop {
+            self.policy.lock().set_config(&self.node.policy.get_config());
             let measured = self.node.packs.get_latency_p99();
             self.policy.lock().set_archive_p99(latency_filter.record_measurement(measured, TICK));
             match self.update_shard(&mut ownerless).await {
@@ -55,7 +66,7 @@ impl Engine {
         if draining != shard.excluded_holders {
             self.shard.propose(&Command::SetExcludedHolders(draining)).await?;
         }
-        let targets = convert_kind_targets(self.node.config.policy.targets);
+        let targets = convert_kind_targets(self.node.policy.get_config().policy.targets);
         if targets != shard.kind_targets {
             let time = self.node.get_aging_time();
             self.shard.propose(&Command::SetKindTargets { targets, time }).await?;
@@ -83,7 +94,7 @@ impl Engine {
     async fn collect_garbage(&self) -> Result<bool> {
         // Without a confirmed time, the floor 0 leaves that of the shard unchanged.
         let time_us = self.node.clock.get_confirmed_time_us().unwrap_or(0);
-        let window = self.node.config.cluster.deduplication_window;
+        let window = self.node.policy.get_config().cluster.deduplication_window;
         let floor_us = self.node.get_map().compute_request_floor(time_us, window);
         let request_floor_us = floor_us - floor_us % REQUEST_FLOOR_STEP_US;
         let start_time = Instant::now();

@@ -75,11 +75,12 @@ use crate::raft_host::Shard;
 
 /// Starts the node-wide work: dropping idle groups from DRAM.
 pub(crate) fn start(node: &Arc<Node>) {
-    let (evictor, hot_window) = (node.clone(), Policy::new(&node.config).hot_window());
+    let evictor = node.clone();
     node.tasks.spawn(async move {
         evictor.clock.wait_for_estimate().await;
         loop {
             evictor.activity.sleep_until_tick(TICK).await;
+            let hot_window = Policy::new(&evictor.policy.get_config()).hot_window();
             evictor.dram.evict_idle(evictor.get_aging_time() - hot_window);
         }
     });
@@ -87,7 +88,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 
 /// The latest time at which a group that was written at `time` is evaluated.
 pub(crate) fn compute_commit_due_time(node: &Node, time: AgingTime) -> AgingTime {
-    Policy::new(&node.config).compute_due_time_after_write(time)
+    Policy::new(&node.policy.get_config()).compute_due_time_after_write(time)
 }
 
 /// The engine of one shard during one term. The Raft event loop calls `start` and `stop`, so they
@@ -113,15 +114,15 @@ impl Leadership {
     }
 
     fn spawn_loops(engine: &Arc<Engine>, tasks: &Tasks) {
-        tasks.spawn(engine.clone().run_housekeeping());
-        tasks.spawn_background(engine.clone().run_due_loop());
+        tasks.spawn(engine.clone().run_with_policy(Engine::run_housekeeping));
+        tasks.spawn_background(engine.clone().run_with_policy(Engine::run_due_loop));
         tasks.spawn(engine.clone().run_touch_loop());
         tasks.spawn(engine.clone().run_nvme_promotions());
         tasks.spawn(engine.clone().run_dram_promotions());
         tasks.spawn_background(engine.clone().run_repairs());
         tasks.spawn_background(engine.clone().run_warm_rebuilds());
         tasks.spawn_background(engine.clone().run_segment_compaction());
-        tasks.spawn_background(engine.clone().run_space_relief());
+        tasks.spawn_background(engine.clone().run_with_policy(Engine::run_space_relief));
         tasks.spawn_background(engine.clone().run_pack_loop());
         tasks.spawn_background(engine.clone().run_pack_listing());
         tasks.spawn_background(engine.clone().run_pack_scrub());

@@ -73,8 +73,8 @@ impl Engine {
             let step = ErasureStep::StartArchiveWait { time_us: start_time_us };
             return self.propose_erasure_step(step).await;
         };
-        let is_due =
-            measure_age(node, wait_start_us) >= node.config.erasure.compute_pass_interval();
+        let is_due = measure_age(node, wait_start_us)
+            >= node.policy.get_config().erasure.compute_pass_interval();
         if !is_due && forced_count <= archive_count {
             return Ok(());
         }

@@ -86,7 +86,7 @@ impl Engine {
 
     /// Scans the pack rows if the garbage has changed. Returns whether nothing is left to do.
     async fn process_packs(&self, state: &mut PackState) -> Result<bool> {
-        let (initial, prices) = (self.get_shard_record()?, &self.node.config.prices);
+        let (initial, prices) = (self.get_shard_record()?, &self.node.policy.get_config().prices);
         let garbage_bytes = count_garbage_bytes(&initial);
         if state.shared.expire_figures(&initial) {
             state.settled_garbage_bytes = 0;
@@ -203,7 +203,7 @@ impl Engine {
             };
             let payload_bytes = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
             state.payload_bytes.insert(pack, payload_bytes);
-            if state.is_sparse(pack, &record, &self.node.config.prices) {
+            if state.is_sparse(pack, &record, &self.node.policy.get_config().prices) {
                 for entry in entries {
                     requests.entry(entry.group).or_default().insert(FileId::Pack(pack));
                 }

@@ -69,8 +69,9 @@ impl Engine {
         nodes.classify_holders(&mut topology, &holders, moves);
         let is_unresponsive = |id: &_| !node.get_peer_health(*id).is_responsive;
         let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
-        topology.silent =
-            self.silence_times.update_nodes(unresponsive, node.config.cluster.failure_timeout);
+        topology.silent = self
+            .silence_times
+            .update_nodes(unresponsive, node.policy.get_config().cluster.failure_timeout);
         Ok(View {
             rows: snapshot.rows,
             policy: self.policy.lock().clone(),

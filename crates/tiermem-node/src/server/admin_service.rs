@@ -60,6 +60,19 @@ impl Admin for Gateway {
         Ok(Response::new(api::SetTimeScaleResponse {}))
     }
 
+    async fn get_policy(&self, request: Request<api::GetPolicyRequest>) -> Reply<api::Policy> {
+        Ok(Response::new(self.authorize_admin(&request)?.get_policy()?))
+    }
+
+    async fn update_policy(
+        &self,
+        request: Request<api::UpdatePolicyRequest>,
+    ) -> Reply<api::Policy> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.update_policy(request.get_ref());
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+    }
+
     async fn declare_lost(
         &self,
         request: Request<api::DeclareLostRequest>,
@@ -108,7 +121,8 @@ async fn collect_cluster_status(
     service: Arc<NodeService>,
     credentials: &ClientCredentials,
 ) -> Result<ClusterStatus, Error> {
-    let (local, prices) = (describe_process(service.clone()).await?, &service.config().prices);
+    let (local, prices) =
+        (describe_process(service.clone()).await?, &service.get_effective_config().prices);
     let Ok(map) = service.get_map() else {
         return Ok(summarize_cluster(vec![local], &BTreeMap::new(), prices));
     };

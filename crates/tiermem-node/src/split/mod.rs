@@ -42,9 +42,7 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.tasks.spawn(run_requests(node.clone()));
-    if node.config.split.automatic {
-        node.tasks.spawn(run_triggers(node.clone()));
-    }
+    node.tasks.spawn(run_triggers(node.clone()));
 }
 
 async fn run_requests(node: Arc<Node>) {
@@ -84,11 +82,16 @@ async fn execute_request(node: &Arc<Node>, shard: &Shard, request: &SplitRequest
 
 async fn run_triggers(node: Arc<Node>) {
     let mut failure_times: BTreeMap<ShardId, Instant> = BTreeMap::new();
+    node.policy.wait_until_decided().await;
     loop {
         node.activity.sleep_until_tick(EVALUATION_INTERVAL).await;
+        if !node.policy.get_config().split.automatic {
+            continue;
+        }
         failure_times.retain(|_, time| time.elapsed() < SEARCH_BACKOFF);
         for shard in node.list_shards() {
-            let busy_duration = shard.load.measure_busy_duration(node.config.split.request_rate);
+            let busy_duration =
+                shard.load.measure_busy_duration(node.policy.get_config().split.request_rate);
             if shard.get_leadership().is_err()
                 || node.get_map().split_requests.contains_key(&shard.id)
             {
@@ -107,7 +110,7 @@ async fn run_triggers(node: Arc<Node>) {
                 if is_due && !failure_times.contains_key(&shard.id) {
                     key = select_key_by_size(&node, &shard).await?;
                     failure_times.extend(key.is_none().then(|| (shard.id, Instant::now())));
-                } else if busy_duration >= node.config.split.busy_duration {
+                } else if busy_duration >= node.policy.get_config().split.busy_duration {
                     key = shard.load.select_key(&record.range);
                 }
                 let Some(key) = key else { return Ok(()) };
@@ -125,7 +128,7 @@ fn sum_usage(Usage { fresh_bytes, warm_bytes, cold_bytes }: Usage) -> u64 {
 }
 
 fn is_too_large(node: &Node, record: &ShardRecord) -> bool {
-    let limits = &node.config.split;
+    let limits = &node.policy.get_config().split;
     record.group_count > 1
         && (record.group_count > limits.group_count
             || sum_usage(record.usage) > limits.size.as_u64())
@@ -138,7 +141,7 @@ fn needs_spreading(
     rows: &dyn IndexRead,
     record: &ShardRecord,
 ) -> Result<bool> {
-    let limit = node.config.split.spread_group_count.max(1);
+    let limit = node.policy.get_config().split.spread_group_count.max(1);
     let group = (record.group_count > limit).then(|| shard.load.find_recent_group(&record.range));
     let Some(group) = group.flatten() else { return Ok(false) };
     let group_count = node.check_index(query::count_namespace_groups(rows, &group))?;
@@ -149,7 +152,7 @@ fn needs_spreading(
 /// limit.
 async fn select_key_by_size(node: &Node, shard: &Shard) -> Result<Option<Bytes>> {
     let record = node.check_index(query::get_shard(&shard.take_snapshot().rows))?;
-    let (limits, total_bytes) = (&node.config.split, sum_usage(record.usage));
+    let (limits, total_bytes) = (&node.policy.get_config().split, sum_usage(record.usage));
     let is_by_bytes = u128::from(total_bytes) * u128::from(limits.group_count)
         > u128::from(record.group_count) * u128::from(limits.size.as_u64());
     let get_weight = |group: &GroupRecord| if is_by_bytes { sum_usage(group.usage) } else { 1 };

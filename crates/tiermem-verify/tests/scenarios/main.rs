@@ -22,6 +22,7 @@ mod overload;
 mod overrides;
 mod placement;
 mod planted_bugs;
+mod policy;
 mod promotions;
 mod scrubs;
 mod splits;

@@ -1,5 +1,5 @@
 //! Answers HTTP requests. The page and the health checks hold no data, and need no token. Every
-//! other path needs the admin role.
+//! other path needs the admin role, except that `/metrics` also accepts a metrics token.
 
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ use super::Monitor;
 use super::explain::explain_group;
 use super::exposition::encode_metrics;
 use super::history::{NodeReport, RANGES};
+use crate::server::access::has_metrics_token;
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -156,7 +157,9 @@ fn has_archive_failure(monitor: &Monitor) -> bool {
 async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result<Response> {
     let gateway = &monitor.gateway;
     let service = gateway.get_service()?;
-    gateway.access.authenticate(&service, &request.headers)?.require_admin()?;
+    if request.uri.path() != "/metrics" || !has_metrics_token(&service, &request.headers) {
+        gateway.access.authenticate(&service, &request.headers)?.require_admin()?;
+    }
     match request.uri.path() {
         "/metrics" => {
             let text = encode_metrics(&monitor.take_sample().await?, &gateway.request_metrics);
@@ -166,7 +169,7 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
             let range_index = parse_query::<HistoryQuery>(request)?.find_range_index()?;
             let mut collector = monitor.collector.lock().await;
             let map = service.get_map()?;
-            let prices = &service.config().prices;
+            let prices = &service.get_effective_config().prices;
             Ok(create_response(JSON, collector.get_overview(&map, prices, range_index).await))
         }
         "/api/node" => {

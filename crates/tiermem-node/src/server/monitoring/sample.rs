@@ -127,7 +127,7 @@ fn assess_health(status: &NodeStatus, is_ready: bool) -> NodeHealth {
 impl Sample {
     pub fn take(service: &NodeService, requests: &RequestMetrics, is_ready: bool) -> Self {
         let status = add_cpu_time(crate::status::observe_node(service));
-        let prices = &service.config().prices;
+        let prices = &service.get_effective_config().prices;
         let share = summarize_cluster(vec![status.clone()], &BTreeMap::new(), prices);
         let tiers = [share.dram, share.nvme, share.archive].map(Option::unwrap_or_default);
         let gauges = Gauges {
