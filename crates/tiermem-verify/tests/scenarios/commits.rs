@@ -47,6 +47,7 @@ fn lone_conditional_writer_never_conflicts_during_migrations() -> Result<()> {
             version = scenario.commit(0, commit).await?;
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
+        scenario.join_tasks().await?;
         let move_count = scenario.workload.counts.moves.load(Ordering::Relaxed);
         ensure!(move_count >= 15, "only {move_count} of 20 moves have completed");
         Ok(())
