@@ -281,10 +281,13 @@ impl Client {
         py: Python<'_>,
         namespace: String,
         prefix: String,
+        tags: Option<NameRangeTuple>,
+        unmarked: bool,
         cursor: String,
     ) -> PyResult<Call> {
         let client = self.get_client(py)?;
-        let request = ListGroupsRequest { namespace, prefix, cursor, limit: 0 };
+        let tags = tags.map(import_range);
+        let request = ListGroupsRequest { namespace, prefix, cursor, limit: 0, tags, unmarked };
         Ok(Call::new(async move {
             client.list_groups_page(request).await.map(|page| (page.names, page.next_cursor))
         }))

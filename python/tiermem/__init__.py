@@ -25,6 +25,7 @@ from ._errors import (
 from ._group import AsyncGroup, Group
 from ._reader import AsyncObjectReader, ObjectReader
 from ._types import (
+    TAG_PREFIX,
     CommitResult,
     Explanation,
     GroupStat,
@@ -46,6 +47,7 @@ from ._types import (
 __version__ = _native.VERSION
 
 __all__ = [
+    "TAG_PREFIX",
     "AsyncClient",
     "AsyncGroup",
     "AsyncObjectReader",

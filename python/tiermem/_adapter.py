@@ -14,7 +14,7 @@ from ._client import ClientBase
 from ._errors import ConflictError, NotFoundError, TiermemError
 from ._group import GroupBase
 from ._operation import Delay, Operation, run_call
-from ._types import Object, Overrides, RangeRead
+from ._types import NameRange, Object, Overrides, RangeRead
 
 _Value = TypeVar("_Value")
 
@@ -41,8 +41,10 @@ class Namespace:
     def get_group(self, name: str) -> GroupBase:
         return GroupBase(self._client._native, self._name, name)
 
-    def list_groups(self, prefix: str = "") -> Operation[list[str]]:
-        listing = self._client._select_groups(self._name, prefix)
+    def list_groups(
+        self, prefix: str = "", *, tags: NameRange | None = None, unmarked: bool = False
+    ) -> Operation[list[str]]:
+        listing = self._client._select_groups(self._name, prefix, tags, unmarked)
         names: list[str] = []
         cursor = ""
         while True:

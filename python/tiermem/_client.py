@@ -14,12 +14,13 @@ from ._arguments import (
     check_list,
     check_optional_integer,
     check_string,
+    convert_name_range,
     convert_timeout,
     create_type_error,
 )
 from ._group import AsyncGroup, Group
 from ._operation import Operation, make_async, make_blocking, run_async, run_call
-from ._types import Overrides, Tier
+from ._types import NameRange, Overrides, Tier
 
 _Client = TypeVar("_Client", bound="ClientBase")
 _Listing: TypeAlias = Callable[[str], "_native.Call[_native.NamePage]"]
@@ -77,9 +78,14 @@ class ClientBase:
     def __reduce__(self) -> tuple[type[ClientBase], tuple[object, ...]]:
         return type(self), (self._endpoints, self._timeout, *self._credentials)
 
-    def _select_groups(self, namespace: str, prefix: str) -> _Listing:
+    def _select_groups(
+        self, namespace: str, prefix: str, tags: NameRange | None, unmarked: bool
+    ) -> _Listing:
         namespace, prefix = check_string("namespace", namespace), check_string("prefix", prefix)
-        return functools.partial(self._native.list_groups, namespace, prefix)
+        bounds = None if tags is None else convert_name_range("tags", tags)
+        return functools.partial(
+            self._native.list_groups, namespace, prefix, bounds, bool(unmarked)
+        )
 
     def _select_namespaces(self, prefix: str) -> _Listing:
         return functools.partial(self._native.list_namespaces, check_string("prefix", prefix))
@@ -177,9 +183,22 @@ class Client(ClientBase):
         """Return a handle to a sibling group, which need not exist."""
         return Group(self._native, namespace, name)
 
-    def list_groups(self, namespace: str, prefix: str = "") -> Iterator[str]:
-        """Iterate in order over the names of the groups that start with `prefix`."""
-        return _iterate_names(self._select_groups(namespace, prefix))
+    def list_groups(
+        self,
+        namespace: str,
+        prefix: str = "",
+        *,
+        tags: NameRange | None = None,
+        unmarked: bool = False,
+    ) -> Iterator[str]:
+        """Iterate in order over the names of the groups that start with `prefix`.
+
+        Args:
+            tags: Only groups with an object named `TAG_PREFIX` plus a tag in this range. The names
+                are then in no order, and may repeat.
+            unmarked: Only groups without the empty tag.
+        """
+        return _iterate_names(self._select_groups(namespace, prefix, tags, unmarked))
 
     def list_namespaces(self, prefix: str = "") -> Iterator[str]:
         """Iterate in order over the namespaces that start with `prefix`."""
@@ -211,9 +230,16 @@ class AsyncClient(ClientBase):
         """Return a handle to a sibling group, which need not exist."""
         return AsyncGroup(self._native, namespace, name)
 
-    def list_groups(self, namespace: str, prefix: str = "") -> AsyncIterator[str]:
-        """Iterate in order over the names of the groups that start with `prefix`."""
-        return _iterate_names_async(self._select_groups(namespace, prefix))
+    def list_groups(
+        self,
+        namespace: str,
+        prefix: str = "",
+        *,
+        tags: NameRange | None = None,
+        unmarked: bool = False,
+    ) -> AsyncIterator[str]:
+        """`Client.list_groups` for asyncio."""
+        return _iterate_names_async(self._select_groups(namespace, prefix, tags, unmarked))
 
     def list_namespaces(self, prefix: str = "") -> AsyncIterator[str]:
         """Iterate in order over the namespaces that start with `prefix`."""

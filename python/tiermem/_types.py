@@ -9,6 +9,9 @@ Kind: TypeAlias = Literal["state", "vector", "blob", "trace"]
 Tier: TypeAlias = Literal["dram", "nvme", "archive"]
 BytesLike: TypeAlias = bytes | bytearray | memoryview
 
+TAG_PREFIX = ".tiermem-tag/"
+"""An object whose name starts with this prefix tags its group; see `Client.list_groups`."""
+
 # Indexed by the numbers of the gRPC enums.
 KINDS: tuple[Kind, ...] = ("state", "vector", "blob", "trace")
 TIER_NAMES: tuple[Tier, ...] = ("dram", "nvme", "archive")

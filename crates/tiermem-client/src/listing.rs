@@ -22,7 +22,7 @@ impl Client {
         let (client, namespace, prefix) = (self.clone(), namespace.to_owned(), prefix.to_owned());
         stream_pages(move |cursor| {
             let (client, namespace, prefix) = (client.clone(), namespace.clone(), prefix.clone());
-            let request = ListGroupsRequest { namespace, prefix, cursor, limit: 0 };
+            let request = ListGroupsRequest { namespace, prefix, cursor, ..Default::default() };
             async move { client.list_groups_page(request).await }
         })
     }
@@ -53,9 +53,9 @@ impl Client {
     pub async fn list_groups_page(&self, request: ListGroupsRequest) -> Result<NamePage> {
         limits::validate_name("namespace", &request.namespace)?;
         limits::validate_bound("group", &request.prefix)?;
-        limits::validate_bound("group", &request.cursor)?;
+        tiermem_proto::tags::validate_listing(&request)?;
         limits::resolve_page_length(request.limit)?;
-        let key = limits::encode_listing_start(self.get_tenant(), &request);
+        let key = tiermem_proto::tags::encode_listing_start(self.get_tenant(), &request);
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
         self.call_unary(Target::Key(&key), state, |attempt| async move {
             attempt.create_memory_stub().list_groups(attempt.wrap_message(request.clone())).await

@@ -12,6 +12,7 @@ mod ids;
 mod key;
 pub mod limits;
 mod membership;
+pub mod tags;
 mod time;
 
 /// The generated gRPC API; see `proto/`.

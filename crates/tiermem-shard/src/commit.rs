@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, validate_bound};
+use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Location, SegmentId};
 use tiermem_storage::Result;
 
@@ -91,6 +92,7 @@ impl Writer<'_> {
             receipt: Receipt { version, ..Receipt::default() },
             stale_segments: BTreeSet::new(),
             has_deleted_objects: false,
+            has_tags: commit.extension.has_tags,
         };
         for operation in operations {
             match editor.apply_operation(operation)? {
@@ -190,6 +192,7 @@ struct GroupEditor<'w, 'a> {
     receipt: Receipt,
     stale_segments: BTreeSet<SegmentId>,
     has_deleted_objects: bool,
+    has_tags: bool,
 }
 
 impl GroupEditor<'_, '_> {
@@ -216,7 +219,7 @@ impl GroupEditor<'_, '_> {
                 if let (key, Some(object)) = self.get_object(&name)? {
                     self.has_deleted_objects = true;
                     self.release_object(&key, object)?;
-                    self.writer.delete(&key);
+                    self.writer.delete_object_row(&key)?;
                 }
             }
             Operation::Put { name, kind, metadata, if_absent, payloads } => {
@@ -237,7 +240,7 @@ impl GroupEditor<'_, '_> {
         let mut object = get_row(&self.writer.rows, &key)?;
         if let Some(hidden) = object.take_if(|object| self.record.is_object_hidden(&key, object)) {
             self.release_object(&key, hidden)?;
-            self.writer.delete(&key);
+            self.writer.delete_object_row(&key)?;
         }
         Ok((key, object))
     }
@@ -281,6 +284,11 @@ impl GroupEditor<'_, '_> {
         }
         self.record.object_count += 1;
         self.record.overrides.add_object(kind, target);
+        if self.has_tags
+            && let Some(tag) = name.strip_prefix(TAG_PREFIX)
+        {
+            self.writer.set_tag(self.group, self.record.created_version, tag, true)?;
+        }
         let payloads = self.add_payloads(kind, payloads)?;
         self.put_object(&key, &ObjectRow::Value { kind, metadata, payloads, target });
         Ok(Ok(()))

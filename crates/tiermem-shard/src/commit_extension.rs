@@ -9,6 +9,9 @@ use tiermem_proto::digest::ContentDigest;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct CommitExtension {
+    /// Whether a put has the name of a tag. In format 3, such a name had no meaning.
+    #[serde(rename = "T", skip_serializing_if = "is_default")]
+    pub has_tags: bool,
     /// The checks before the commit.
     #[serde(rename = "g", skip_serializing_if = "is_default")]
     pub guard: WriteGuard,

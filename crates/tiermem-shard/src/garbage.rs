@@ -62,6 +62,7 @@ impl Writer<'_> {
     /// Removes a group that neither the shard nor its namespace counts any more.
     pub fn discard_group(&mut self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
         self.delete(&keys::encode_group(Table::Groups, group));
+        self.set_tag(group, record.created_version, "", false)?;
         self.update_indexes(
             group,
             record.created_version,
@@ -191,7 +192,7 @@ impl Writer<'_> {
             self.row_budget -= 1;
             match &garbage.kind {
                 GarbageKind::Objects { .. } => unreachable!("collect_objects has handled it"),
-                GarbageKind::GroupRows => self.delete(&key),
+                GarbageKind::GroupRows => self.delete_object_row(&key)?,
                 GarbageKind::GroupPayloads => self.remove_payload(&key, &codec::decode(&value)?)?,
                 GarbageKind::Trace { group, .. } => {
                     self.delete(&key);

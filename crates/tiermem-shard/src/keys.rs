@@ -20,6 +20,8 @@
 //! | `Deletions` | sequence number | hash of a deleted group or namespace |
 //! | `Uploads` | | the packs of the open uploads |
 //! | `Uploads` | key in `Files` | nothing; the upload is fenced |
+//! | `Tags` | namespace, tag, group name, `created_version` | `true` |
+//! | `TagMarkerCounts` | namespace | the number of groups with the empty tag |
 //! | `TenantFences` | hash of a deleted tenant | `TenantFence` |
 //!
 //! The rows of a group carry its full key, so they are neighbors in each
@@ -62,6 +64,8 @@ pub(crate) enum Table {
     Deletions = 21,
     Uploads = 22,
     TenantFences = 30,
+    Tags = 40,
+    TagMarkerCounts = 41,
 }
 
 /// A row key or a prefix of one.

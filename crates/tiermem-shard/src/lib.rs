@@ -40,6 +40,7 @@ mod requirement;
 mod rows;
 mod shard_extension;
 mod split;
+pub mod tags;
 mod tenant_deletion;
 pub mod uploads;
 mod verify;

@@ -153,7 +153,7 @@ impl Writer<'_> {
             *budget = budget.saturating_sub(object.count_rows());
             if object.version() < version {
                 self.release_object(group, record, &key, object)?;
-                self.delete(&key);
+                self.delete_object_row(&key)?;
             }
         }
         Ok(true)

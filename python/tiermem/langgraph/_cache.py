@@ -35,9 +35,10 @@ class Head(NamedTuple):
     def create_empty(cls, name: str, checkpoint_ns: str, object_version: int) -> Head:
         """Return an entry without content, which only serves as the condition of a commit."""
         no_data = ("", b"")
-        return cls(
-            Record(name, checkpoint_ns, None, no_data, no_data, {}, {}, "", object_version), {}
+        record = Record(
+            name, checkpoint_ns, None, no_data, no_data, {}, {}, "", object_version, is_tagged=False
         )
+        return cls(record, {})
 
     def estimate_bytes(self) -> int:
         """Count each item twice, serialized and as its fingerprint."""

@@ -211,6 +211,7 @@ class Record:
         body: The checkpoint without `id`, `channel_values` and `channel_versions`.
         delta_steps: For each delta channel, the count of supersteps since its snapshot.
         object_version: The version of the stored object; 0 before the commit.
+        is_tagged: The writer of the record maintained the tags of the thread, unlike format 1.
     """
 
     name: str
@@ -222,6 +223,7 @@ class Record:
     channels: dict[str, Channel]
     run_digest: str
     object_version: int = 0
+    is_tagged: bool = True
 
     @classmethod
     def decode(cls, stored: Object) -> Record:
@@ -236,6 +238,7 @@ class Record:
             {name: Channel.decode(fields) for name, fields in channels.items()},
             stored.metadata.get(RUN_KEY, ""),
             stored.version,
+            stored.data[0] > 1,
         )
 
     def encode(self) -> Put:

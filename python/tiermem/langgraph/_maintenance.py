@@ -13,12 +13,13 @@ from typing import TypeAlias
 
 from .. import _group
 from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
-from .._errors import ConflictError
+from .._errors import ConflictError, QuotaExceededError, TierFullError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, Put
 from . import _layout as layout
 from . import _order as order
+from . import _tags as tags
 from . import _transcripts as transcripts
 from ._layout import Channel, Record, Slice, Write
 from ._lists import append_slice
@@ -47,6 +48,9 @@ def copy_thread(source: GroupBase, target: GroupBase) -> Operation[None]:
     writes_by_record = layout.decode_writes(writes)
     mover = _LogMover(chunks, records, writes_by_record.values(), moves_all=True)
     changes += mover.puts.items()
+    changes += tags.encode_tags(tags.format_run_tags(r.run_digest for r in records)).items()
+    if records:
+        changes += (yield from tags.plan_thread_marker(target)).items()
     for name, rows in writes_by_record.items():
         changes += layout.encode_writes(name, list(map(mover.move_write, rows))).items()
     changes += [(record.name, mover.move_record(record).encode()) for record in records]
@@ -90,11 +94,23 @@ def retain_records(group: GroupBase, select_records: _Selector) -> Operation[Non
         # A rewritten record has a new version, with which `_order` compares that of its pointer.
         pointers = dict.fromkeys(s.name for s in markers if s.name != layout.SKEW_MARKER)
         changes += (pointers | dict(_encode_pointers(retained))).items()
+        obsolete_runs = {r.run_digest for r in records} - {r.run_digest for r in retained}
+        changes += dict.fromkeys(tags.format_run_tags(obsolete_runs)).items()
         changes.insert(0, (layout.PRUNE_MARKER, layout.encode_marker({})))
         try:
-            return (yield from _commit_changes(group, changes, version))
+            return (yield from _commit_deletion(group, changes, version))
         except ConflictError:
             yield from backoff.wait()
+
+
+def _commit_deletion(group: GroupBase, changes: Sequence[_Change], version: int) -> Operation[None]:
+    """Leave out the markers if they are refused, since only a commit without puts frees a quota."""
+    try:
+        yield from _commit_changes(group, changes, version)
+    except (QuotaExceededError, TierFullError):
+        if any(put and put.data for _, put in changes):
+            raise
+        yield from _commit_changes(group, [change for change in changes if not change[1]], version)
 
 
 def _encode_pointers(records: Sequence[Record]) -> list[_Change]:

@@ -28,6 +28,7 @@ from .._operation import Operation, make_async, make_blocking, run_async, run_bl
 from . import _layout as layout
 from . import _maintenance as maintenance
 from . import _order as order
+from . import _tags as tags
 from ._cache import HeadCache
 from ._listing import Listing
 from ._reads import Reader, create_config
@@ -104,15 +105,18 @@ def delete_thread(self: _SaverOperations, thread_id: str) -> Operation[None]:
 
 
 def delete_for_runs(self: _SaverOperations, run_ids: Sequence[str]) -> Operation[None]:
-    """Delete the checkpoints of the runs, except ancestors that a delta channel still needs.
-
-    This scans the index of every thread of the namespace.
-    """
+    """Delete the checkpoints of the runs, except ancestors that a delta channel still needs."""
     digests = {layout.compute_digest(str(run_id)) for run_id in check_list("run_ids", run_ids)}
     digests.discard("")  # It would select the checkpoints that have no run ID.
-    if digests:
-        for thread_id in (yield from self._namespace.list_groups()):
-            yield from maintenance.delete_runs(_get_thread(self, thread_id), digests)
+
+    def delete_in_thread(group: GroupBase, is_unmarked: bool) -> Operation[int]:
+        yield from maintenance.delete_runs(group, digests)
+        if is_unmarked:
+            yield from tags.backfill_tags(group, tags.write_run_tags)
+        return 1
+
+    if bounds := [(tag, tag) for tag in tags.format_run_tags(digests)]:
+        yield from tags.visit_groups(self._namespace, bounds, delete_in_thread)
 
 
 def copy_thread(

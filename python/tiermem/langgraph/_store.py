@@ -45,6 +45,7 @@ from .._operation import (
 from .._types import Object, Put
 from . import _items as items
 from . import _store_writes as writes
+from . import _tags as tags
 from ._filters import compile_filter, matches_condition
 from ._items import StoredItem
 from ._search import GroupSearch, keep_best
@@ -121,11 +122,12 @@ class TiermemStore(BaseStore):
 
     def _sweep_ttl(self) -> Operation[int]:
         """Delete expired items and empty groups, and return the count of the items."""
-        deleted_count = 0
-        for group_name in (yield from self._namespace.list_groups()):
-            group = self._namespace.get_group(group_name)
-            deleted_count += yield from writes.sweep_group(group, time.time())
-        return deleted_count
+        now = time.time()
+        return tags.visit_groups(
+            self._namespace,
+            [(tags.EXPIRY_PREFIX, tags.format_expiry_tag(now))],
+            lambda group, is_unmarked: writes.sweep_group(group, now, is_unmarked),
+        )
 
     sweep_ttl = make_blocking(_sweep_ttl)
     asweep_ttl = make_async(_sweep_ttl)

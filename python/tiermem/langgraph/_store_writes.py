@@ -1,4 +1,4 @@
-"""Changes the items of one group of `TiermemStore`, together with their vector index."""
+"""Changes the items of one group of `TiermemStore`, together with their indexes."""
 
 from __future__ import annotations
 
@@ -7,12 +7,21 @@ from contextlib import suppress
 from typing import TypeAlias
 
 from .. import _group
-from .._adapter import MAX_COUNT, Backoff, has_overrides, read_ranges, select_prefix, split_list
+from .._adapter import (
+    MAX_COUNT,
+    Backoff,
+    has_overrides,
+    preserve_age,
+    read_ranges,
+    select_prefix,
+    split_list,
+)
 from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import NameRange, Object, ObjectRead, Put, RangeRead
 from . import _items as items
+from . import _tags as tags
 from . import _vector_index as vector_index
 
 ITEMS_PER_COMMIT = MAX_COUNT // 2
@@ -28,14 +37,19 @@ def update_items(
     group: GroupBase, names: Sequence[str], plan_changes: Callable[[Mapping[str, Object]], Changes]
 ) -> Operation[Changes]:
     """Commit and return what `plan_changes` derives from the descriptions of the items `names`."""
-    selections = [_STATE_SELECTION, *(ObjectRead(name, metadata_only=True) for name in names)]
-    ranges = [_SLOTS_SELECTION, RangeRead(items.NAME_PREFIX, limit=1, metadata_only=True)]
+    selections = [ObjectRead(name, metadata_only=True) for name in names]
+    selections += [_STATE_SELECTION, tags.MARKER_SELECTION]
+    ranges = [
+        _SLOTS_SELECTION,
+        RangeRead(items.NAME_PREFIX, limit=2, metadata_only=True),
+        RangeRead(tags.EXPIRY_PREFIX, limit=1, metadata_only=True),
+    ]
     backoff = Backoff(group)
     while True:
         snapshot = yield from _group.read(group, selections, ranges=ranges, touch=False)
-        slots, first_items = (page.objects for page in snapshot.ranges)
+        slots, first_items, first_tags = (page.objects for page in snapshot.ranges)
         old = snapshot.objects
-        state = old.pop(vector_index.STATE_NAME, None)
+        state, marker = old.pop(vector_index.STATE_NAME, None), old.pop(tags.MARKER, None)
         changes = {name: put for name, put in plan_changes(old).items() if put or name in old}
         if not changes:
             return changes
@@ -47,15 +61,22 @@ def update_items(
             commit.index_changes |= vector_index.encode_state(None)
         if state or commit.index_changes:
             yield from commit.update_index(slots, removed, added)
+        if added:
+            commit.update_tags(marker, first_tags, is_empty=not first_items)
         try:
             yield from commit.apply()
         except ConflictError:
             yield from backoff.wait()
             continue
-        if any(added.values()) and first_items and vector_index.get_build_cursor(state) is not None:
-            # The items are stored, and searches are correct without the index.
-            with suppress(TiermemError):
+        # The items are stored, and all calls are correct without the following steps.
+        with suppress(TiermemError):
+            if added and first_items and not marker:
+                yield from _reset_tags(group)
+            is_complete = not first_items or vector_index.get_build_cursor(state) is None
+            if any(added.values()) and not is_complete:
                 yield from build_vector_index(group)
+            if not added and all(stored.name in changes for stored in first_items):
+                yield from _delete_if_empty(group)
         return changes
 
 
@@ -125,6 +146,15 @@ class _Commit:
         self.index_changes |= changes
         self.versions |= update.list_conditions([*update.source_names, *changes])
 
+    def update_tags(self, marker: Object | None, first_tags: list[Object], is_empty: bool) -> None:
+        """Add an expiry tag, unless the earliest existing one in `first_tags` covers the puts."""
+        new_tags = _select_expiry_tags(put.metadata or {} for put in self.changes.values() if put)
+        if new_tags and first_tags and first_tags[0].name <= new_tags[0]:
+            self.versions[first_tags[0].name], new_tags = first_tags[0].version, []
+        if is_empty and not marker:
+            new_tags.append(tags.MARKER)
+        self.changes |= tags.encode_tags(new_tags)
+
     def apply(self) -> Operation[None]:
         """Commit, and if necessary delete the index instead of updating it.
 
@@ -150,7 +180,7 @@ class _Commit:
         )
 
 
-def sweep_group(group: GroupBase, now: float) -> Operation[int]:
+def sweep_group(group: GroupBase, now: float, is_unmarked: bool) -> Operation[int]:
     """Delete the items that have expired at `now`, and return their count."""
     objects: list[Object] = []
 
@@ -166,12 +196,34 @@ def sweep_group(group: GroupBase, now: float) -> Operation[int]:
     deleted_count = 0
     for names in split_list(expired_names, items.PAGE_LENGTH):
         deleted_count += len((yield from update_items(group, names, select_expired)))
-    if len(expired_names) == len(objects):
-        yield from delete_if_empty(group)
+    if not objects:
+        yield from _delete_if_empty(group)
+    if is_unmarked and not deleted_count:
+        yield from tags.backfill_tags(group, _reset_tags)
+    else:
+        idle_seconds = (yield from _group.stat(group)).idle_time.total_seconds()
+        yield from _reset_tags(preserve_age(group, idle_time=idle_seconds))
     return deleted_count
 
 
-def delete_if_empty(group: GroupBase) -> Operation[None]:
+def _select_expiry_tags(item_times: Iterable[Mapping[str, str]]) -> list[str]:
+    """Return the tag of the earliest expiry time, if an item has one."""
+    times = [float(metadata["expires"]) for metadata in item_times if "expires" in metadata]
+    return [tags.format_expiry_tag(min(times))] if times else []
+
+
+def _reset_tags(group: GroupBase) -> Operation[None]:
+    """Derive the tags from all items. After a refusal, the next sweep visits the group again."""
+    ranges = [select_prefix(p, metadata_only=True) for p in (items.NAME_PREFIX, tags.EXPIRY_PREFIX)]
+    with suppress(ConflictError, QuotaExceededError, TierFullError):
+        version, (objects, old_tags) = yield from read_ranges(group, ranges, touch=False)
+        puts = tags.encode_tags([tags.MARKER, *_select_expiry_tags(s.metadata for s in objects)])
+        deletes = [stored.name for stored in old_tags[:ITEMS_PER_COMMIT] if stored.name not in puts]
+        if version:
+            yield from _group.commit(group, puts, deletes=deletes, if_version=version)
+
+
+def _delete_if_empty(group: GroupBase) -> Operation[None]:
     selection = RangeRead(items.NAME_PREFIX, limit=1, metadata_only=True)
     snapshot = yield from _group.read(group, ranges=[selection], touch=False)
     if (

@@ -29,6 +29,7 @@ from .._operation import Operation
 from .._types import ObjectRead, RangeRead
 from . import _layout as layout
 from . import _order as order
+from . import _tags as tags
 from ._cache import Head, HeadCache
 from ._encoding import CheckpointEncoder, WritesEncoder
 from ._reads import Reader
@@ -131,6 +132,10 @@ class ThreadAccess:
             )
             record = encoder.encode_record(parent_id, metadata, new_versions)
             puts = encoder.puts | changes.puts
+            if not parent or parent.record.run_digest != record.run_digest:
+                puts |= tags.encode_tags(tags.format_run_tags([record.run_digest]))
+            if not self.checkpoint_ns and not (parent and parent.record.is_tagged):
+                puts |= yield from tags.plan_thread_marker(self.group)
             if self._is_run or is_update:
                 puts |= order.encode_pointer(record)
                 if parent_id and checkpoint["id"] < parent_id:

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tiermem_proto::api::{commit_request::Imported, condition::Expected};
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
+use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, SegmentId, api, limits};
 use tiermem_shard::{
     Command, Commit, Condition, LOCAL_COPY_COUNT, NewPayload, ObjectKind, Operation, Outcome,
@@ -132,6 +133,7 @@ impl PreparedCommit {
         let time = import_time.unwrap_or(now);
         let deletes_group = header.delete_group;
         let conditions = convert_conditions(&header);
+        let has_tags = header.puts.iter().any(|put| put.name.starts_with(TAG_PREFIX));
         let mut operations = convert_operations(header, values);
         operations.push(Operation::SetTtlStart { time: node.get_ttl_start_time()? });
         let mut commit = Commit {
@@ -143,6 +145,7 @@ impl PreparedCommit {
             due_time: migration::compute_commit_due_time(node, time),
             extension: Default::default(),
         };
+        commit.extension.has_tags = has_tags;
         commit.extension.guard = scope.create_guard(digest);
         let mut command = Command::Commit(commit);
         for _ in 0..MAX_COPY_ROUNDS {

@@ -120,14 +120,20 @@ pub(crate) async fn list_groups(
     tenant: &str,
     request: &api::ListGroupsRequest,
 ) -> Result<api::NamePage> {
-    let api::ListGroupsRequest { namespace, prefix, cursor, limit } = request;
+    let api::ListGroupsRequest { namespace, prefix, cursor, limit, tags, unmarked } = request;
     limits::validate_name("namespace", namespace)?;
     limits::validate_bound("group", prefix)?;
-    limits::validate_bound("group", cursor)?;
+    tiermem_proto::tags::validate_listing(request)?;
     let limit = limits::resolve_page_length(*limit)?;
-    let key = limits::encode_listing_start(tenant, request);
+    let key = tiermem_proto::tags::encode_listing_start(tenant, request);
     let rows = node.find_key_leader(&key)?.take_owning_snapshot(&key).await?.rows;
-    node.check_index(query::list_groups(&rows, tenant, namespace, prefix, cursor, limit))
+    node.check_index(match tags {
+        Some(tags) => tiermem_shard::tags::list_tagged_groups(&rows, tenant, request, tags, limit),
+        None if *unmarked => {
+            tiermem_shard::tags::list_unmarked_groups(&rows, tenant, request, limit)
+        }
+        None => query::list_groups(&rows, tenant, namespace, prefix, cursor, limit),
+    })
 }
 
 pub(crate) async fn list_namespaces(

@@ -12,4 +12,5 @@ mod random_commands;
 mod range_deletions;
 mod recording_index;
 mod splits;
+mod tags;
 mod tenants;

@@ -102,8 +102,7 @@ impl Scenario {
 
     async fn list_groups(&self, namespace: &str, prefix: &str, limit: u32) -> Result<Vec<String>> {
         let (namespace, prefix) = (namespace.to_owned(), prefix.to_owned());
-        let mut request =
-            api::ListGroupsRequest { namespace, prefix, limit, cursor: String::new() };
+        let mut request = api::ListGroupsRequest { namespace, prefix, limit, ..Default::default() };
         let mut names = Vec::new();
         loop {
             let list = async |service: Arc<NodeService>| {
