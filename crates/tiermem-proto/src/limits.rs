@@ -23,6 +23,8 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// The most names or objects in a page.
 pub const MAX_PAGE_LENGTH: u64 = 10_000;
+/// The most memory for the names, metadata, record sizes and payload locations of one read.
+pub const MAX_READ_PLAN_BYTES: u64 = 256 << 20;
 /// The most distinct targets among the objects of one group.
 pub const MAX_OBJECT_TARGET_COUNT: u64 = 32;
 /// The page length that `limit = 0` selects.

@@ -5,7 +5,7 @@ use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Rows};
 
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
-pub use crate::read::{ReadPlan, Slice, plan_read};
+pub use crate::read::{ReadPlan, ReadPlanner, Slice, plan_read};
 use crate::request_results::RequestBucket;
 use crate::rows::{self, Collector, NamespaceRow, get_row, get_shard_row};
 use crate::split;

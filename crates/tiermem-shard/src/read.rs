@@ -13,6 +13,16 @@ use crate::{GroupRecord, PayloadRecord, Slot, keys};
 
 /// A read that starts at most this many records before the end of a trace needs no scan.
 const MAX_POINT_READ_DISTANCE: u64 = 64;
+/// The objects of a range that are planned at a time.
+const STEP_OBJECT_COUNT: usize = 256;
+/// The chunks of a trace that are planned at a time.
+const STEP_CHUNK_COUNT: usize = 256;
+/// [`ReadPlanner::advance`] returns once the plan has grown by this much.
+const STEP_BYTES: u64 = 64 << 10;
+/// What an entry of a metadata map takes beside its text: its slot and two allocations.
+const METADATA_ENTRY_BYTES: usize = 128;
+/// The first node of a metadata map.
+const METADATA_MAP_BYTES: usize = 512;
 
 /// A part of a payload that a read returns.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,74 +46,170 @@ pub struct ReadPlan {
     pub slices: Vec<Slice>,
 }
 
-/// Resolves a validated read. The inner error refuses a trace read of an object of another kind.
+/// Resolves a validated read without a pause. The errors are those of [`ReadPlanner::advance`].
 pub fn plan_read(
     index: &dyn IndexRead,
     group: &GroupKey,
     request: &api::ReadRequest,
 ) -> Result<Result<ReadPlan, Error>> {
-    let mut response = api::ReadResponse::default();
-    let Some(record) = get_group(index, group)? else {
-        response.ranges.resize(request.ranges.len(), api::RangeResult::default());
-        return Ok(Ok(ReadPlan { group: None, response, slices: Vec::new() }));
-    };
-    response.version = record.version;
-    let trace_names = request.traces.iter().map(|read| &read.name);
-    let names = request.objects.iter().map(|read| &read.name).chain(trace_names);
-    rows::prefetch_objects(index, group, &record, names);
-    let mut planner = Planner { index, group, record, parts: Vec::with_capacity(8) };
-    for read in &request.objects {
-        if let Some(object) = planner.get_object(&read.name)? {
-            let length = if read.metadata_only { 0 } else { read.length.unwrap_or(u64::MAX) };
-            let bytes = read.offset..read.offset.saturating_add(length);
-            response.objects.push(planner.plan_object(read.name.clone(), object, bytes)?);
+    let mut planner = ReadPlanner::new(index, group, request)?;
+    loop {
+        if let Some(result) = planner.advance()? {
+            return Ok(result);
         }
     }
-    for read in &request.ranges {
-        match limits::resolve_page_length(read.limit) {
-            Ok(limit) => response.ranges.push(planner.plan_range(read, limit)?),
-            Err(error) => return Ok(Err(error)),
-        }
-    }
-    for read in &request.traces {
-        match planner.get_object(&read.name)? {
-            Some(ObjectRow::Trace(trace)) => response.traces.push(planner.plan_trace(read, trace)?),
-            Some(ObjectRow::Value { kind, .. }) => {
-                return Ok(Err(Error::invalid_argument(format!(
-                    "cannot read records of object {:?}, which has kind {kind} and is not a trace",
-                    read.name
-                ))));
+}
+
+/// Resolves a validated read in short steps, between which the caller can yield or give up.
+pub struct ReadPlanner<'a> {
+    request: &'a api::ReadRequest,
+    /// `None` if the group does not exist.
+    planner: Option<Planner<'a>>,
+}
+
+impl<'a> ReadPlanner<'a> {
+    /// Looks `group` up in `index`, which must be a snapshot.
+    pub fn new(
+        index: &'a dyn IndexRead,
+        group: &'a GroupKey,
+        request: &'a api::ReadRequest,
+    ) -> Result<Self> {
+        let planner = get_group(index, group)?.map(|record| {
+            let trace_names = request.traces.iter().map(|read| &read.name);
+            let names = request.objects.iter().map(|read| &read.name).chain(trace_names);
+            rows::prefetch_objects(index, group, &record, names);
+            Planner {
+                index,
+                group,
+                response: api::ReadResponse { version: record.version, ..Default::default() },
+                record,
+                parts: Vec::with_capacity(8),
+                slices: Vec::new(),
+                selection_index: 0,
+                is_resuming: false,
+                plan_bytes: 0,
             }
-            None => {}
-        }
+        });
+        Ok(Self { request, planner })
     }
-    let slices = planner.resolve_parts()?;
-    Ok(Ok(ReadPlan { group: Some(planner.record), response, slices }))
+
+    /// An estimate of the memory that the incomplete plan takes.
+    pub fn get_plan_bytes(&self) -> u64 {
+        self.planner.as_ref().map_or(0, |planner| planner.plan_bytes)
+    }
+
+    /// Performs one step, and returns the result after the last one. The inner error refuses a plan
+    /// above [`limits::MAX_READ_PLAN_BYTES`], or a trace read of an object of another kind.
+    pub fn advance(&mut self) -> Result<Option<Result<ReadPlan, Error>>> {
+        let api::ReadRequest { objects, ranges, traces, .. } = self.request;
+        let Some(planner) = &mut self.planner else {
+            let ranges = vec![api::RangeResult::default(); ranges.len()];
+            let response = api::ReadResponse { ranges, ..Default::default() };
+            return Ok(Some(Ok(ReadPlan { group: None, response, slices: Vec::new() })));
+        };
+        let (selection_count, start_bytes) =
+            (objects.len() + ranges.len() + traces.len(), planner.plan_bytes);
+        while planner.selection_index < selection_count {
+            if let Err(error) = planner.continue_selection(self.request)? {
+                return Ok(Some(Err(error)));
+            }
+            if planner.plan_bytes - start_bytes >= STEP_BYTES {
+                planner.resolve_parts()?;
+                let quantity = format_args!(
+                    "the read selects too much at once; use fewer selections or a lower limit. \
+                     After {} of its {selection_count} selections, the size of its names, metadata \
+                     and locations in bytes",
+                    planner.selection_index
+                );
+                let result =
+                    limits::check_limit(quantity, planner.plan_bytes, limits::MAX_READ_PLAN_BYTES);
+                return Ok(result.err().map(Err));
+            }
+        }
+        planner.resolve_parts()?;
+        Ok(self.planner.take().map(|Planner { record, response, slices, .. }| {
+            Ok(ReadPlan { group: Some(record), response, slices })
+        }))
+    }
 }
 
 struct Planner<'a> {
     index: &'a dyn IndexRead,
     group: &'a GroupKey,
     record: GroupRecord,
-    /// The selected bytes of each payload.
+    response: api::ReadResponse,
+    /// The selected bytes of each payload that is not in `slices` yet.
     parts: Vec<(Slot, Range<u32>)>,
+    slices: Vec<Slice>,
+    /// The first incomplete selection, in the order `objects`, `ranges`, `traces`.
+    selection_index: usize,
+    /// Whether `response` ends with a partial result of that selection.
+    is_resuming: bool,
+    plan_bytes: u64,
 }
 
 impl Planner<'_> {
+    /// Plans the next object, or the next part of a range or a trace.
+    fn continue_selection(&mut self, request: &api::ReadRequest) -> Result<Result<(), Error>> {
+        // A selection without a result counts too, which bounds the lookups of a step.
+        self.plan_bytes += size_of::<api::Trace>() as u64;
+        let range_index = self.selection_index.wrapping_sub(request.objects.len());
+        let is_complete = if let Some(read) = request.objects.get(self.selection_index) {
+            if let Some(row) = self.get_object(&read.name)? {
+                let length = if read.metadata_only { 0 } else { read.length.unwrap_or(u64::MAX) };
+                let bytes = read.offset..read.offset.saturating_add(length);
+                let object = self.plan_object(read.name.clone(), row, bytes)?;
+                self.response.objects.push(object);
+            }
+            true
+        } else if let Some(read) = request.ranges.get(range_index) {
+            match limits::resolve_page_length(read.limit) {
+                Ok(limit) => self.continue_range(read, limit)?,
+                Err(error) => return Ok(Err(error)),
+            }
+        } else {
+            let read = &request.traces[range_index - request.ranges.len()];
+            match self.get_object(&read.name)? {
+                Some(ObjectRow::Trace(trace)) => self.continue_trace(read, trace)?,
+                Some(ObjectRow::Value { kind, .. }) => {
+                    return Ok(Err(Error::invalid_argument(format!(
+                        "cannot read records of object {:?}, which has kind {kind} and is not a trace",
+                        read.name
+                    ))));
+                }
+                None => true,
+            }
+        };
+        self.selection_index += usize::from(is_complete);
+        self.is_resuming = !is_complete;
+        Ok(Ok(()))
+    }
+
+    /// Returns whether the page of `limit` objects is complete.
+    fn continue_range(&mut self, read: &api::RangeRead, limit: usize) -> Result<bool> {
+        let mut page = self.response.ranges.pop_if(|_| self.is_resuming).unwrap_or_default();
+        let cursor = if self.is_resuming { &page.next_cursor } else { &read.cursor };
+        let part =
+            self.plan_range(read, cursor, STEP_OBJECT_COUNT.min(limit - page.objects.len()))?;
+        page.objects.extend(part.objects);
+        page.next_cursor = part.next_cursor;
+        let is_complete = page.next_cursor.is_empty() || page.objects.len() == limit;
+        self.response.ranges.push(page);
+        Ok(is_complete)
+    }
+
     /// Reads the rows of the selected payloads.
-    fn resolve_parts(&self) -> Result<Vec<Slice>> {
+    fn resolve_parts(&mut self) -> Result<()> {
         let encode = |(slot, _): &(Slot, _)| keys::encode_payload(self.group, *slot);
         let keys: Vec<_> = self.parts.iter().map(encode).collect();
         self.index.prefetch(&[], &keys.iter().map(|key| &**key).collect::<Vec<_>>());
-        let mut slices = Vec::with_capacity(keys.len());
-        for ((slot, range), key) in self.parts.iter().cloned().zip(&keys) {
-            slices.push(Slice {
-                slot,
-                payload: rows::get_referenced_payload(self.index, key)?,
-                range,
-            });
+        self.slices.reserve(keys.len());
+        for ((slot, range), key) in self.parts.drain(..).zip(&keys) {
+            let payload = rows::get_referenced_payload(self.index, key)?;
+            self.plan_bytes += size_of_val(&payload.locations[..]) as u64;
+            self.slices.push(Slice { slot, payload, range });
         }
-        Ok(slices)
+        Ok(())
     }
 
     fn get_object(&self, name: &str) -> Result<Option<ObjectRow>> {
@@ -124,6 +230,7 @@ impl Planner<'_> {
             if !range.is_empty() {
                 length += range.len() as u64;
                 self.parts.push((slot, range));
+                self.plan_bytes += size_of::<Slice>() as u64;
             }
         }
         Ok(length)
@@ -149,19 +256,29 @@ impl Planner<'_> {
             }
             ObjectRow::Trace(trace) => object.trace_length = trace.length,
         }
+        let entries = object.metadata.iter();
+        let entry_bytes: usize =
+            entries.map(|(key, value)| METADATA_ENTRY_BYTES + key.len() + value.len()).sum();
+        let map_bytes = if entry_bytes > 0 { METADATA_MAP_BYTES + entry_bytes } else { 0 };
+        self.plan_bytes += (size_of::<api::Object>() + object.name.len() + map_bytes) as u64;
         Ok(object)
     }
 
-    fn plan_range(&mut self, read: &api::RangeRead, limit: usize) -> Result<api::RangeResult> {
+    fn plan_range(
+        &mut self,
+        read: &api::RangeRead,
+        cursor_name: &str,
+        limit: usize,
+    ) -> Result<api::RangeResult> {
         let bounds = read.range.as_ref().map(|range| [&*range.prefix, &range.start, &range.end]);
         let range = keys::select_objects(
             self.group,
             self.record.created_version,
             bounds.unwrap_or_default(),
         );
-        let cursor = keys::encode_object(self.group, self.record.created_version, &read.cursor);
-        let prefix_length = cursor.len() - read.cursor.len();
-        let range = match (read.reverse, read.cursor.is_empty()) {
+        let cursor = keys::encode_object(self.group, self.record.created_version, cursor_name);
+        let prefix_length = cursor.len() - cursor_name.len();
+        let range = match (read.reverse, cursor_name.is_empty()) {
             (_, true) => range,
             (false, false) => range.starting_after(Some(cursor)),
             (true, false) => range.ending_before(cursor),
@@ -189,24 +306,35 @@ impl Planner<'_> {
         Ok(result)
     }
 
-    fn plan_trace(&mut self, read: &api::TraceRead, trace: TraceRow) -> Result<api::Trace> {
+    /// Returns whether all selected records have been planned.
+    fn continue_trace(&mut self, read: &api::TraceRead, trace: TraceRow) -> Result<bool> {
         let start = match read.start {
             Some(Start::Last(count)) => trace.length.saturating_sub(count),
             Some(Start::Offset(offset)) => offset.min(trace.length),
             None => 0,
         };
         let end = start.saturating_add(read.limit.unwrap_or(u64::MAX)).min(trace.length);
-        Ok(api::Trace {
+        let partial = self.response.traces.pop_if(|_| self.is_resuming);
+        let mut result = partial.unwrap_or_else(|| api::Trace {
             name: read.name.clone(),
             version: trace.version,
             length: trace.length,
             first_offset: start,
             records: Vec::new(),
-            record_sizes: self.plan_records(trace, start..end)?,
-        })
+            record_sizes: Vec::new(),
+        });
+        let next_offset = start + result.record_sizes.len() as u64;
+        let sizes = self.plan_records(trace, next_offset..end)?;
+        let is_complete = sizes.is_empty() || next_offset + sizes.len() as u64 >= end;
+        // The response also gets one handle for the bytes of each record.
+        let record_bytes = size_of::<u32>() + size_of::<bytes::Bytes>();
+        self.plan_bytes += (read.name.len() + sizes.len() * record_bytes) as u64;
+        result.record_sizes.extend(sizes);
+        self.response.traces.push(result);
+        Ok(is_complete)
     }
 
-    /// Selects the records at `offsets`, which exist, and returns their sizes.
+    /// Selects the first records at `offsets`, which exist, and returns their sizes.
     fn plan_records(&mut self, trace: TraceRow, offsets: Range<u64>) -> Result<Vec<u32>> {
         let mut record_sizes = Vec::new();
         if offsets.is_empty() {
@@ -225,7 +353,8 @@ impl Planner<'_> {
         Ok(record_sizes)
     }
 
-    /// Reads consecutive chunks that cover `offsets`, in order and with their end offsets.
+    /// Reads consecutive chunks that cover `offsets`, in order and with their end offsets. It stops
+    /// after [`STEP_CHUNK_COUNT`] of them.
     fn list_chunks(&self, trace: TraceRow, offsets: &Range<u64>) -> Result<Vec<(u64, ChunkRow)>> {
         let encode_prefix = || keys::encode_trace(self.group, trace.id);
         if trace.length - offsets.start <= MAX_POINT_READ_DISTANCE {
@@ -253,7 +382,7 @@ impl Planner<'_> {
             let (key, value) = row?;
             let chunk_end = keys::decode_chunk_end(&key, prefix_length)?;
             chunks.push((chunk_end, codec::decode(&value)?));
-            if chunk_end >= offsets.end {
+            if chunk_end >= offsets.end || chunks.len() == STEP_CHUNK_COUNT {
                 return Ok(chunks);
             }
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tiermem_proto::{Error, Result};
+use tiermem_proto::{Error, Result, limits};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Several times the concurrency at which a node reaches its peak throughput.
@@ -19,16 +19,23 @@ const SLOT_BYTES: u64 = 1 << 20;
 const RETRY_AFTER_MS: u32 = 100;
 /// The memory that all streamed reads share for their large windows.
 const STREAM_BYTES: usize = 128 << 20;
+/// The memory that the plans of all large reads share.
+const PLAN_BYTES: usize = 2 * limits::MAX_READ_PLAN_BYTES as usize;
 
 /// The slots of one node.
 pub(crate) struct LoadLimiter {
     load: Arc<Mutex<Load>>,
     stream_bytes: Arc<Semaphore>,
+    plan_bytes: Arc<Semaphore>,
 }
 
 impl Default for LoadLimiter {
     fn default() -> Self {
-        Self { load: Arc::default(), stream_bytes: Arc::new(Semaphore::new(STREAM_BYTES)) }
+        Self {
+            load: Arc::default(),
+            stream_bytes: Arc::new(Semaphore::new(STREAM_BYTES)),
+            plan_bytes: Arc::new(Semaphore::new(PLAN_BYTES)),
+        }
     }
 }
 
@@ -51,6 +58,30 @@ impl LoadLimiter {
     /// another stream may have stalled.
     pub(super) fn reserve_stream_bytes(&self, bytes: u32) -> Option<OwnedSemaphorePermit> {
         self.stream_bytes.clone().try_acquire_many_owned(bytes).ok()
+    }
+
+    /// Grows the `reservation` of a read plan to `plan_bytes`, or fails with a retryable error. It
+    /// never waits, because incomplete plans would wait for each other.
+    pub(super) fn reserve_plan_bytes(
+        &self,
+        reservation: &mut Option<OwnedSemaphorePermit>,
+        plan_bytes: u64,
+    ) -> Result<()> {
+        let reserved_bytes = reservation.as_ref().map_or(0, |permit| permit.num_permits() as u64);
+        let added_bytes = (plan_bytes - reserved_bytes) as u32;
+        let Ok(permit) = self.plan_bytes.clone().try_acquire_many_owned(added_bytes) else {
+            let mut error = Error::unavailable(format!(
+                "the node is overloaded: the names, metadata and locations of large reads have \
+                 reached the limit of {PLAN_BYTES} bytes, with {plan_bytes} for this read"
+            ));
+            error.detail.retry_after_ms = RETRY_AFTER_MS;
+            return Err(error);
+        };
+        match reservation {
+            Some(reservation) => reservation.merge(permit),
+            None => *reservation = Some(permit),
+        }
+        Ok(())
     }
 
     /// Admits a request of `tenant`, or fails with a retryable error.

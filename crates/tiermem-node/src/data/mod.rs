@@ -28,8 +28,7 @@ pub(crate) use pins::{HOLD_PERIOD, PackPins, Pin};
 pub use read::DataStream;
 pub use read::export::ExportStream;
 pub(crate) use read::export::export_group;
-pub(crate) use read::{read_inline, read_small};
-pub(crate) use relay::read_relayed_stream as read_stream;
+pub(crate) use read::{read_inline, read_small, read_stream};
 pub use upload::CommitUpload;
 
 use std::time::Duration;

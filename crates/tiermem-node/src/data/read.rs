@@ -2,21 +2,23 @@
 
 pub(super) mod export;
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
 use tiermem_shard::GroupRecord;
-use tiermem_shard::query::{self, Slice};
+use tiermem_shard::query::{self, ReadPlan, ReadPlanner, Slice};
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::group::get_serving_tier;
 use super::payloads::{is_cached_on_read, is_only_in_archive, split_by_size};
 use super::pins::Pin;
+use super::relay::spawn_relay;
 use crate::node::Node;
 use crate::raft_host::Shard;
 
@@ -93,9 +95,7 @@ async fn read(
     let touch_time = (!request.no_touch).then(|| node.get_aging_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time };
     for _ in 0..MAX_RESTARTS {
-        let snapshot = reader.shard.take_owning_snapshot(reader.group.as_bytes()).await?;
-        let plan = node.check_index(query::plan_read(&snapshot.rows, &reader.group, request))??;
-        drop(snapshot);
+        let (plan, plan_reservation) = reader.plan_read(request).await?;
         let (mut response, mut slices) = (plan.response, plan.slices);
         if is_planted(Bug::DramKeyedByName) {
             crate::planted::key_slices_by_name(&response, &mut slices);
@@ -110,7 +110,8 @@ async fn read(
         }
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             response.streamed = true;
-            return Ok((response, Some(reader.stream(slices, record))));
+            let data = reader.stream(slices, record, plan_reservation);
+            return Ok((response, Some(spawn_relay(&node.tasks, data))));
         }
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;
@@ -118,8 +119,14 @@ async fn read(
         let is_latency_signal = data_bytes <= CHUNK_BYTES && !needs_archive;
         // Reads that wait for a slow archive must not take the slots of commits and local reads.
         permit.take_if(|_| needs_archive);
-        permit.iter_mut().for_each(|permit| permit.charge_bytes(data_bytes));
-        if let Some(parts) = reader.fetch(slices).await? {
+        let payload_bytes: u64 = slices.iter().map(|slice| u64::from(slice.payload.size)).sum();
+        let max_bytes = data_bytes + WINDOW_BYTES;
+        permit.iter_mut().for_each(|permit| permit.charge_bytes(payload_bytes.min(max_bytes)));
+        let parts = match payload_bytes <= max_bytes {
+            true => reader.fetch(slices).await?,
+            false => Box::pin(reader.fetch_sparse_slices(slices)).await?,
+        };
+        if let Some(parts) = parts {
             if is_latency_signal {
                 node.segments
                     .scheduler()
@@ -138,6 +145,49 @@ fn create_overwritten_error() -> Error {
 }
 
 impl Reader {
+    /// Plans `request` in a confirmed snapshot. A plan that takes more than one step reserves its
+    /// memory and yields after each, so that it delays no other task and ends with its call.
+    async fn plan_read(
+        &self,
+        request: &api::ReadRequest,
+    ) -> Result<(ReadPlan, Option<OwnedSemaphorePermit>)> {
+        let Self { node, group, .. } = self;
+        let snapshot = self.shard.take_owning_snapshot(group.as_bytes()).await?;
+        let mut planner = node.check_index(ReadPlanner::new(&snapshot.rows, group, request))?;
+        let mut reservation = None;
+        loop {
+            if let Some(plan) = node.check_index(planner.advance())? {
+                return Ok((plan?, reservation));
+            }
+            node.load_limiter.reserve_plan_bytes(&mut reservation, planner.get_plan_bytes())?;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// As [`Reader::fetch`], for slices that are much smaller than their payloads. It fetches each
+    /// payload once, and holds one window of payloads at a time.
+    async fn fetch_sparse_slices(&self, slices: Vec<Slice>) -> Result<Option<Vec<Bytes>>> {
+        let mut parts = vec![Bytes::new(); slices.len()];
+        let (mut payloads, mut selections) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (index, slice) in slices.into_iter().enumerate() {
+            let ranges = selections.entry(slice.payload.id).or_default();
+            ranges.push((index, slice.range.start as usize..slice.range.end as usize));
+            if ranges.len() == 1 {
+                payloads.push(Slice { range: 0..slice.payload.size, ..slice });
+            }
+        }
+        for window in split_windows(payloads, WINDOW_BYTES) {
+            let ids: Vec<PayloadId> = window.iter().map(|slice| slice.payload.id).collect();
+            let Some(values) = self.fetch(window).await? else { return Ok(None) };
+            for (id, data) in ids.iter().zip(values) {
+                for (index, range) in &selections[id] {
+                    parts[*index] = Bytes::copy_from_slice(&data[range.clone()]);
+                }
+            }
+        }
+        Ok(Some(parts))
+    }
+
     /// Returns the bytes of `slices`, or `None` if their version has been collected.
     async fn fetch(&self, mut slices: Vec<Slice>) -> Result<Option<Vec<Bytes>>> {
         let Self { node, group, .. } = self;
@@ -195,7 +245,12 @@ impl Reader {
         }
     }
 
-    fn stream(self, slices: Vec<Slice>, record: GroupRecord) -> DataStream {
+    fn stream(
+        self,
+        slices: Vec<Slice>,
+        record: GroupRecord,
+        plan_reservation: Option<OwnedSemaphorePermit>,
+    ) -> DataStream {
         let pin = Pin::new(&self.node, slices.iter().flat_map(|slice| &slice.payload.locations));
         let node = self.node.clone();
         let windows = split_windows(slices, WINDOW_BYTES).into_iter().flat_map(move |window| {
@@ -207,13 +262,13 @@ impl Reader {
                 }
             }
         });
-        let state = Arc::new((self, record, pin));
+        let state = Arc::new((self, record, Once::new(), pin, plan_reservation));
         let fetch_window = move |(window, reservation)| {
             let state = state.clone();
             async move {
-                let (reader, record, _) = &*state;
+                let (reader, record, touch, ..) = &*state;
                 let parts = reader.fetch(window).await?.ok_or_else(create_overwritten_error)?;
-                reader.record_touch(record);
+                touch.call_once(|| reader.record_touch(record));
                 Ok::<_, Error>(stream::iter(merge_small_parts(parts)).map(move |part| {
                     let _held_until_the_last_part = &reservation;
                     Ok(part)

@@ -1,28 +1,14 @@
 //! Ends a stream whose receiver has stalled. Such a stream holds payloads in memory, pinned files
 //! and possibly a snapshot, for which compaction and erasure would wait without a limit.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use tiermem_proto::{Error, Result, api};
+use tiermem_proto::{Error, Result};
 use tiermem_storage::Tasks;
 use tokio::sync::mpsc;
 
-use super::{DataStream, read};
-use crate::node::Node;
-
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// As [`read::read_stream`], with the data passed through [`spawn_relay`].
-pub(crate) async fn read_relayed_stream(
-    node: &Arc<Node>,
-    tenant: &str,
-    request: &api::ReadRequest,
-) -> Result<(api::ReadResponse, Option<DataStream>)> {
-    let (response, data) = read::read_stream(node, tenant, request).await?;
-    Ok((response, data.map(|data| spawn_relay(&node.tasks, data))))
-}
 
 /// Feeds the returned stream from a task, which drops `parts` if the receiver takes nothing for
 /// `STALL_TIMEOUT`. A stream that is not polled could not do that itself.

@@ -1,6 +1,6 @@
 //! A leader that gets more requests than it admits, or than the link of a follower carries.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::{join, join_all};
 use tiermem_proto::{DEFAULT_TENANT, ErrorKind, api};
 
@@ -72,6 +72,60 @@ fn slow_follower_bounds_the_queued_appends_and_catches_up() -> Result<()> {
         let has_caught_up = async || get_status(follower).applied_index >= expected_index;
         wait_until("the follower has caught up", 60, has_caught_up).await?;
         ensure!(get_status(leader).term == term, "the slow link caused an election");
+        Ok(())
+    })
+}
+
+#[test]
+fn read_plans_are_limited_singly_and_in_sum() -> Result<()> {
+    const OBJECT_COUNT: usize = 600;
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let (namespace, group) = ("large".to_owned(), "group".to_owned());
+        let names: Vec<_> = (0..OBJECT_COUNT).map(|index| format!("{index:04}")).collect();
+        let create_put = |name: &String| api::Put {
+            name: name.clone(),
+            metadata: [("key".to_owned(), "v".repeat(4000))].into(),
+            ..Default::default()
+        };
+        let mut commit = api::CommitRequest {
+            namespace: namespace.clone(),
+            group: group.clone(),
+            puts: names.iter().map(create_put).collect(),
+            ..Default::default()
+        };
+        commit.puts[0].data = (0..100_000).map(|index| index as u8).collect();
+        service.commit(DEFAULT_TENANT, &commit).await?;
+        let empty = api::ReadRequest { namespace, group, ..Default::default() };
+        let read_ranges = async |count| {
+            let range = api::RangeRead { metadata_only: true, ..Default::default() };
+            let request = api::ReadRequest { ranges: vec![range; count], ..empty.clone() };
+            service.read(DEFAULT_TENANT, &request).await
+        };
+
+        let error = read_ranges(150).await.err().context("a plan of 360 MB was accepted")?;
+        ensure!(error.kind() == ErrorKind::LimitExceeded, "{error}");
+        ensure!(error.message.contains("268435456"), "{error}");
+
+        let results = join_all((0..8).map(|_| async { read_ranges(50).await.map(drop) })).await;
+        let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+        ensure!((1..8).contains(&errors.len()), "{} of 8 reads were shed", errors.len());
+        ensure!(errors.iter().all(|error| error.detail.retry_after_ms > 0), "{errors:?}");
+        for range in read_ranges(50).await?.ranges {
+            ensure!(range.objects.iter().map(|object| &object.name).eq(&names));
+            ensure!(range.next_cursor.is_empty());
+        }
+
+        // Each selection returns one byte of the same payload.
+        let select_byte = |offset| api::ObjectRead {
+            name: names[0].clone(),
+            offset,
+            length: Some(1),
+            ..Default::default()
+        };
+        let request = api::ReadRequest { objects: (0..10_000).map(select_byte).collect(), ..empty };
+        let objects = service.read(DEFAULT_TENANT, &request).await?.objects;
+        ensure!(objects.iter().map(|o| o.data[0]).eq((0..10_000).map(|index| index as u8)));
         Ok(())
     })
 }
