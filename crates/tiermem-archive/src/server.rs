@@ -6,11 +6,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use http_body_util::BodyExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use s3s::{HttpResponse, StdError};
 use tiermem_config::EmulatorConfig;
-use tiermem_security::{Acceptor, Credentials, check_listen_address};
+use tiermem_security::{
+    Acceptor, ConnectionHandle, Credentials, LimitedListener, check_listen_address,
+    get_descriptor_limit,
+};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::access::AccessControl;
@@ -18,8 +22,8 @@ use crate::gateway::Gateway;
 use crate::store::Store;
 use crate::{ArchiveError, Latency};
 
-/// The pause after a failed `accept`, as when the process has no free file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A socket and the files of its request, with a margin for the other files of the process.
+const DESCRIPTORS_PER_CONNECTION: usize = 4;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The parameters of [`ArchiveServer::bind`].
@@ -91,27 +95,25 @@ impl ArchiveServer {
     /// An interrupted write takes effect entirely or not at all.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         let Self { listener, gateway, acceptor, access, .. } = self;
+        let listener =
+            LimitedListener::new(listener, get_descriptor_limit() / DESCRIPTORS_PER_CONNECTION);
         let tasks = gateway.tasks.clone();
         let _stop_tasks_on_drop = tasks.stop_token.clone().drop_guard();
         let mut shutdown = pin!(shutdown);
         loop {
-            let accepted = tokio::select! {
+            let (socket, permit) = tokio::select! {
                 biased;
                 () = &mut shutdown => break,
                 accepted = listener.accept() => accepted,
             };
-            match accepted {
-                Ok((socket, _)) => tasks.spawn(serve_connection(
-                    gateway.clone(),
-                    access.clone(),
-                    acceptor.clone(),
-                    socket,
-                )),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
+            let connection = serve_connection(
+                gateway.clone(),
+                access.clone(),
+                acceptor.clone(),
+                socket,
+                permit.get_handle(),
+            );
+            tasks.spawn(permit.run_until_evicted(connection));
         }
         drop(listener);
         tasks.stop_token.cancel();
@@ -125,13 +127,16 @@ async fn serve_connection(
     access: Arc<AccessControl>,
     acceptor: Acceptor,
     socket: TcpStream,
+    connection: ConnectionHandle,
 ) {
     let handshake = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await;
     let socket = match handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok(socket) => socket,
         Err(error) => return tracing::warn!(%error, "refused a connection"),
     };
-    let service = service_fn(|request| handle_request(gateway.clone(), access.clone(), request));
+    let service = service_fn(|request| {
+        handle_request(gateway.clone(), access.clone(), connection.clone(), request)
+    });
     if let Err(error) = http1::Builder::new().serve_connection(TokioIo::new(socket), service).await
     {
         tracing::debug!(%error, "a connection ended with an error");
@@ -141,11 +146,19 @@ async fn serve_connection(
 async fn handle_request(
     gateway: Arc<Gateway>,
     access: Arc<AccessControl>,
+    connection: ConnectionHandle,
     request: Request<Incoming>,
 ) -> Result<HttpResponse, StdError> {
     let (head, incoming) = request.into_parts();
     if let Some(refusal) = access.find_refusal(&head).await? {
         return Ok(refusal);
     }
-    gateway.handle_request(head, incoming).await
+    let guard = connection.begin_call();
+    let response = gateway.handle_request(head, incoming).await?;
+    Ok(response.map(|body| {
+        s3s::Body::http_body(body.map_err(move |error| {
+            let _held_until_the_body_ends = &guard;
+            error
+        }))
+    }))
 }

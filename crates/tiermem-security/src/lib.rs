@@ -11,6 +11,7 @@ mod credentials;
 mod error;
 #[cfg(test)]
 mod fuzzing;
+mod listener;
 mod tls;
 mod token;
 
@@ -20,5 +21,8 @@ pub use browser::{check_browser_request, is_loopback_host};
 pub use client::{ClientCredentials, DIRECTORY_VARIABLE};
 pub use credentials::{Credentials, check_listen_address};
 pub use error::SecurityError;
+pub use listener::{
+    CallGuard, ConnectionHandle, ConnectionPermit, LimitedListener, get_descriptor_limit,
+};
 pub use tls::{Acceptor, Connector, Identity, SERVER_NAME, Stream};
 pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256};

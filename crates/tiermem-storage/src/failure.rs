@@ -5,6 +5,8 @@ use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use rustix::io::Errno;
+
 use crate::StorageError;
 
 /// Runs `operation` and returns the message of its panic. The engines panic on a failed fsync and
@@ -59,6 +61,10 @@ pub(crate) fn classify_io_error(subject: &str, error: &std::io::Error) -> Storag
         | ErrorKind::InvalidData
         | ErrorKind::InvalidInput => {
             StorageError::Corrupt(format!("{subject} is corrupt: {error}"))
+        }
+        // Callers repeat an operation after `Full`, and a lack of descriptors is as transient.
+        _ if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) => {
+            StorageError::Full(format!("no file descriptor is free for {subject}: {error}"))
         }
         _ => StorageError::Fatal(format!("I/O error in {subject}: {error}")),
     }

@@ -1,5 +1,7 @@
 //! The gRPC server, and what its services share.
 
+pub(super) mod connections;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,12 +18,12 @@ use tiermem_security::Identity;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::codegen::http;
-use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Server, ServerTlsConfig};
 use tonic::{Code, Request, Response, Status};
 use tower::layer::layer_fn;
 use tower::util::MapResponseLayer;
 
+use self::connections::accept_clients;
 use super::ServerError;
 use super::access::{AccessControl, Metering, Principal};
 use super::authentication::Authentication;
@@ -174,7 +176,7 @@ pub(super) async fn serve(
         MemoryServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let pipeline =
         PipelineServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    let incoming = accept_clients(gateway.clone(), listener);
     let layer_gateway = gateway.clone();
     let authentication =
         layer_fn(move |inner| Authentication { gateway: layer_gateway.clone(), inner });

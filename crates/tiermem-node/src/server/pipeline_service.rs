@@ -10,10 +10,12 @@ use tiermem_proto::api::pipeline_response::Result as CallResult;
 use tiermem_proto::api::pipeline_server::Pipeline;
 use tiermem_proto::api::{PipelineRequest, PipelineResponse};
 use tiermem_proto::{Error, Result};
+use tiermem_security::ConnectionHandle;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::access::{AccessControl, Metering, Principal};
 use super::grpc::Gateway;
+use super::grpc::connections::{begin_data_call, get_connection};
 use super::monitoring::{Operation, RequestMetrics};
 use crate::{NodeService, data};
 
@@ -31,7 +33,8 @@ impl Pipeline for Gateway {
         let (service, principal) = self.authorize(&request, Metering::Exempt)?;
         let tasks = service.environment.tasks.clone();
         let (access, metrics) = (self.access.clone(), self.request_metrics.clone());
-        let caller = Arc::new(Caller { service, principal, access, metrics });
+        let connection = get_connection(request.extensions())?.clone();
+        let caller = Arc::new(Caller { connection, service, principal, access, metrics });
         let responses = (request.into_inner())
             .map_ok(move |request| caller.clone().answer_request(request))
             .try_buffer_unordered(MAX_CONCURRENT_CALLS);
@@ -42,6 +45,7 @@ impl Pipeline for Gateway {
 
 /// What the calls of one stream share.
 struct Caller {
+    connection: ConnectionHandle,
     service: Arc<NodeService>,
     principal: Principal,
     access: Arc<AccessControl>,
@@ -60,7 +64,8 @@ impl Caller {
 
     /// The calls are boxed, because the queue of the stream would move their large states.
     async fn run_call(&self, call: Option<Call>) -> Result<CallResult> {
-        let Self { service, principal, access, metrics } = self;
+        let Self { connection, service, principal, access, metrics } = self;
+        let _guard = begin_data_call(connection)?;
         let tenant = principal.get_tenant();
         match call.ok_or_else(|| Error::invalid_argument("the request has no call"))? {
             Call::Commit(request) => {

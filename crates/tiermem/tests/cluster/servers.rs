@@ -3,11 +3,16 @@
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
+use tiermem_client::{Client, ClientOptions, api};
+use tokio::net::TcpStream;
+use tokio::process::Command;
 
 use crate::support::command::{
     CommandLine, create_command, expect_failure, run_command, start_server, stop_child,
 };
-use crate::support::{PortRange, TestCluster, acquire_cluster_permit, assert_contains, wait_until};
+use crate::support::{
+    BINARY, PortRange, TIMEOUT, TestCluster, acquire_cluster_permit, assert_contains, wait_until,
+};
 
 #[tokio::test]
 async fn default_log_has_no_messages_of_the_storage_engines() {
@@ -82,4 +87,62 @@ async fn init_creates_cluster_from_separate_servers() {
         assert!(stop_child(server, Signal::TERM).await.success());
     }
     expect_other_archive_error("a").await;
+}
+
+#[tokio::test]
+async fn connections_above_the_descriptor_limit_stop_no_server() {
+    const DESCRIPTOR_LIMIT: usize = 400;
+    let _permit = acquire_cluster_permit().await;
+    tiermem_launcher::raise_file_limit().unwrap();
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(5));
+    let archive_address = ports.format_address(3);
+    let start_limited_server = async |arguments: &[&str], name: &str, address: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("ulimit -n {DESCRIPTOR_LIMIT} && exec \"$@\""), "sh", BINARY]);
+        command.args(arguments).current_dir(&directory);
+        command.args(["--data-dir", name, "--listen", address, "--worker-threads=2"]);
+        start_server(command).await
+    };
+    let mut servers =
+        vec![start_limited_server(&["archive", "run"], "archive", &archive_address).await];
+    let endpoints: Vec<_> = (0..5).map(|index| ports.format_address(4 * index)).collect();
+    for (name, endpoint) in ["a", "b", "c", "d", "e"].into_iter().zip(&endpoints) {
+        let arguments = ["node", "run", "--name", name, "--archive", &archive_address];
+        servers.push(start_limited_server(&arguments, name, endpoint).await);
+    }
+    let cli = CommandLine { endpoints: endpoints.join(",") };
+    cli.get_text(&["init", "--shards=5"]).await;
+    let options = ClientOptions { timeout: TIMEOUT, ..Default::default() };
+    let append_record = async |client: &Client, index: usize| {
+        let request = api::CommitRequest {
+            namespace: format!("agent-{index}"),
+            group: "group".into(),
+            appends: vec![api::Append { name: "trace".into(), records: vec!["record".into()] }],
+            ..Default::default()
+        };
+        client.commit(request).await.unwrap();
+    };
+    // The first node admits 100 client connections, so these clients evict each other.
+    let clients: Vec<_> =
+        (0..150).map(|_| Client::new(&endpoints[0], options.clone()).unwrap()).collect();
+    for (index, client) in clients.iter().enumerate() {
+        append_record(client, index).await;
+    }
+    // The gRPC, peer and HTTP ports of the first node, and the archive.
+    let mut idle_sockets = Vec::new();
+    for (port_offset, count) in
+        [DESCRIPTOR_LIMIT, DESCRIPTOR_LIMIT, 30, DESCRIPTOR_LIMIT].into_iter().enumerate()
+    {
+        for _ in 0..count {
+            let address = ports.format_address(port_offset as _);
+            idle_sockets.push(TcpStream::connect(address).await.unwrap());
+        }
+    }
+    for (index, client) in clients.iter().enumerate() {
+        append_record(client, index).await;
+    }
+    cli.get_text(&["move", "agent-0/group", "archive"]).await;
+    let status = String::from_utf8(cli.run(&["status"], b"").await.stdout).unwrap();
+    assert_contains(&status, &["client connections have reached the limit of 100", "ulimit"]);
+    assert!(servers.iter_mut().all(|server| server.try_wait().unwrap().is_none()));
 }

@@ -7,41 +7,34 @@ use std::time::Duration;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tiermem_security::{ConnectionHandle, LimitedListener};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
 use super::Monitor;
 use super::routes::handle_request;
+use crate::server::grpc::connections::compute_connection_limits;
 
 /// Limits a TLS handshake, the arrival of a request head, and the idle time between requests.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Keeps this port from using up the file descriptors of the node.
-const MAX_CONNECTION_COUNT: usize = 512;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Never returns. Dropping the future closes all connections.
 pub(super) async fn serve(monitor: Arc<Monitor>, listener: TcpListener) {
+    let listener = LimitedListener::new(listener, compute_connection_limits().http_count);
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => {
-                match accepted {
-                    Ok((socket, _)) => {
-                        connections.spawn(serve_connection(monitor.clone(), socket));
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an HTTP connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                }
+            (socket, permit) = listener.accept() => {
+                let connection = serve_connection(monitor.clone(), socket, permit.get_handle());
+                connections.spawn(permit.run_until_evicted(connection));
             }
         }
     }
 }
 
-async fn serve_connection(monitor: Arc<Monitor>, socket: TcpStream) {
+async fn serve_connection(monitor: Arc<Monitor>, socket: TcpStream, connection: ConnectionHandle) {
     let handshake = tokio::time::timeout(IDLE_TIMEOUT, monitor.acceptor.accept(socket)).await;
     let socket = match handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok(socket) => TokioIo::new(socket),
@@ -49,7 +42,11 @@ async fn serve_connection(monitor: Arc<Monitor>, socket: TcpStream) {
     };
     let service = service_fn(|request: hyper::Request<_>| {
         let (monitor, (head, _)) = (monitor.clone(), request.into_parts());
-        async move { Ok::<_, Infallible>(handle_request(&monitor, &head).await) }
+        let guard = connection.begin_call();
+        async move {
+            let _guard = guard;
+            Ok::<_, Infallible>(handle_request(&monitor, &head).await)
+        }
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);

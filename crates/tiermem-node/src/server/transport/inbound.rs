@@ -3,11 +3,10 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tiermem_security::Acceptor;
+use tiermem_security::{Acceptor, ConnectionHandle, LimitedListener};
 use tiermem_storage::Tasks;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -20,6 +19,7 @@ use super::connection::{
 };
 use super::liveness::Role;
 use super::{Handler, Protocol};
+use crate::server::grpc::connections::compute_connection_limits;
 
 /// The calls of one connection that are running or whose response is queued. More are refused.
 const MAX_CONCURRENT_CALLS: usize = 16_384;
@@ -28,8 +28,6 @@ const MAX_CONCURRENT_CALLS: usize = 16_384;
 const REQUEST_BYTES: usize = 256 << 20;
 /// The bulk responses of one connection that are being read or are queued.
 pub(super) const RESPONSE_BYTES: usize = 64 << 20;
-/// The pause after a failed accept, which usually means that no file descriptor is free.
-const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// A response, and what its call holds until the response is written.
 struct QueuedResponse {
@@ -49,37 +47,34 @@ pub(in crate::server) fn serve_peers<P: Protocol>(
     tasks: &Tasks,
 ) {
     let (local_name, connection_tasks) = (Arc::<str>::from(local_name), tasks.clone());
+    let listener = LimitedListener::new(listener, compute_connection_limits().peer_count);
     tasks.spawn(async move {
         loop {
-            let (stream, address) = match listener.accept().await {
-                Ok(connection) => connection,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a peer connection");
-                    tokio::time::sleep(ACCEPT_BACKOFF).await;
-                    continue;
-                }
-            };
+            let (stream, permit) = listener.accept().await;
+            let Ok(address) = stream.peer_addr() else { continue };
             let connection = serve_connection(
                 stream,
+                permit.get_handle(),
                 acceptor.clone(),
                 local_name.clone(),
                 handler.clone(),
                 connection_tasks.clone(),
             );
-            connection_tasks.spawn(async move {
+            connection_tasks.spawn(permit.run_until_evicted(async move {
                 let error = connection.await;
                 if error.kind() == io::ErrorKind::InvalidData {
                     tracing::warn!(%address, %error, "refused a peer connection");
                 } else {
                     tracing::debug!(%address, %error, "a peer connection ended");
                 }
-            });
+            }));
         }
     });
 }
 
 async fn serve_connection<P: Protocol>(
     stream: TcpStream,
+    connection: ConnectionHandle,
     acceptor: Acceptor,
     local_name: Arc<str>,
     handler: Arc<impl Handler<P>>,
@@ -94,6 +89,8 @@ async fn serve_connection<P: Protocol>(
         Ok(Err(error)) => return error,
         Err(elapsed) => return elapsed.into(),
     };
+    // A peer closes its idle connections by itself, so only an incomplete handshake is evicted.
+    let _guard = connection.begin_call();
     let call_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS));
     let request_budget = ByteBudget::new(REQUEST_BYTES);
     let response_budget = ByteBudget::new(RESPONSE_BYTES);
