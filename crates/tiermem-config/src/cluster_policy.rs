@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use toml::Value;
 
-use crate::{Config, ConfigError};
+use crate::{Config, ConfigError, DAY};
 
 /// Values in a canonical form, so that equal values have equal text. The cluster map stores them.
 pub type PolicyValues = BTreeMap<String, String>;
@@ -31,6 +31,13 @@ const POLICY_KEY_PREFIXES: [&str; 13] = [
 /// The text of an optional key without a value, which TOML cannot express.
 const UNSET_VALUE: &str = "none";
 
+/// Rewrites a duration of several whole days, because 90 days serialize as "2months 29days 2h ...".
+fn format_whole_days(text: &str) -> Option<String> {
+    let duration = humantime::parse_duration(text).ok()?;
+    let day_count = u32::try_from(duration.as_secs() / DAY.as_secs()).ok()?;
+    (day_count > 1 && duration == day_count * DAY).then(|| format!("{day_count}days"))
+}
+
 fn flatten_value(key: String, value: Value, values: &mut PolicyValues) {
     match value {
         Value::Table(table) => {
@@ -39,7 +46,7 @@ fn flatten_value(key: String, value: Value, values: &mut PolicyValues) {
                 flatten_value(key, value, values);
             }
         }
-        Value::String(text) => values.extend([(key, text)]),
+        Value::String(text) => values.extend([(key, format_whole_days(&text).unwrap_or(text))]),
         value => values.extend([(key, value.to_string())]),
     }
 }
@@ -107,6 +114,8 @@ mod tests {
             Config::default().apply_policy(&[(key.into(), value.into())].into())
         };
         assert_eq!(apply("future.key", "1").unwrap(), Config::default());
+        let values = apply("erasure.deadline", "90d").unwrap().extract_policy();
+        assert_eq!(values["erasure.deadline"], "90days");
         for value in ["1s", "soon", "true", ""] {
             let error = apply("erasure.deadline", value).unwrap_err().to_string();
             assert!(error.contains("erasure.deadline"), "{error}");
