@@ -95,6 +95,32 @@ The check looks at the namespace of one recent request, so it scans nothing. It 
 for the namespace and six a node for the cluster, because shards never merge. With ascending thread IDs, new
 threads still go to the last shard until that splits by load.
 
+## Maintenance without scans
+
+`sweep_ttl` and `delete_for_runs` made one read for each group, and took 19 s for 20,000 with nothing to do.
+They now make two listings for each shard of the namespace, and read no group.
+
+| Option | Verdict |
+|---|---|
+| An index in extra groups of the namespace | A second commit that is not atomic with the data, on a central group. A namespace TTL would expire the index, and expired threads would leave their IDs in it. |
+| The same in another namespace | `delete_namespace` would no longer erase a user. |
+| A filter that the server applies to each group | Few calls, but still a scan. |
+| An index of tags in each shard | Chosen. |
+
+A tag is an object with a reserved name and not a new field. Conditions, export, import, quotas and erasure
+then needed no change, and one function removes a tag's row with that of its object. A flag in the commit
+keeps the replay of format 3 entries exact.
+
+The hard part was data without tags. A marker that a namespace has been indexed would become wrong when an
+old export is imported into it. Instead each group has its own marker, and the shard counts them: if the
+count equals the group count, no group is unknown.
+
+A store group has one tag, a lower bound of its expiry times. A tag for each item would make every read that
+refreshes a TTL delete an object, which starts an erasure. The sweep moves the bound.
+
+Rereading the code found that the prune marker, a put, would have made a prune fail over a quota. A refused
+prune now retries with only its deletions.
+
 ## Migration from other backends
 
 `JsonPlusSerializer` does not fail on a class that it cannot import; it returns a substitute. A command that
