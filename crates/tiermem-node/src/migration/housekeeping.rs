@@ -12,11 +12,14 @@ use tiermem_shard::{Command, KindTargets, ShardRecord, Target, query};
 use tokio::time::Instant;
 
 use super::engine::{Engine, TICK};
+use crate::Warning;
 
 /// The request floor rises in steps, so that one entry collects the results of many commits.
 const REQUEST_FLOOR_STEP_US: u64 = 1_000_000;
 /// The pause between two entries that collect garbage, which leaves the log to commits.
 const COLLECTION_DELAY: Duration = Duration::from_millis(2);
+/// Longer than the pause between two passes of an idle node.
+const WARNING_TTL: Duration = Duration::from_secs(5);
 
 fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
     [targets.state, targets.vector, targets.blob, targets.trace].map(|target| {
@@ -57,6 +60,7 @@ impl Engine {
     /// Returns whether garbage remains.
     async fn update_shard(&self, ownerless: &mut BTreeSet<Epoch>) -> Result<bool> {
         let shard = self.get_shard_record()?;
+        self.report_single_copies(&shard);
         self.close_attempts(&shard, ownerless).await?;
         let map = self.node.get_map();
         let draining = map.nodes.iter().filter(|(_, node)| node.state == NodeState::Draining);
@@ -72,6 +76,20 @@ impl Engine {
             self.shard.propose(&Command::SetKindTargets { targets, time }).await?;
         }
         self.collect_garbage().await
+    }
+
+    /// Warns while payloads depend on an archive that is not durable.
+    fn report_single_copies(&self, shard: &ShardRecord) {
+        let archived_bytes = shard.usage.warm_bytes + shard.usage.cold_bytes;
+        if archived_bytes > 0 && !self.policy.lock().is_archive_durable() {
+            let warning = Warning::new(
+                "archive_not_durable",
+                "archive.durable is false, but some data depends on its one copy in the archive",
+                "it returns to NVMe until that tier is 70% full; add nodes or raise nvme.capacity, \
+                 or set archive.durable = true if the archive survives the loss of its machine",
+            );
+            self.node.warnings.set(warning.with_ttl(WARNING_TTL));
+        }
     }
 
     /// Closes the attempts that have ended, or belong to an earlier leader. An attempt learns its

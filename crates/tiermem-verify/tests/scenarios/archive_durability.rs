@@ -1,9 +1,9 @@
 //! An archive with one copy, such as the bundled service on its own machine.
 
 use anyhow::{Result, ensure};
-use tiermem_proto::Tier;
+use tiermem_proto::{Tier, api};
 
-use crate::fixture::{run_script_with_options, sleep_seconds};
+use crate::fixture::{Scenario, run_script_with_options, sleep_seconds, wait_until};
 use crate::placement::create_options;
 
 #[test]
@@ -19,5 +19,32 @@ fn idle_group_keeps_three_local_copies() -> Result<()> {
         ensure!(error.to_string().contains("archive.durable"), "error: {error}");
         ensure!(scenario.list_referenced_packs().is_empty(), "a payload was uploaded");
         Ok(())
+    })
+}
+
+async fn set_durability(scenario: &Scenario, is_durable: bool) -> Result<()> {
+    let values = [("archive.durable".into(), is_durable.to_string())].into();
+    let request = api::UpdatePolicyRequest { values, ..Default::default() };
+    Ok(scenario.get_service(0)?.update_policy(&request).await.map(drop)?)
+}
+
+#[test]
+fn uploaded_groups_leave_an_archive_that_is_not_durable() -> Result<()> {
+    run_script_with_options(create_options(3600), async |scenario| {
+        let count_holders = || [0, 1].map(|group| scenario.list_holders(group).len());
+        scenario.write_turn(0).await?;
+        scenario.write_turn(1).await?;
+        scenario.move_group(1, Tier::Archive).await?;
+        wait_until("one group is warm and one cold", 30, async || count_holders() == [1, 0])
+            .await?;
+
+        set_durability(scenario, false).await?;
+        scenario.wait_for_condition("archive_not_durable").await?;
+        wait_until("both have three copies", 30, async || count_holders() == [3, 3]).await?;
+        ensure!(scenario.list_referenced_packs().is_empty(), "a payload still needs the archive");
+        scenario.wait_for_no_conditions().await?;
+
+        set_durability(scenario, true).await?;
+        wait_until("both are uploaded again", 30, async || count_holders() == [1, 1]).await
     })
 }
