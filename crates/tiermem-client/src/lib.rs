@@ -39,6 +39,7 @@ mod request_id;
 mod retry;
 mod router;
 mod shard_map;
+mod upgrade;
 mod upload;
 mod window;
 

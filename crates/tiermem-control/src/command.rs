@@ -71,6 +71,8 @@ pub enum Command {
     TenantDeletion(crate::TenantDeletionStep),
     /// Changes the cluster policy.
     Policy(crate::PolicyCommand),
+    /// Raises the cluster version.
+    ActivateVersion(tiermem_proto::codec::version::ClusterVersion),
 }
 
 impl ClusterMap {
@@ -84,6 +86,9 @@ impl ClusterMap {
             Command::Access(command) => self.change_access(command)?,
             Command::TenantDeletion(step) => self.apply_deletion_step(step)?,
             Command::Policy(command) => self.extension.policy.apply(command),
+            Command::ActivateVersion(version) => {
+                self.extension.cluster_version = self.extension.cluster_version.max(version);
+            }
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {
                 for (shard, change) in changes {

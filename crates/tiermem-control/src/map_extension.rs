@@ -16,4 +16,7 @@ pub struct MapExtension {
     /// The offsets of the TTL clock and the request clock.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub clock_offsets: crate::ClockOffsets,
+    /// The newest version that the control log has activated.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub cluster_version: tiermem_proto::codec::version::ClusterVersion,
 }

@@ -85,6 +85,18 @@ impl Process {
         &self.specification.command
     }
 
+    /// Selects the executable of the next start.
+    pub fn set_program(&mut self, program: &Path) {
+        self.specification.command[0] = program.to_string_lossy().into_owned();
+    }
+
+    /// Sets or removes the environment variable `name` for the next start.
+    pub fn set_variable(&mut self, name: &str, value: Option<&str>) {
+        let environment = &mut self.specification.environment;
+        environment.retain(|(other, _)| other != name);
+        environment.extend(value.map(|value| (name.to_owned(), value.to_owned())));
+    }
+
     /// The process ID, or `None` after an exit that the launcher caused or has reported.
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)

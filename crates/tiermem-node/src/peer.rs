@@ -96,6 +96,8 @@ pub(crate) enum MemberRequest {
     FetchSnapshot { shard: ShardId, session: u64, cursor: Option<Bytes> },
     /// Yields `Clocks`.
     ReadClocks,
+    /// Yields `Versions`.
+    GetVersions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,6 +116,7 @@ pub(crate) enum Response {
     SnapshotChunk(SnapshotChunk),
     Addresses(crate::cluster::AddressReport),
     Clocks(crate::cluster_time::ClockReading),
+    Versions(crate::cluster::VersionReport),
 }
 
 /// The first state of a cluster.
@@ -136,6 +139,7 @@ pub(crate) struct Description {
     pub policy: tiermem_config::PolicyValues,
     /// `init` takes the median of the wall clocks of all founders.
     pub wall_time_us: u64,
+    pub versions: tiermem_proto::codec::version::VersionRange,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +173,7 @@ macro_rules! define_conversions {
 }
 
 define_conversions!(
+    Versions(crate::cluster::VersionReport),
     Clocks(crate::cluster_time::ClockReading),
     Description(Box<Description>),
     Map(ClusterMap),

@@ -125,6 +125,7 @@ impl Node {
                     Response::Pending(crate::erasure::poll_node(self, token)?)
                 }
                 MemberRequest::ReadClocks => Response::Clocks(self.clock.read_clocks()),
+                MemberRequest::GetVersions => Response::Versions(cluster::report_versions(self)?),
                 MemberRequest::Hold(segments) => {
                     self.segments.hold(&segments);
                     Response::Done

@@ -151,6 +151,9 @@ pub enum Command {
     },
     /// Counts the names and metadata of a bounded number of objects in groups of format 3.
     CountMetadata(Vec<GroupKey>),
+    /// Raises the cluster version at which the later entries are applied. A build that does not
+    /// support it fails with `Fatal`.
+    ActivateVersion(tiermem_proto::codec::version::ClusterVersion),
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

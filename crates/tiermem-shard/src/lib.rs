@@ -184,6 +184,11 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::SetPolicyFingerprint(fingerprint) => writer.shard.policy_fingerprint = fingerprint,
         Command::Erasure(step) => writer.apply_erasure_step(step)?,
         Command::Upload(step) => return writer.apply_upload_step(step),
+        Command::ActivateVersion(version) => {
+            tiermem_proto::codec::version::check_readable(version)
+                .map_err(tiermem_storage::StorageError::Fatal)?;
+            writer.extension.cluster_version = writer.extension.cluster_version.max(version);
+        }
         Command::Split { .. } => {}
         Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,

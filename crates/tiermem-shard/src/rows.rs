@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{AgingTime, GroupKey, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
@@ -12,7 +13,9 @@ use crate::keys::{self, Key, RowRange, Table};
 use crate::{GroupRecord, ObjectKind, Overrides, PayloadRecord, ShardRecord, Slot, Target};
 
 /// The version of the layout and encoding of all rows. It is the first byte of the shard row.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
+/// The rows of this version differ only in that they have no extensions.
+const OLDEST_FORMAT_VERSION: u8 = 3;
 
 /// The value of the shard row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -251,9 +254,14 @@ pub(crate) fn get_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &Key) -> 
 pub(crate) fn get_shard_row(index: &dyn IndexRead) -> Result<ShardRow> {
     let value = index.get(&Key::new(Table::Shard))?.unwrap_or_default();
     match value.first() {
-        Some(&FORMAT_VERSION) => Ok(codec::decode(&value)?),
+        Some(OLDEST_FORMAT_VERSION..=FORMAT_VERSION) => {
+            let row: ShardRow = codec::decode(&value)?;
+            check_readable(row.extension.cluster_version).map_err(StorageError::Fatal)?;
+            Ok(row)
+        }
         Some(version) => Err(StorageError::Fatal(format!(
-            "the shard has format version {version}, but this build supports {FORMAT_VERSION}"
+            "the shard has format version {version}, but this build supports \
+             {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
         ))),
         None => Err(StorageError::Invariant("the keyspace has no shard row".to_owned())),
     }

@@ -7,6 +7,7 @@ mod commands {
     pub mod model;
     pub mod record;
     pub mod simulate;
+    pub mod upgrade;
 }
 
 use clap::Parser;
@@ -28,6 +29,8 @@ enum Command {
     Record(commands::record::Arguments),
     /// Measures how long the shards of a failed leader are unavailable.
     Failover(commands::failover::Arguments),
+    /// Upgrades, rolls back and finalizes a local cluster under load, and checks the history.
+    Upgrade(commands::upgrade::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -37,5 +40,6 @@ fn main() -> anyhow::Result<()> {
         Command::Chaos(arguments) => commands::chaos::run(&arguments),
         Command::Record(arguments) => commands::record::run(arguments),
         Command::Failover(arguments) => commands::failover::run(arguments),
+        Command::Upgrade(arguments) => commands::upgrade::run(arguments),
     }
 }

@@ -19,6 +19,7 @@ mod signal;
 mod status;
 mod transfer;
 mod up;
+mod upgrade;
 
 use std::num::NonZero;
 use std::process::ExitCode;
@@ -63,6 +64,9 @@ enum Command {
     /// List and split shards
     #[command(subcommand)]
     Shard(shard::ShardCommand),
+    /// Inspect and finalize a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Run the bundled archive service
     #[command(subcommand)]
     Archive(ArchiveCommand),
@@ -138,6 +142,7 @@ impl Command {
             Self::Tenant(command) => command.run().await,
             Self::Token(command) => command.run().await,
             Self::Policy(command) => command.run().await,
+            Self::Upgrade(command) => command.run().await,
             Self::Shard(command) => command.run().await,
             Self::Status(arguments) => arguments.print_cluster().await,
             Self::Put(arguments) => arguments.run().await,

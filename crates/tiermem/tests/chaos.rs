@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tiermem_launcher::{ClusterOptions, LocalCluster};
 use tiermem_verify::chaos::{
-    ChaosOptions, FailoverOptions, Fault, LeaderFault, RecordOptions, measure_failover, run_chaos,
-    run_recording,
+    ChaosOptions, FailoverOptions, Fault, LeaderFault, RecordOptions, UpgradeOptions,
+    measure_failover, run_chaos, run_recording, run_upgrade,
 };
 use tiermem_verify::history::{Event, check_history};
 
@@ -78,4 +78,11 @@ async fn shards_serve_again_after_each_leader_fault() {
         let report = &reports[&fault];
         assert!(!report.outages.is_empty() && report.errors.is_empty(), "{fault:?}: {report:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build acts as the next version")]
+async fn two_builds_serve_together_and_roll_back_until_the_finalization() {
+    let options = UpgradeOptions { binary: BINARY.into(), new_binary: None, seed: 1 };
+    print!("{}", run_upgrade(&options).await.unwrap());
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tiermem_control::{ClusterMap, Founder, NodeState};
+use tiermem_proto::codec::version::get_supported_versions;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result};
 use tiermem_storage::StorageError;
 use tiermem_storage::index::WriteBatch;
@@ -48,8 +49,10 @@ impl NodeService {
 
     async fn start_member(&self, record: ClusterRecord) -> Result<(), StorageError> {
         tracing::info!(node = %record.node_id, cluster = %record.map.cluster_id, "starting");
+        check_cluster_version(&record.map).map_err(StorageError::Fatal)?;
         let node = Node::start(self.options.clone(), self.environment.clone(), record).await?;
         node.tasks.spawn(run_address_exchanges(node.clone(), self.options.seed_addresses.clone()));
+        node.tasks.spawn(super::versions::run_activations(node.clone()));
         assert!(self.node.set(node).is_ok(), "the node became a member twice");
         Ok(())
     }
@@ -92,6 +95,7 @@ impl NodeService {
             identity: Founder { info: self.options.info.clone(), boot: self.options.boot },
             map: self.get_map().ok(),
             genesis: self.genesis.get().cloned(),
+            versions: get_supported_versions(),
             policy: self.config().extract_policy(),
             wall_time_us: self.environment.clock.get_unix_time_us(),
             archive_url: self.config().archive.get_normalized_url().to_owned(),
@@ -123,7 +127,8 @@ impl NodeService {
 
     async fn join_through(&self, seed: &str) -> Result<()> {
         let description = self.fetch_description(seed).await?;
-        if description.map.is_some() {
+        if let Some(map) = &description.map {
+            check_cluster_version(map).map_err(Error::invalid_argument)?;
             self.check_archive_url(&description)?;
         }
         let Description { map, genesis, .. } = *description;
@@ -170,6 +175,7 @@ impl NodeService {
         let descriptions = peer_addresses.iter().map(|address| self.fetch_description(address));
         let (mut founders, mut times_us) = (Vec::new(), Vec::new());
         let mut policy_votes = Vec::new();
+        let mut cluster_version = get_supported_versions().max;
         for description in try_join_all(descriptions).await? {
             if let Some(map) = &description.map {
                 return Err(create_membership_error(&description.identity.info.name, map));
@@ -177,6 +183,7 @@ impl NodeService {
             self.check_archive_url(&description)?;
             times_us.push(description.wall_time_us);
             policy_votes.push(description.policy);
+            cluster_version = cluster_version.min(description.versions.max);
             founders.push(description.identity);
         }
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
@@ -192,6 +199,7 @@ impl NodeService {
         {
             cluster_policy.apply(command);
         }
+        map.extension.cluster_version = cluster_version;
         let request = Request::Bootstrap(Genesis { map, boots });
         // The first founder accepts one genesis only, which decides between concurrent calls.
         let mut addresses: Vec<_> = founders.iter().map(|f| f.boot).zip(peer_addresses).collect();
@@ -202,6 +210,10 @@ impl NodeService {
             .await?;
         Ok(cluster_id.to_string())
     }
+}
+
+fn check_cluster_version(map: &ClusterMap) -> Result<(), String> {
+    get_supported_versions().check_active(map.extension.cluster_version)
 }
 
 fn create_membership_error(name: &str, map: &ClusterMap) -> Error {

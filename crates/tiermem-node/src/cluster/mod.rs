@@ -10,6 +10,7 @@ mod policy;
 mod refresh;
 mod shutdown;
 mod tenant_deletion;
+mod versions;
 mod view;
 
 pub(crate) use activity::Activity;
@@ -20,4 +21,5 @@ pub(crate) use heartbeat::{answer_heartbeat, start};
 pub(crate) use policy::PolicyState;
 pub(crate) use refresh::{read_current_map, refresh_map};
 pub(crate) use tenant_deletion::resume_tenant_deletions;
+pub(crate) use versions::{VersionReport, report_versions};
 pub(crate) use view::{ClusterRecord, ClusterView};

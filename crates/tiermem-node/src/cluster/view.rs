@@ -1,12 +1,13 @@
 //! The stored identity of this node and its copy of the cluster map.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, NodeState};
+use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::{BootId, NodeId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
@@ -61,6 +62,8 @@ impl ClusterRecord {
 pub(crate) struct ClusterView {
     pub cluster_id: BootId,
     pub addresses: AddressBook,
+    /// Why a map was not adopted. Storing it would have dropped the fields that this build lacks.
+    pub(super) version_refusal: OnceLock<String>,
     record: RwLock<ClusterRecord>,
     index: Arc<dyn Index>,
 }
@@ -70,6 +73,7 @@ impl ClusterView {
         Self {
             cluster_id: record.map.cluster_id,
             addresses: AddressBook::default(),
+            version_refusal: OnceLock::new(),
             record: RwLock::new(record),
             index,
         }
@@ -99,6 +103,9 @@ impl ClusterView {
     pub fn adopt_map(&self, mut map: ClusterMap) {
         let mut record = self.record.write();
         if map.cluster_id == self.cluster_id && map.version > record.map.version {
+            if let Err(refusal) = check_readable(map.extension.cluster_version) {
+                return drop(self.version_refusal.set(refusal));
+            }
             map.merge_shards(&record.map);
             record.map = Arc::new(map);
             record.add_lost_nodes([]);

@@ -10,6 +10,7 @@ use tiermem_consensus::{
     AppliedState, CommittedCommand, Replica, ReplicaOptions, Standing, TICK_INTERVAL,
 };
 use tiermem_control::ClusterMap;
+use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::{Error, ShardId, codec};
 use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::index::{IndexRead, Transaction};
@@ -412,6 +413,7 @@ fn apply_control(
     let missing = || StorageError::Invariant("the control group has no cluster map".to_owned());
     let mut map: ClusterMap = codec::decode(&transaction.get(MAP_KEY)?.ok_or_else(missing)?)?;
     let result = map.apply(codec::decode(data)?);
+    check_readable(map.extension.cluster_version).map_err(StorageError::Fatal)?;
     transaction.put(MAP_KEY, codec::encode(&map));
     node.cluster.adopt_map(map);
     Ok(result.map(|()| Outcome::Done))

@@ -98,6 +98,23 @@ impl Admin for Gateway {
         Ok(Response::new(run_until_stopped(&service, Effect::None, poll).await?))
     }
 
+    async fn get_versions(
+        &self,
+        request: Request<api::GetVersionsRequest>,
+    ) -> Reply<api::ClusterVersions> {
+        let service = self.authorize_admin(&request)?;
+        Ok(Response::new(run_until_stopped(&service, Effect::None, service.get_versions()).await?))
+    }
+
+    async fn finalize_upgrade(
+        &self,
+        request: Request<api::FinalizeUpgradeRequest>,
+    ) -> Reply<api::FinalizeUpgradeResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let call = service.finalize_upgrade();
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+    }
+
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
         let service = self.confirm_admin(&request).await?;
         run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))

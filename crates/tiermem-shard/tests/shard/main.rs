@@ -14,3 +14,4 @@ mod recording_index;
 mod splits;
 mod tags;
 mod tenants;
+mod versions;

@@ -3,6 +3,7 @@
 //! - [`run_chaos`] injects random faults into a local cluster, in rounds that are checked one by one.
 //! - [`run_recording`] runs the same traffic and checks against a cluster that others disturb.
 //! - [`measure_failover`] measures how long the shards of a failed leader are unavailable.
+//! - [`run_upgrade`] upgrades, rolls back and finalizes a cluster under load.
 
 mod budget;
 mod failover;
@@ -17,8 +18,10 @@ mod rounds;
 mod split;
 mod testbed;
 mod traffic;
+mod upgrade;
 
 pub use failover::{FailoverOptions, FailoverReport, LeaderFault, measure_failover};
 pub use nemesis::Fault;
 pub use record::{RecordOptions, run_recording};
 pub use rounds::{ChaosOptions, ChaosReport, run_chaos};
+pub use upgrade::{UpgradeOptions, run_upgrade};

@@ -124,7 +124,9 @@ impl Pager {
 
     fn plan_read(&self, request: api::ReadRequest) -> Result<ReadPlan> {
         let Reader { node, group, .. } = &*self.reader;
-        node.check_index(query::plan_read(&self.snapshot.rows, group, &request))?
+        node.check_index(tiermem_storage::catch_violation(|| {
+            query::plan_read(&self.snapshot.rows, group, &request)
+        }))?
     }
 
     /// Refills `pending` if it is empty, unless the listing has ended.

@@ -84,7 +84,9 @@ async fn failed_invariant_in_a_query_fails_only_that_query() {
     let group = client.group("namespace", "group");
 
     fault::plant(Some(Bug::MissedPayloadRow));
-    let error = group.read().object("object").await.unwrap_err();
+    // The client repeats a read after `Internal` until its timeout.
+    let failing = client.with_timeout(Duration::from_secs(5)).group("namespace", "group");
+    let error = failing.read().object("object").await.unwrap_err();
     assert!(error.message.contains("absent payload row"), "{error}");
     assert!(count_conditions(&nodes, "query_failed", "absent payload row") > 0);
     client.commit(create_commit("other", Bytes::from("data"))).await.unwrap();

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod expected;
+mod exports;
 mod generator;
 mod interruptions;
 
@@ -17,6 +18,7 @@ use tiermem_security::Credentials;
 
 use self::addresses::Addresses;
 use self::expected::{Expected, ExpectedGroup};
+use crate::support::command::expect_failure;
 use crate::support::workload::{Agent, commit_turns, verify_all};
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -66,6 +68,7 @@ async fn verify_cluster(cluster: &TestCluster, expected: &Expected) {
     let status = cluster.client.get_status().await.unwrap();
     assert_eq!(status.cluster_id, expected.cluster_id);
     assert_eq!(status.shard_count, expected.shard_count);
+    assert_eq!(cluster.client.get_versions().await.unwrap().active_version, 4);
     expected.default_tenant.verify(&cluster.client).await;
     expected.named_tenant.verify(&create_token_client(cluster, &expected.token)).await;
     let tenants = cluster.client.list_tenants().await.unwrap();
@@ -145,6 +148,23 @@ async fn format_3_fixture_is_readable_and_writable() {
 #[tokio::test]
 async fn format_4_fixture_is_readable_and_writable() {
     verify_fixture(4, async |_, _| {}).await;
+}
+
+#[tokio::test]
+async fn upgrade_commands_report_versions_and_need_every_node() {
+    let mut cluster = TestCluster::start().await;
+    let command_line = cluster.create_command_line();
+    assert_eq!(
+        command_line.get_text(&["upgrade", "finalize"]).await,
+        "cluster version 4 is active\n"
+    );
+    cluster.node_mut(4).kill();
+    let versions = command_line.get_json(&["upgrade", "status"]).await;
+    assert_eq!(versions["nodes"][0]["applied_version"], 4);
+    assert_eq!(versions["nodes"][4]["reachable"], false);
+    assert!(command_line.get_text(&["upgrade", "status"]).await.contains("unreachable"));
+    let output = command_line.run(&["upgrade", "finalize"], b"").await;
+    expect_failure(output, &["node \"node-5\" does not answer"]);
 }
 
 #[tokio::test]

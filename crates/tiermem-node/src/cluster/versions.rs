@@ -1,0 +1,139 @@
+//! Reports the cluster versions of the nodes, and activates a newer version.
+//!
+//! The control log activates a version first, on the operator's command. Each shard leader then
+//! copies it into the log of its shard, so all replicas change their behavior at the same entry. A
+//! build that is too old stops before it applies that entry or stores that map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tiermem_control::{ClusterMap, NodeState};
+use tiermem_proto::codec::version::{ClusterVersion, VersionRange, get_supported_versions};
+use tiermem_proto::{Error, NodeId, Result, api};
+use tiermem_shard::{Command, query};
+use tiermem_storage::StorageError;
+
+use super::submit_and_broadcast;
+use crate::NodeService;
+use crate::holder::list_data_shards;
+use crate::node::{CALL_TIMEOUT, Node};
+use crate::peer::MemberRequest;
+use crate::raft_host::Shard;
+
+const ACTIVATION_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_CALLS: usize = 48;
+
+/// The answer to `MemberRequest::GetVersions`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct VersionReport {
+    supported: VersionRange,
+    /// The version in the node's copy of the map.
+    active: ClusterVersion,
+    /// The lowest version among that map and the node's replicas.
+    applied: ClusterVersion,
+}
+
+fn get_shard_version(node: &Node, shard: &Shard) -> Result<ClusterVersion> {
+    Ok(node.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?.cluster_version)
+}
+
+pub(crate) fn report_versions(node: &Node) -> Result<VersionReport> {
+    let active = node.get_map().extension.cluster_version;
+    let mut applied = active;
+    for shard in list_data_shards(node) {
+        applied = applied.min(get_shard_version(node, &shard)?);
+    }
+    Ok(VersionReport { supported: get_supported_versions(), active, applied })
+}
+
+/// Activates the version of the map in the shards that this node leads, and stops the node once it
+/// has refused a map.
+pub(super) async fn run_activations(node: Arc<Node>) {
+    loop {
+        node.activity.sleep_until_tick(ACTIVATION_INTERVAL).await;
+        if let Some(refusal) = node.cluster.version_refusal.get() {
+            return node.tasks.fail(StorageError::Fatal(refusal.clone()));
+        }
+        let active = node.get_map().extension.cluster_version;
+        for shard in node.list_shards() {
+            if shard.get_leadership().is_ok()
+                && get_shard_version(&node, &shard).is_ok_and(|version| version < active)
+                && let Err(error) = shard.propose(&Command::ActivateVersion(active)).await
+            {
+                tracing::debug!(shard = %shard.id, %error, "cannot activate the cluster version");
+            }
+        }
+    }
+}
+
+/// Whether `id` has been drained of all replicas. Such a node stays in the map after it has stopped.
+fn is_drained(map: &ClusterMap, id: NodeId) -> bool {
+    map.nodes[&id].state == NodeState::Draining
+        && map.shards.values().all(|shard| !shard.replicas.contains(&id))
+}
+
+/// Returns the newest version that any of `nodes` supports, if all of them support it.
+fn select_version(nodes: &[api::NodeVersions]) -> Result<ClusterVersion> {
+    let version = ClusterVersion(nodes.iter().map(|node| node.max_version).max().unwrap_or(0));
+    let describe_obstacle = |node: &api::NodeVersions| {
+        let supported = VersionRange::new(node.min_version, node.max_version);
+        match node.reachable {
+            false => {
+                Some(format!("node {:?} does not answer; start it or declare it lost", node.name))
+            }
+            true if supported.contains(version) => None,
+            true => Some(format!("node {:?} supports version {supported}; upgrade it", node.name)),
+        }
+    };
+    let obstacles: Vec<_> = nodes.iter().filter_map(describe_obstacle).collect();
+    let Some(first) = obstacles.first() else { return Ok(version) };
+    Err(Error::invalid_argument(format!(
+        "cannot activate cluster version {version} because of {} of {} nodes: {first}",
+        obstacles.len(),
+        nodes.len()
+    )))
+}
+
+impl NodeService {
+    /// Serves `Admin.GetVersions`.
+    pub async fn get_versions(&self) -> Result<api::ClusterVersions> {
+        let (node, map) = (self.get_node()?, self.get_map()?);
+        let members =
+            map.nodes.iter().filter(|(_, record)| !matches!(record.state, NodeState::Lost { .. }));
+        let ids: Vec<NodeId> = members.map(|(id, _)| *id).collect();
+        let fetch_report = |id| async move {
+            (id, node.call::<VersionReport>(id, MemberRequest::GetVersions, CALL_TIMEOUT).await)
+        };
+        let reports: Vec<_> =
+            stream::iter(ids).map(fetch_report).buffered(MAX_CONCURRENT_CALLS).collect().await;
+        let (mut active, mut nodes) = (map.extension.cluster_version, Vec::new());
+        for (id, report) in reports {
+            let name = map.nodes[&id].info.name.clone();
+            match report {
+                Ok(report) => {
+                    active = active.max(report.active);
+                    nodes.push(api::NodeVersions {
+                        name,
+                        reachable: true,
+                        min_version: report.supported.min.0,
+                        max_version: report.supported.max.0,
+                        applied_version: report.applied.0,
+                    });
+                }
+                Err(_) if is_drained(&map, id) => {}
+                Err(_) => nodes.push(api::NodeVersions { name, ..Default::default() }),
+            }
+        }
+        Ok(api::ClusterVersions { active_version: active.0, nodes })
+    }
+
+    /// Serves `Admin.FinalizeUpgrade`.
+    pub async fn finalize_upgrade(&self) -> Result<api::FinalizeUpgradeResponse> {
+        let version = select_version(&self.get_versions().await?.nodes)?;
+        let command = tiermem_control::Command::ActivateVersion(version);
+        let map = submit_and_broadcast(self.get_node()?, command).await?;
+        Ok(api::FinalizeUpgradeResponse { active_version: map.extension.cluster_version.0 })
+    }
+}

@@ -1,0 +1,110 @@
+//! Cluster versions. Each names the rows, log commands and peer messages that nodes may write.
+//!
+//! A build supports a range of versions, and writes only what the active one allows. See
+//! docs/formats.md.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// In a build with debug assertions, this environment variable makes a node also support the version
+/// after its newest one, which differs in nothing else. It is for tests of rolling upgrades.
+pub const NEXT_VERSION_VARIABLE: &str = "TIERMEM_DEBUG_NEXT_VERSION";
+
+/// The versions that this build implements.
+const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 4);
+
+/// A cluster version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u32);
+
+/// State that names no version is at version 4, also if format 3 wrote it: nodes of format 3 and of
+/// later formats refuse each other's connections, so that step needs no activation.
+impl Default for ClusterVersion {
+    fn default() -> Self {
+        Self(4)
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The versions at which a build can run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRange {
+    /// The oldest one.
+    pub min: ClusterVersion,
+    /// The newest one.
+    pub max: ClusterVersion,
+}
+
+impl VersionRange {
+    /// Creates the range from `min` through `max`.
+    pub const fn new(min: u32, max: u32) -> Self {
+        Self { min: ClusterVersion(min), max: ClusterVersion(max) }
+    }
+
+    /// Whether `version` is in the range.
+    pub fn contains(self, version: ClusterVersion) -> bool {
+        (self.min..=self.max).contains(&version)
+    }
+
+    /// Whether a version is in both ranges.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.min <= other.max && other.min <= self.max
+    }
+
+    /// Fails with the cause and the remedy if a build with this range cannot run at `active`.
+    pub fn check_active(self, active: ClusterVersion) -> Result<(), String> {
+        let remedy = match active {
+            _ if self.contains(active) => return Ok(()),
+            _ if active > self.max => "the upgrade was finalized, so start a newer build",
+            _ => "finalize the upgrade to each release in between first",
+        };
+        Err(format!(
+            "cluster version {active} is active, but this build supports version {self}; {remedy}"
+        ))
+    }
+}
+
+impl fmt::Display for VersionRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.min == self.max {
+            true => write!(formatter, "{}", self.min),
+            false => write!(formatter, "{} to {}", self.min, self.max),
+        }
+    }
+}
+
+/// The versions that this process supports.
+pub fn get_supported_versions() -> VersionRange {
+    static HAS_NEXT_VERSION: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os(NEXT_VERSION_VARIABLE).is_some());
+    let extra_count = u32::from(cfg!(debug_assertions) && *HAS_NEXT_VERSION);
+    VersionRange::new(BUILD_VERSIONS.min.0, BUILD_VERSIONS.max.0 + extra_count)
+}
+
+/// Fails if state at `version` may have fields or commands that this build would ignore. A replica
+/// may lag behind its cluster, so an older version is no error.
+pub fn check_readable(version: ClusterVersion) -> Result<(), String> {
+    let supported = get_supported_versions();
+    supported.check_active(version.max(supported.min))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn build_runs_only_within_its_range() {
+        let check = |active| VersionRange::new(5, 6).check_active(ClusterVersion(active));
+        assert!(check(4).unwrap_err().contains("each release in between"));
+        assert_eq!((check(5), check(6)), (Ok(()), Ok(())));
+        assert!(
+            check(7).unwrap_err().contains("supports version 5 to 6; the upgrade was finalized")
+        );
+    }
+}
