@@ -24,3 +24,6 @@ that names the limit, instead of a reset.
 A node reserves three quarters of its descriptors, and at most 16,384, for files, peers, forwarding and the
 archive. A limit of 65,536 therefore admits 49,152 clients. If the index or the log still finds no descriptor for
 a write, the error is classified like a full disk, which is retried.
+
+An idle HTTP/2 connection without TLS or an open stream takes 34 KiB of resident memory, measured over 3,000
+connections to a debug build. That extrapolates to 1.3 GiB for 40,000 clients, so a node admits at most 65,536.

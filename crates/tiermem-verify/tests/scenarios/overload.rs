@@ -129,3 +129,29 @@ fn read_plans_are_limited_singly_and_in_sum() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn trace_read_of_several_steps_returns_each_record_once() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        scenario.cluster.skip_deletion_audits();
+        let (namespace, group) = ("large".to_owned(), "group".to_owned());
+        let records: Vec<_> = (0..600).map(|index| index.to_string().into()).collect();
+        for pair in records.chunks(2) {
+            let appends = vec![api::Append { name: "trace".into(), records: pair.to_vec() }];
+            let (namespace, group) = (namespace.clone(), group.clone());
+            let commit = api::CommitRequest { namespace, group, appends, ..Default::default() };
+            service.commit(DEFAULT_TENANT, &commit).await?;
+        }
+        let select = |offset, limit| api::TraceRead {
+            name: "trace".into(),
+            start: Some(api::trace_read::Start::Offset(offset)),
+            limit,
+        };
+        let traces = vec![select(0, None), select(51, Some(540))];
+        let read = api::ReadRequest { namespace, group, traces, ..Default::default() };
+        let traces = service.read(DEFAULT_TENANT, &read).await?.traces;
+        ensure!(traces[0].records == records && traces[1].records == records[51..591]);
+        Ok(())
+    })
+}
