@@ -25,7 +25,8 @@ use super::engine::{Engine, PAGE_LENGTH};
 use super::shared_packs::SharedPacks;
 
 /// The time from a change of leader to the first listing of a shard that has had none.
-pub(super) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
+/// The entry that records the listing wakes an idle shard, once in its life, so it comes early.
+pub(super) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(5);
 pub(super) const REQUEST_CONCURRENCY: usize = 8;
 /// The limits of one round of compaction.
 const COMPACTED_BYTES: u64 = 6 * PACK_BYTES;
