@@ -16,7 +16,6 @@ const APPEND_BATCH_BYTES: u64 = 1 << 20;
 pub(super) struct PeerProtocol;
 
 impl Protocol for PeerProtocol {
-    const VERSION: u32 = 3;
     type Message = RaftBatch;
     type Request = PeerRequest;
     type Response = Result<PeerResponse>;

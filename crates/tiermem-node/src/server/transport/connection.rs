@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec;
+use tiermem_proto::codec::version::VersionRange;
 use tiermem_security::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, mpsc};
@@ -24,19 +25,20 @@ pub(super) const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The limit for connecting and for the handshake. It covers one retransmission of a SYN.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAGIC: [u8; 8] = *b"tiermem\n";
+/// A peer with an older version sends no lower bound.
+const FIRST_VERSION_WITH_RANGE: u32 = 4;
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// Sends the magic, `version` and `local_name`, and returns the name of the peer. The layout of
-/// the handshake is the same in all versions.
+/// Sends the magic, the newest of `versions`, `local_name` and the oldest of `versions`. Returns the
+/// name of the peer if both have a version in common. This layout never changes.
 pub(super) async fn exchange_handshake(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    version: u32,
+    versions: VersionRange,
     local_name: &str,
 ) -> io::Result<String> {
     let name = &local_name.as_bytes()[..local_name.len().min(u8::MAX.into())];
-    stream
-        .write_all(&[&MAGIC[..], &version.to_be_bytes(), &[name.len() as u8], name].concat())
-        .await?;
+    let [min, max] = [versions.min, versions.max].map(|version| version.0.to_be_bytes());
+    stream.write_all(&[&MAGIC[..], &max, &[name.len() as u8], name, &min].concat()).await?;
     stream.flush().await?;
 
     let mut magic = [0; MAGIC.len()];
@@ -46,14 +48,17 @@ pub(super) async fn exchange_handshake(
             "the other end does not use the tiermem peer protocol, or only it has credentials",
         ));
     }
-    let peer_version = stream.read_u32().await?;
+    let peer_max = stream.read_u32().await?;
     let mut peer_name = vec![0; stream.read_u8().await?.into()];
     stream.read_exact(&mut peer_name).await?;
     let peer_name = String::from_utf8_lossy(&peer_name).into_owned();
-    if peer_version != version {
+    let peer_min =
+        if peer_max < FIRST_VERSION_WITH_RANGE { peer_max } else { stream.read_u32().await? };
+    let peer_versions = VersionRange::new(peer_min, peer_max);
+    if !versions.overlaps(peer_versions) {
         return Err(make_protocol_error(format!(
-            "node {peer_name} has peer protocol version {peer_version}, but node {local_name} has \
-             version {version}"
+            "node {peer_name} has peer protocol version {peer_versions}, but node {local_name} \
+             has version {versions}"
         )));
     }
     Ok(peer_name)
@@ -62,6 +67,16 @@ pub(super) async fn exchange_handshake(
 /// Creates the error for a peer that does not follow the protocol.
 pub(super) fn make_protocol_error(message: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.into())
+}
+
+/// The last part of a frame, or `None` if it does not decode. A build with another version may send
+/// a message, a call or a response that this one lacks, which must not close the connection.
+pub(super) struct IfKnown<T>(pub Option<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for IfKnown<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).ok()))
+    }
 }
 
 /// A frame from the end that connected. In both directions, an empty frame is a ping.

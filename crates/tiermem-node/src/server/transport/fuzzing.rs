@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Serialize, de::DeserializeOwned};
 use tiermem_fuzz::fuzz_bytes;
+use tiermem_proto::codec::version::VersionRange;
 use tiermem_proto::{BootId, Error, GroupKey, NodeId, ShardId, codec};
 use tiermem_shard::{Command, Outcome, WriteOutcome};
 use tiermem_storage::{StorageError, scheduler::Priority};
@@ -23,9 +24,12 @@ fn fuzz_frames<Frame: Serialize + DeserializeOwned>(seeds: impl Iterator<Item = 
 
 #[test]
 fn fuzz_peer_handshake() {
-    fuzz_bytes(&[b"tiermem\n\0\0\0\x01\x06node-1"], |input| {
+    fuzz_bytes(&[b"tiermem\n\0\0\0\x05\x06node-1\0\0\0\x04"], |input| {
         let mut stream = tokio::io::join(input, Vec::new());
-        exchange_handshake(&mut stream, 1, "node-2").now_or_never().unwrap().is_ok()
+        exchange_handshake(&mut stream, VersionRange::new(4, 4), "node-2")
+            .now_or_never()
+            .unwrap()
+            .is_ok()
     });
 }
 

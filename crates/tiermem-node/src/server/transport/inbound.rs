@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, HANDSHAKE_TIMEOUT, ResponseFrame, encode_frame, exchange_handshake, measure_frame,
-    run_connection,
+    CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, exchange_handshake,
+    measure_frame, run_connection,
 };
 use super::liveness::Role;
 use super::{Handler, Protocol};
@@ -82,7 +82,10 @@ async fn serve_connection<P: Protocol>(
 ) -> io::Error {
     let handshake = async {
         let mut stream = acceptor.accept(stream).await?;
-        io::Result::Ok((exchange_handshake(&mut stream, P::VERSION, &local_name).await?, stream))
+        io::Result::Ok((
+            exchange_handshake(&mut stream, P::get_versions(), &local_name).await?,
+            stream,
+        ))
     };
     let (peer_name, stream) = match tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
         Ok(Ok(connection)) => connection,
@@ -97,10 +100,25 @@ async fn serve_connection<P: Protocol>(
     // Removing a bulk read from this map, or dropping the map, cancels the read.
     let bulk_reads = Mutex::new(HashMap::new());
     let (responses, mut queue) = mpsc::unbounded_channel();
+    let refuse_call = |call_id, reason| {
+        let frame = encode_response::<P>(call_id, Err(reason));
+        let _ = responses.send(QueuedResponse {
+            frame,
+            cancellation: None,
+            _admission: None,
+            _reservation: None,
+        });
+    };
     let handle_frame = |frame, frame_bytes| match frame {
-        CallerFrame::Message(message) => handler.handle_message(message),
+        CallerFrame::Message(IfKnown(Some(message))) => handler.handle_message(message),
+        CallerFrame::Message(IfKnown(None)) => {
+            tracing::debug!(peer_name, "dropped an unknown message")
+        }
         CallerFrame::Cancel { call_id } => drop(bulk_reads.lock().remove(&call_id)),
-        CallerFrame::Request { call_id, request } => {
+        CallerFrame::Request { call_id, request: IfKnown(None) } => {
+            refuse_call(call_id, format!("the build of node {local_name} does not know this call"));
+        }
+        CallerFrame::Request { call_id, request: IfKnown(Some(request)) } => {
             let permit = call_permits.clone().try_acquire_owned().ok();
             let admission = permit.zip(request_budget.try_reserve(frame_bytes));
             if admission.is_none() {
@@ -108,14 +126,7 @@ async fn serve_connection<P: Protocol>(
                     "more than {MAX_CONCURRENT_CALLS} calls or {REQUEST_BYTES} bytes of requests \
                      are in progress"
                 );
-                let frame = encode_response::<P>(call_id, Err(reason));
-                let _ = responses.send(QueuedResponse {
-                    frame,
-                    cancellation: None,
-                    _admission: None,
-                    _reservation: None,
-                });
-                return;
+                return refuse_call(call_id, reason);
             }
             let response_bytes = P::estimate_response_bytes(&request);
             let bulk_read = (response_bytes > 0).then(|| {

@@ -17,22 +17,28 @@ mod outbound;
 mod slow_link_tests;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod version_tests;
 
 pub(super) use inbound::serve_peers;
 pub(super) use outbound::Transport;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tiermem_proto::codec::version::{VersionRange, get_supported_versions};
 
 /// The types that peers exchange.
 pub(super) trait Protocol: Send + Sync + 'static {
-    /// Changes with the encoding of any of the types. Peers must have the same version.
-    const VERSION: u32;
     /// Has no response.
     type Message: Serialize + DeserializeOwned + Send;
     /// Starts a call.
     type Request: Serialize + DeserializeOwned + Send;
     /// Ends a call.
     type Response: Serialize + DeserializeOwned + Send;
+
+    /// The versions of the types that this end supports. Peers must have one in common.
+    fn get_versions() -> VersionRange {
+        get_supported_versions()
+    }
 
     /// The size of the response to a request that reads bulk data, and 0 for any other request.
     /// Such a request waits for that much queue space, and is skipped if its caller has left.

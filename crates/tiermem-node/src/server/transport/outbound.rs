@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, HANDSHAKE_TIMEOUT, ResponseFrame, encode_frame, exchange_handshake, measure_frame,
-    run_connection,
+    CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, exchange_handshake,
+    measure_frame, run_connection,
 };
 use super::liveness::Role;
 use super::{Lane, Protocol, TransportError};
@@ -165,7 +165,7 @@ async fn run_link<P: Protocol>(
         }
         let connect = async {
             let mut stream = connector.connect(&address).await?;
-            exchange_handshake(&mut stream, P::VERSION, &local_name).await?;
+            exchange_handshake(&mut stream, P::get_versions(), &local_name).await?;
             io::Result::Ok(stream)
         };
         match timeout(HANDSHAKE_TIMEOUT, connect)
@@ -216,9 +216,11 @@ async fn run_calls<P: Protocol>(
             }
         }
     };
-    let handle_frame = |frame: ResponseFrame<P::Response>, _| {
+    let handle_frame = |frame: ResponseFrame<IfKnown<P::Response>>, _| {
         if let Some((reply, _)) = pending.lock().remove(&frame.call_id) {
-            let _ = reply.send(frame.result);
+            let describe_unknown = || "this build does not know the response".to_owned();
+            let _ = reply
+                .send(frame.result.and_then(|response| response.0.ok_or_else(describe_unknown)));
         }
     };
     let wait_until_idle = async {

@@ -27,7 +27,6 @@ struct Counters {
 }
 
 impl Protocol for Counters {
-    const VERSION: u32 = 1;
     type Message = ();
     /// Data, and the size of the response.
     type Request = (Bytes, usize);

@@ -12,14 +12,17 @@ use tokio::sync::mpsc;
 use super::connection::exchange_handshake;
 use super::*;
 
-struct Echo<const VERSION: u32 = 1>;
+struct Echo<const VERSION: u32 = 4>;
 
 impl<const VERSION: u32> Protocol for Echo<VERSION> {
-    const VERSION: u32 = VERSION;
     type Message = u32;
     /// The delay of the response, and the response.
     type Request = (Duration, Bytes);
     type Response = Bytes;
+
+    fn get_versions() -> VersionRange {
+        VersionRange::new(VERSION, VERSION)
+    }
 }
 
 impl Handler<Echo> for mpsc::UnboundedSender<u32> {
@@ -102,7 +105,7 @@ async fn silent_connection_is_replaced() {
     let transport = create_transport();
     let (result, _open_stream) = tokio::join!(call_once(&transport, &address), async {
         let (mut stream, _) = listener.accept().await.unwrap();
-        exchange_handshake(&mut stream, 1, "server").await.unwrap();
+        exchange_handshake(&mut stream, VersionRange::new(4, 4), "server").await.unwrap();
         stream
     });
     assert!(result.unwrap_err().to_string().contains("no data for 1.5s"));
@@ -114,9 +117,9 @@ async fn silent_connection_is_replaced() {
 async fn other_version_is_refused_with_both_versions() {
     let (listener, address) = bind_listener().await;
     let _server = start_server(listener);
-    let transport = Transport::<Echo<2>>::new("caller", Default::default(), &Tasks::default());
+    let transport = Transport::<Echo<5>>::new("caller", Default::default(), &Tasks::default());
     let error = transport.call(&address, Lane::Raft, Default::default()).await.unwrap_err();
-    let expected = "node server has peer protocol version 1, but node caller has version 2";
+    let expected = "node server has peer protocol version 4, but node caller has version 5";
     assert!(error.to_string().contains(expected), "{error}");
 }
 
@@ -129,7 +132,7 @@ async fn malformed_input_closes_only_its_connection() {
     for (has_handshake, bytes) in cases {
         let mut stream = TcpStream::connect(&address).await.unwrap();
         if has_handshake {
-            exchange_handshake(&mut stream, 1, "caller").await.unwrap();
+            exchange_handshake(&mut stream, VersionRange::new(4, 4), "caller").await.unwrap();
         }
         stream.write_all(bytes).await.unwrap();
         // It returns at the end of the stream or at a reset.
