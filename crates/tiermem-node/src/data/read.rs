@@ -11,6 +11,7 @@ use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
 use tiermem_shard::GroupRecord;
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner, Slice};
+use tiermem_storage::catch_violation;
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
@@ -153,10 +154,11 @@ impl Reader {
     ) -> Result<(ReadPlan, Option<OwnedSemaphorePermit>)> {
         let Self { node, group, .. } = self;
         let snapshot = self.shard.take_owning_snapshot(group.as_bytes()).await?;
-        let mut planner = node.check_index(ReadPlanner::new(&snapshot.rows, group, request))?;
+        let mut planner =
+            node.check_index(catch_violation(|| ReadPlanner::new(&snapshot.rows, group, request)))?;
         let mut reservation = None;
         loop {
-            if let Some(plan) = node.check_index(planner.advance())? {
+            if let Some(plan) = node.check_index(catch_violation(|| planner.advance()))? {
                 return Ok((plan?, reservation));
             }
             node.load_limiter.reserve_plan_bytes(&mut reservation, planner.get_plan_bytes())?;
