@@ -13,8 +13,8 @@ dict, as the write of its start node, as its own list, and as its write to the p
 | State, MB after 50 and 100 turns | Before | After |
 |---|---|---|
 | Agent | 0.50, 1.01 | 0.50, 1.01 |
-| Agent in a subgraph | 18.5, 72.7 | 0.95, 1.90 |
-| Agent two subgraphs deep | 36.5, 144.5 | 1.40, 2.78 |
+| Agent in a subgraph | 18.5, 72.7 | 0.96, 1.91 |
+| Agent two subgraphs deep | 36.5, 144.5 | 1.40, 2.79 |
 | State sent to two tasks with `Send` | 19.1, 75.9 | 0.63, 1.22 |
 | Growing dict | 2.84, 10.7 | 0.61, 0.98 |
 | Growing dict with one edit a turn | 3.02, 11.1 | 0.87, 1.58 |
@@ -94,6 +94,9 @@ first.
 The check looks at the namespace of one recent request, so it scans nothing. It stops at one shard a node
 for the namespace and six a node for the cluster, because shards never merge. With ascending thread IDs, new
 threads still go to the last shard until that splits by load.
+
+With default settings on five nodes, 5,000 threads ended in five shards of 629 to 1,252. Their leaders were on
+only two nodes five minutes later, with the cluster mostly idle: the balancer does not consider namespaces.
 
 ## Maintenance without scans
 
