@@ -20,6 +20,7 @@
 
 mod access;
 mod admin;
+mod archive_claims;
 mod call;
 mod channel;
 mod client;

@@ -73,6 +73,8 @@ pub enum Command {
     Policy(crate::PolicyCommand),
     /// Raises the cluster version.
     ActivateVersion(tiermem_proto::codec::version::ClusterVersion),
+    /// Changes what the cluster knows of the claims on its archive.
+    Ownership(crate::OwnershipCommand),
 }
 
 impl ClusterMap {
@@ -88,6 +90,9 @@ impl ClusterMap {
             Command::Policy(command) => self.extension.policy.apply(command),
             Command::ActivateVersion(version) => {
                 self.extension.cluster_version = self.extension.cluster_version.max(version);
+            }
+            Command::Ownership(command) => {
+                self.extension.ownership.get_or_insert_default().apply(command);
             }
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {

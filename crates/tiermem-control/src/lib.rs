@@ -12,6 +12,7 @@ mod delta;
 mod format_3;
 mod map;
 mod map_extension;
+mod ownership;
 mod policy;
 mod splits;
 mod tenant_deletion;
@@ -26,6 +27,7 @@ pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };
 pub use map_extension::MapExtension;
+pub use ownership::{ArchiveOwnership, OwnershipCommand, detect_copy};
 pub use policy::{ClusterPolicy, PolicyCommand};
 pub use splits::SplitRequest;
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

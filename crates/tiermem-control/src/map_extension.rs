@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct MapExtension {
+    /// Whether packs may be deleted. It is absent until a control leader has compared the data
+    /// directories for the first time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ownership: Option<Box<crate::ArchiveOwnership>>,
     /// The configuration values that all nodes follow.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub policy: crate::ClusterPolicy,

@@ -41,6 +41,7 @@ pub struct Environment {
     pub archive: Arc<dyn ObjectStore>,
     /// The directory with the index and the log that an earlier boot has set aside.
     pub quarantine_path: Option<std::path::PathBuf>,
+    pub directory_identity: crate::DirectoryIdentity,
     /// Runs all tasks of the node. A failure stops them: after `Corrupt`, the node can start again
     /// with an empty index and log.
     pub tasks: Tasks,
@@ -55,6 +56,9 @@ pub struct NodeOptions {
     pub boot: BootId,
     /// The peer addresses through which a node without state finds its cluster.
     pub seed_addresses: Vec<String>,
+    /// The peer addresses that an earlier boot has stored. In a copied directory, they may be those
+    /// of the original cluster.
+    pub stored_addresses: Vec<String>,
     /// The configuration file.
     pub config: Config,
 }

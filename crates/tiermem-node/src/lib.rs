@@ -14,6 +14,7 @@
 //! | `migration` | The placement loop and migration engine of each shard leader |
 //! | `erasure` | Removes deleted data from the files of this node |
 //! | `holder` | Checks, scrubs, compacts and deletes the segments of this node |
+//! | `ownership` | Keeps copies of the cluster from deleting each other's packs |
 //! | `split` | Decides when and where shards split, and calls the owner of a key |
 //! | `quota` | Counts the stored bytes of tenants |
 //! | `status` | Describes the node and its routing table |
@@ -30,6 +31,7 @@ mod holder;
 mod migration;
 mod node;
 mod node_rows;
+mod ownership;
 pub mod peer;
 mod peer_service;
 mod planted;
@@ -43,6 +45,7 @@ mod warnings;
 
 pub use data::{Caller, CommitUpload, DataStream, ExportStream};
 pub use environment::{Clock, Environment, Network, NodeOptions};
+pub use ownership::DirectoryIdentity;
 pub use raft_host::{ShardSnapshot, load_replica_snapshots};
 pub use service::NodeService;
 pub use warnings::{Warning, Warnings};

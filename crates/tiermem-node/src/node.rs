@@ -54,6 +54,7 @@ pub(crate) struct Node {
     pub dram: DramTier,
     pub segments: Arc<SegmentStore>,
     pub packs: PackStore,
+    pub ownership: crate::ownership::OwnershipState,
     pub pack_pins: PackPins,
     pub copy_batches: CopyBatches,
     pub load_limiter: LoadLimiter,
@@ -108,6 +109,7 @@ impl Node {
             config,
             environment,
             tasks,
+            ownership: Default::default(),
             pack_pins: PackPins::default(),
             copy_batches: CopyBatches::default(),
             load_limiter: LoadLimiter::default(),
@@ -256,7 +258,12 @@ impl Node {
             let address = self.cluster.addresses.resolve_address(&map, to);
             let address =
                 address.ok_or_else(|| Error::unavailable(format!("node {to} is unknown")))?;
-            let request = PeerRequest(Request::Member { cluster_id: map.cluster_id, to, request });
+            let request = PeerRequest(Request::Member {
+                cluster_id: map.cluster_id,
+                from: self.get_sender(),
+                to,
+                request,
+            });
             Ok(self.environment.network.call(&address, request).await?.0)
         };
         let response = tokio::time::timeout(timeout, call).await.map_err(|_| {

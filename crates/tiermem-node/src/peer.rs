@@ -14,7 +14,7 @@ use tiermem_storage::{Extent, StorageError};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftBatch {
     pub(crate) cluster_id: BootId,
-    pub(crate) from: NodeId,
+    pub(crate) from: crate::cluster::Sender,
     pub(crate) to: NodeId,
     /// The free space on the NVMe tier of the sender.
     pub(crate) available_bytes: u64,
@@ -52,8 +52,8 @@ pub(crate) enum Request {
     Bootstrap(Genesis),
     /// Registers a new node. Yields `Map`.
     Join(NodeInfo),
-    /// Refused unless the recipient is the node `to` of this cluster.
-    Member { cluster_id: BootId, to: NodeId, request: MemberRequest },
+    /// Refused unless the recipient is the node `to` of this cluster, and knows `from`.
+    Member { cluster_id: BootId, from: crate::cluster::Sender, to: NodeId, request: MemberRequest },
     /// Yields `Addresses`.
     ExchangeAddresses(crate::cluster::AddressReport),
 }
@@ -90,6 +90,12 @@ pub(crate) enum MemberRequest {
     CountActiveVoters(ShardId),
     /// Forces or polls the erasure that `token` names. Yields `Pending`.
     Erase { token: u64 },
+    /// For the control leader. Yields `Ownership`.
+    Ownership(crate::ownership::OwnershipCall),
+    /// Yields `Fingerprint`.
+    GetFingerprint,
+    /// For a shard leader. Yields `Done`.
+    SweepForeignPacks(ShardId),
     /// Delays the collection of segments. Yields `Done`.
     Hold(Vec<SegmentId>),
     /// Without `cursor`, opens `session` on the current state. Yields `SnapshotChunk`.
@@ -103,6 +109,8 @@ pub(crate) enum MemberRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
     Done,
+    Ownership(crate::ownership::OwnershipReply),
+    Fingerprint(crate::ownership::Fingerprint),
     Description(Box<Description>),
     Map(ClusterMap),
     Heartbeat(HeartbeatReply),
@@ -173,6 +181,8 @@ macro_rules! define_conversions {
 }
 
 define_conversions!(
+    Ownership(crate::ownership::OwnershipReply),
+    Fingerprint(crate::ownership::Fingerprint),
     Versions(crate::cluster::VersionReport),
     Clocks(crate::cluster_time::ClockReading),
     Description(Box<Description>),

@@ -17,10 +17,11 @@ impl NodeService {
     pub fn receive_raft(&self, batch: RaftBatch) {
         if let Some(node) = self.node.get()
             && (batch.cluster_id, batch.to) == (node.cluster.cluster_id, node.id)
+            && node.cluster.addresses.accept_sender(&node.get_map(), batch.from)
         {
             let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
-            node.record_contact(batch.from, batch.available_bytes, is_idle);
-            let _ = node.inbox.send(Input::Messages(batch.from, batch.messages));
+            node.record_contact(batch.from.id, batch.available_bytes, is_idle);
+            let _ = node.inbox.send(Input::Messages(batch.from.id, batch.messages));
         }
     }
 
@@ -35,10 +36,10 @@ impl NodeService {
                 let command = tiermem_control::Command::Register(info);
                 Response::Map(cluster::submit(self.get_node()?, command).await?)
             }
-            Request::ExchangeAddresses(report) => {
-                Response::Addresses(cluster::answer_address_exchange(self.get_node()?, report)?)
-            }
-            Request::Member { cluster_id, to, request } => {
+            Request::ExchangeAddresses(report) => Response::Addresses(
+                cluster::answer_address_exchange(self.get_node()?, report).await?,
+            ),
+            Request::Member { cluster_id, from, to, request } => {
                 if let (None, MemberRequest::Heartbeat { info, .. }) = (self.node.get(), &request) {
                     *self.heartbeat_sender.lock() = Some(info.peer_address.clone());
                 }
@@ -48,6 +49,9 @@ impl NodeService {
                         "{} is not node {to} of cluster {cluster_id}",
                         node.info.peer_address
                     )));
+                }
+                if !node.cluster.addresses.accept_sender(&node.get_map(), from) {
+                    return Err(cluster::create_sender_error(node, from));
                 }
                 node.handle_member_request(request).await?
             }
@@ -126,6 +130,16 @@ impl Node {
                 }
                 MemberRequest::ReadClocks => Response::Clocks(self.clock.read_clocks()),
                 MemberRequest::GetVersions => Response::Versions(cluster::report_versions(self)?),
+                MemberRequest::Ownership(call) => {
+                    Response::Ownership(crate::ownership::serve_call(self, call).await?)
+                }
+                MemberRequest::GetFingerprint => {
+                    Response::Fingerprint(crate::ownership::compute_fingerprint(self))
+                }
+                MemberRequest::SweepForeignPacks(shard) => {
+                    self.get_led_shard(shard)?.get_leadership()?.sweep_foreign_packs().await?;
+                    Response::Done
+                }
                 MemberRequest::Hold(segments) => {
                     self.segments.hold(&segments);
                     Response::Done

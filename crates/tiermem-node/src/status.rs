@@ -25,7 +25,7 @@ fn convert_ids(nodes: impl IntoIterator<Item = NodeId>) -> Vec<u32> {
 
 pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Routing {
     node.activity.record_demand();
-    let map = node.get_map();
+    let map = crate::ownership::hide_foreign_endpoints(node, node.get_map());
     let is_partial = map.version == known_map_version;
     let nodes =
         map.nodes.iter().take_while(|_| !is_partial).map(|(id, record)| api::routing::Node {

@@ -65,7 +65,8 @@ fn increment(counter: &AtomicU64) -> u64 {
 
 /// The state that all clients of one run share.
 pub struct Workload {
-    options: WorkloadOptions,
+    /// The shape of the traffic.
+    pub options: WorkloadOptions,
     /// The history.
     pub recorder: Recorder,
     /// The counts so far.

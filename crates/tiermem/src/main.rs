@@ -4,6 +4,7 @@ mod access;
 mod address;
 mod admin;
 mod allocator;
+mod archive_claims;
 mod connection;
 mod data;
 mod demo;
@@ -67,7 +68,7 @@ enum Command {
     /// Inspect and finalize a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::UpgradeCommand),
-    /// Run the bundled archive service
+    /// Run the bundled archive service, and manage the claims of cluster copies on the archive
     #[command(subcommand)]
     Archive(ArchiveCommand),
     /// Print health, bytes per tier, migration backlog and monthly cost
@@ -118,6 +119,8 @@ enum NodeCommand {
 enum ArchiveCommand {
     /// Run the S3-compatible archive service in the foreground
     Run(server::ArchiveArguments),
+    #[command(flatten)]
+    Claim(archive_claims::ClaimCommand),
 }
 
 impl Command {
@@ -139,6 +142,7 @@ impl Command {
             Self::Node(NodeCommand::Drain(arguments)) => arguments.run().await,
             Self::Node(NodeCommand::DeclareLost(arguments)) => arguments.run().await,
             Self::Archive(ArchiveCommand::Run(arguments)) => arguments.run().await,
+            Self::Archive(ArchiveCommand::Claim(command)) => command.run().await,
             Self::Tenant(command) => command.run().await,
             Self::Token(command) => command.run().await,
             Self::Policy(command) => command.run().await,

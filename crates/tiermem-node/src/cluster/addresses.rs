@@ -5,24 +5,30 @@
 //! them on. They overrule the map until they expire; by then the control leader has registered
 //! the node, or the node has announced its address again.
 //!
-//! Invariant: no guarantee depends on an address, because each message names its cluster and its
-//! recipient.
+//! A copy of the data directories has the cluster ID, the node IDs and the stored addresses of its
+//! original. Invariants that keep the two apart:
+//! - A node accepts a message only from the address at which it knows the sender.
+//! - It learns the new address of a sender only if an operator has made it a seed of that sender,
+//!   and no node with that ID answers at the previous address.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tiermem_control::ClusterMap;
+use tiermem_control::{ClusterMap, NodeInfo};
 use tiermem_proto::{BootId, Error, NodeId, Result};
+use tiermem_storage::StorageError;
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::heartbeat::send_heartbeat;
-use crate::node::Node;
-use crate::peer::{PeerRequest, Request};
+use crate::node::{CALL_TIMEOUT, Node};
+use crate::peer::{PeerRequest, PeerResponse, Request, Response};
 
 /// An exchange starts at most this often, and has this timeout.
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,11 +38,28 @@ const ADDRESS_LIFETIME: Duration = Duration::from_secs(10);
 /// The configured seeds precede the stored addresses, of which there is one for each node.
 const MAX_SEED_COUNT: usize = 8;
 
+/// The origin of a peer message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sender {
+    pub id: NodeId,
+    address_hash: u64,
+}
+
+impl Sender {
+    pub fn new(id: NodeId, peer_address: &str) -> Self {
+        Self { id, address_hash: xxh3_64(peer_address.as_bytes()) }
+    }
+}
+
 /// The peer address of its sender, and those of other nodes that differ from the map of the sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AddressReport {
     cluster_id: BootId,
-    sender: NodeId,
+    sender: Sender,
+    /// The recipient is a configured seed of the sender, or the control leader of such a seed.
+    is_for_seed: bool,
+    /// The peer address of the control leader, if the sender has lately heard from it.
+    leader_address: Option<String>,
     /// Each with its remaining lifetime.
     addresses: Vec<(NodeId, String, Duration)>,
 }
@@ -46,10 +69,49 @@ pub(crate) struct AddressReport {
 pub(crate) struct AddressBook {
     /// Each with its expiry time.
     addresses: RwLock<BTreeMap<NodeId, (String, Instant)>>,
-    leader_contact_time: Mutex<Option<Instant>>,
+    leader_contact: Mutex<Option<(NodeId, Instant)>>,
+    /// The stored map, if it had another peer address for this node.
+    inherited_map: std::sync::OnceLock<Arc<ClusterMap>>,
+    /// A node at its address in `inherited_map` has sent a message, so both are in one cluster.
+    has_unmoved_peer: AtomicBool,
 }
 
 impl AddressBook {
+    /// Notes whether the stored `map` has another peer address for this node than `info`.
+    pub fn compare_own_address(&self, map: Arc<ClusterMap>, id: NodeId, info: &NodeInfo) {
+        if map.nodes.get(&id).is_some_and(|node| node.info.peer_address != info.peer_address) {
+            self.inherited_map.get_or_init(|| map);
+        }
+    }
+
+    /// Whether this boot has started at another peer address than the stored one.
+    pub fn has_new_address(&self) -> bool {
+        self.inherited_map.get().is_some()
+    }
+
+    /// Whether this node knows `sender` at the address from which it sends.
+    pub fn accept_sender(&self, map: &ClusterMap, sender: Sender) -> bool {
+        let is_sender = |address: &str| Sender::new(sender.id, address) == sender;
+        let is_known = self.resolve_address(map, sender.id).is_some_and(|known| is_sender(&known));
+        let inherited = self.inherited_map.get().and_then(|map| map.nodes.get(&sender.id));
+        if is_known && inherited.is_some_and(|node| is_sender(&node.info.peer_address)) {
+            self.has_unmoved_peer.store(true, Ordering::Relaxed);
+        }
+        is_known
+    }
+
+    /// Whether `info` may describe a node of the cluster from which this node was copied.
+    pub fn is_inherited(&self, id: NodeId, info: &NodeInfo) -> bool {
+        let inherited = self.inherited_map.get().and_then(|map| map.nodes.get(&id));
+        !self.has_unmoved_peer.load(Ordering::Relaxed) && inherited.is_some_and(|n| n.info == *info)
+    }
+
+    /// The control leader, if it has lately answered a heartbeat.
+    fn get_responsive_leader(&self) -> Option<NodeId> {
+        let (leader, time) = (*self.leader_contact.lock())?;
+        (time.elapsed() <= MAX_LEADER_SILENCE).then_some(leader)
+    }
+
     /// The peer address of `id`, if `map` has that node.
     pub fn resolve_address<'a>(&self, map: &'a ClusterMap, id: NodeId) -> Option<Cow<'a, str>> {
         let registered = &map.nodes.get(&id)?.info.peer_address;
@@ -59,8 +121,14 @@ impl AddressBook {
     }
 
     /// Records that the control leader has answered a heartbeat.
-    pub(super) fn record_leader_contact(&self) {
-        *self.leader_contact_time.lock() = Some(Instant::now());
+    pub(super) fn record_leader_contact(&self, leader: NodeId) {
+        *self.leader_contact.lock() = Some((leader, Instant::now()));
+    }
+}
+
+impl Node {
+    pub fn get_sender(&self) -> Sender {
+        Sender::new(self.id, &self.info.peer_address)
     }
 }
 
@@ -72,7 +140,15 @@ fn create_report(node: &Node) -> AddressReport {
             addresses.push((*id, address.clone(), *expiry - now));
         }
     }
-    AddressReport { cluster_id: map.cluster_id, sender: node.id, addresses }
+    let book = &node.cluster.addresses;
+    let leader_address = book.get_responsive_leader().and_then(|id| book.resolve_address(&map, id));
+    AddressReport {
+        cluster_id: map.cluster_id,
+        sender: node.get_sender(),
+        is_for_seed: false,
+        leader_address: leader_address.map(Cow::into_owned),
+        addresses,
+    }
 }
 
 /// Keeps the latest announcement of each node.
@@ -93,27 +169,87 @@ fn adopt_report(node: &Node, report: AddressReport) -> Result<()> {
 }
 
 /// Serves `Request::ExchangeAddresses`.
-pub(crate) fn answer_address_exchange(node: &Node, report: AddressReport) -> Result<AddressReport> {
+pub(crate) async fn answer_address_exchange(
+    node: &Arc<Node>,
+    report: AddressReport,
+) -> Result<AddressReport> {
+    let (book, map) = (&node.cluster.addresses, node.get_map());
+    if !book.accept_sender(&map, report.sender) {
+        let moved = (report.addresses.iter())
+            .filter(|(id, address, _)| book.resolve_address(&map, *id).as_deref() != Some(address));
+        let probes: Vec<_> = moved.map(|(id, ..)| send_heartbeat(node, *id, Vec::new())).collect();
+        if !report.is_for_seed || join_all(probes).await.iter().any(Result::is_ok) {
+            return Err(create_sender_error(node, report.sender));
+        }
+    }
     adopt_report(node, report).map(|()| create_report(node))
 }
 
-async fn exchange_addresses(node: &Arc<Node>, seed: &str) -> Result<()> {
-    let request = PeerRequest(Request::ExchangeAddresses(create_report(node)));
-    let report: AddressReport = node.environment.network.call(seed, request).await?.0.try_into()?;
-    let sender = report.sender;
-    adopt_report(node, report)?;
-    // The map of the seed may already have the new addresses.
-    send_heartbeat(node, sender, Vec::new()).await.map(drop)
+/// The error for a call that [`AddressBook::accept_sender`] has refused.
+pub(crate) fn create_sender_error(node: &Node, sender: Sender) -> Error {
+    let (name, id) = (&node.info.name, sender.id);
+    Error::unavailable(format!("node {name:?} does not know node {id} at the caller's address"))
 }
 
-/// Exchanges addresses with the first `seeds` while the control leader is silent.
-pub(super) async fn run_address_exchanges(node: Arc<Node>, seeds: Vec<String>) {
-    let start_time = Instant::now();
+/// Returns the address of the control leader that the node at `address` knows.
+async fn exchange_addresses(
+    node: &Arc<Node>,
+    address: &str,
+    is_for_seed: bool,
+) -> Result<Option<String>> {
+    let request = Request::ExchangeAddresses(AddressReport { is_for_seed, ..create_report(node) });
+    let response = node.environment.network.call(address, PeerRequest(request)).await?;
+    let mut report: AddressReport = response.0.try_into()?;
+    let (sender, leader_address) = (report.sender, report.leader_address.take());
+    adopt_report(node, report)?;
+    node.cluster.addresses.accept_sender(&node.get_map(), sender);
+    // The map of the seed may already have the new addresses.
+    send_heartbeat(node, sender.id, Vec::new()).await?;
+    Ok(leader_address)
+}
+
+/// Stops this node if its advertised address leads to another process with its name. The peers of
+/// that process could not tell the messages of the two apart.
+async fn check_own_address(node: Arc<Node>) {
+    let NodeInfo { name, peer_address, .. } = &node.info;
+    let call = node.environment.network.call(peer_address, PeerRequest(Request::Describe));
+    if let Ok(Ok(PeerResponse(Response::Description(other)))) =
+        tokio::time::timeout(CALL_TIMEOUT, call).await
+        && other.identity.info.name == *name
+        && other.identity.boot != node.boot
+    {
+        node.tasks.fail(StorageError::Fatal(format!(
+            "a node named {name:?} is already running at {peer_address}, which this node \
+             advertises too; give a copy its own address"
+        )));
+    }
+}
+
+/// Exchanges addresses with the first `seeds` and `stored_addresses` while the control leader is
+/// unresponsive.
+pub(super) async fn run_address_exchanges(
+    node: Arc<Node>,
+    seeds: Vec<String>,
+    stored_addresses: Vec<String>,
+) {
+    node.tasks.spawn(check_own_address(node.clone()));
+    let (node, book, seed_count) = (&node, &node.cluster.addresses, seeds.len());
+    let addresses = [seeds, stored_addresses].concat();
+    if !book.has_new_address() {
+        tokio::time::sleep(MAX_LEADER_SILENCE).await;
+    }
     loop {
         tokio::time::sleep(EXCHANGE_INTERVAL).await;
-        let contact_time = *node.cluster.addresses.leader_contact_time.lock();
-        if contact_time.unwrap_or(start_time).elapsed() > MAX_LEADER_SILENCE {
-            let exchanges = seeds.iter().take(MAX_SEED_COUNT).map(|s| exchange_addresses(&node, s));
+        if book.get_responsive_leader().is_none() {
+            let exchanges = (0..addresses.len().min(MAX_SEED_COUNT)).map(|index| {
+                let (address, is_seed) = (&addresses[index], index < seed_count);
+                async move {
+                    // The leader registers this node only after it has learned its address.
+                    let leader_address =
+                        exchange_addresses(node, address, is_seed).await.ok()??;
+                    exchange_addresses(node, &leader_address, is_seed).await.ok()
+                }
+            });
             let _ = tokio::time::timeout(EXCHANGE_INTERVAL, join_all(exchanges)).await;
         }
     }

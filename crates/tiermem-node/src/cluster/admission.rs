@@ -18,7 +18,7 @@ use super::ClusterRecord;
 use super::addresses::run_address_exchanges;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::peer::{Description, Genesis, PeerRequest, Request, Response};
-use crate::{NodeService, raft_host};
+use crate::{NodeOptions, NodeService, raft_host};
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers an index flush, or a search for the control leader.
@@ -31,7 +31,8 @@ impl NodeService {
         }
         let service = self.clone();
         self.environment.tasks.spawn(async move {
-            for seed in service.options.seed_addresses.iter().cycle() {
+            let options = &service.options;
+            for seed in options.seed_addresses.iter().chain(&options.stored_addresses).cycle() {
                 let seed = &service.find_calling_member().await.unwrap_or_else(|| seed.clone());
                 match service.join_through(seed).await {
                     _ if service.node.get().is_some() => return,
@@ -50,8 +51,12 @@ impl NodeService {
     async fn start_member(&self, record: ClusterRecord) -> Result<(), StorageError> {
         tracing::info!(node = %record.node_id, cluster = %record.map.cluster_id, "starting");
         check_cluster_version(&record.map).map_err(StorageError::Fatal)?;
+        let stored_map = record.map.clone();
         let node = Node::start(self.options.clone(), self.environment.clone(), record).await?;
-        node.tasks.spawn(run_address_exchanges(node.clone(), self.options.seed_addresses.clone()));
+        node.cluster.addresses.compare_own_address(stored_map, node.id, &node.info);
+        crate::ownership::start(&node, self.genesis.get().is_some());
+        let NodeOptions { seed_addresses, stored_addresses, .. } = self.options.clone();
+        node.tasks.spawn(run_address_exchanges(node.clone(), seed_addresses, stored_addresses));
         node.tasks.spawn(super::versions::run_activations(node.clone()));
         assert!(self.node.set(node).is_ok(), "the node became a member twice");
         Ok(())
@@ -200,6 +205,8 @@ impl NodeService {
             cluster_policy.apply(command);
         }
         map.extension.cluster_version = cluster_version;
+        // The directories of founders are no copies, whatever their file times are.
+        map.extension.ownership = Some(Default::default());
         let request = Request::Bootstrap(Genesis { map, boots });
         // The first founder accepts one genesis only, which decides between concurrent calls.
         let mut addresses: Vec<_> = founders.iter().map(|f| f.boot).zip(peer_addresses).collect();

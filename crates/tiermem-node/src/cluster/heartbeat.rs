@@ -74,7 +74,7 @@ pub(super) async fn send_heartbeat(
         node.cluster.add_lost_nodes(reply.lost).await?;
     }
     if reply.control_leader == Some(to) {
-        node.cluster.addresses.record_leader_contact();
+        node.cluster.addresses.record_leader_contact(to);
     }
     Ok(reply.control_leader)
 }

@@ -14,7 +14,7 @@ mod versions;
 mod view;
 
 pub(crate) use activity::Activity;
-pub(crate) use addresses::{AddressReport, answer_address_exchange};
+pub(crate) use addresses::{AddressReport, Sender, answer_address_exchange, create_sender_error};
 pub(crate) use admin::{declare_lost, drain, set_time_scale, submit, submit_and_broadcast};
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use heartbeat::{answer_heartbeat, start};

@@ -78,6 +78,10 @@ impl Engine {
         if !is_due && forced_count <= archive_count {
             return Ok(());
         }
+        if let Some(reason) = crate::ownership::describe_erasure_hold(&self.node) {
+            self.report_activity(format!("waits, because {reason}"));
+            return Ok(());
+        }
         let hashes = load_hashes(node, &rows, archive_count..deletion_count).await?;
         drop(rows);
 

@@ -3,6 +3,8 @@
 //! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state, and the
 //! shards that share it since a split have released it too. That stays
 //! true for ever, so a deposed leader or a late DELETE cannot remove live data.
+//! Each deletion also needs the authorization of `ownership`, because a copy of the cluster may need
+//! the pack.
 
 mod orphans;
 
@@ -23,6 +25,7 @@ use tiermem_storage::pack::PROBE_INTERVAL;
 
 use super::engine::{Engine, PAGE_LENGTH};
 use super::shared_packs::SharedPacks;
+use crate::ownership::{DELETION_BATCH_LENGTH, authorize_deletions, is_archive_shared};
 
 /// The time from a change of leader to the first listing of a shard that has had none.
 /// The entry that records the listing wakes an idle shard, once in its life, so it comes early.
@@ -65,6 +68,12 @@ impl Engine {
     async fn run_pack_collection(&self) {
         let mut state = PackState::default();
         loop {
+            if is_archive_shared(&self.node) {
+                // Compaction would only add packs while none may be deleted.
+                self.pause_after("packs", self.fence_abandoned_uploads().await.map(|()| true))
+                    .await;
+                continue;
+            }
             let mut result = self.process_packs(&mut state).await;
             result = self.fence_abandoned_uploads().await.and(result);
             self.pause_after("packs", result).await;
@@ -152,9 +161,13 @@ impl Engine {
     /// `packs` must be released. Those that another shard still needs are left to that shard.
     async fn delete_packs(&self, packs: Vec<PackId>) -> Result<()> {
         let packs = self.node.select_deletable_packs(&self.shard, packs).await?;
-        let deletions = stream::iter(packs).map(|pack| self.delete_pack(pack));
-        let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
-        results.into_iter().collect()
+        for batch in packs.chunks(DELETION_BATCH_LENGTH) {
+            authorize_deletions(&self.node).await?;
+            let deletions = stream::iter(batch.to_vec()).map(|pack| self.delete_pack(pack));
+            let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
+            results.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
     }
 
     async fn delete_pack(&self, pack: PackId) -> Result<()> {

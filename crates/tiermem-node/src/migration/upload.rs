@@ -19,6 +19,7 @@ use super::packs::REQUEST_CONCURRENCY;
 impl Engine {
     /// Uploads `pack` for its open attempt, and returns its size.
     pub(super) async fn upload_pack(&self, pack: PackId, builder: PackBuilder) -> Result<u64> {
+        crate::ownership::authorize_upload(&self.node).await?;
         // During an outage this fails, so that the retries do not leave one tombstone each.
         self.fence_abandoned_uploads().await?;
         if self.propose_upload_step(UploadStep::Begin(pack)).await? != Outcome::Began(pack.epoch) {

@@ -342,7 +342,13 @@ impl EventLoop {
         let (cluster_id, available_bytes) = (map.cluster_id, node.segments.available_bytes());
         for (to, messages) in std::mem::take(&mut self.outgoing) {
             if let Some(address) = node.cluster.addresses.resolve_address(&map, to) {
-                let batch = RaftBatch { cluster_id, from: node.id, to, available_bytes, messages };
+                let batch = RaftBatch {
+                    cluster_id,
+                    from: node.get_sender(),
+                    to,
+                    available_bytes,
+                    messages,
+                };
                 node.environment.network.send_raft(&address, batch);
             }
         }

@@ -115,6 +115,36 @@ impl Admin for Gateway {
         Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
     }
 
+    async fn list_archive_claims(
+        &self,
+        request: Request<api::ListArchiveClaimsRequest>,
+    ) -> Reply<api::ListArchiveClaimsResponse> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.list_archive_claims();
+        let claims = run_until_stopped(&service, Effect::None, call).await?;
+        Ok(Response::new(api::ListArchiveClaimsResponse { claims }))
+    }
+
+    async fn forget_archive_claim(
+        &self,
+        request: Request<api::ForgetArchiveClaimRequest>,
+    ) -> Reply<api::ForgetArchiveClaimResponse> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.forget_archive_claim(&request.get_ref().id);
+        run_until_stopped(&service, Effect::Possible, call).await?;
+        Ok(Response::new(api::ForgetArchiveClaimResponse {}))
+    }
+
+    async fn take_archive_ownership(
+        &self,
+        request: Request<api::TakeArchiveOwnershipRequest>,
+    ) -> Reply<api::TakeArchiveOwnershipResponse> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.take_archive_ownership();
+        run_until_stopped(&service, Effect::Possible, call).await?;
+        Ok(Response::new(api::TakeArchiveOwnershipResponse {}))
+    }
+
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
         let service = self.confirm_admin(&request).await?;
         run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))
@@ -140,7 +170,7 @@ async fn collect_cluster_status(
 ) -> Result<ClusterStatus, Error> {
     let (local, prices) =
         (describe_process(service.clone()).await?, &service.get_effective_config().prices);
-    let Ok(map) = service.get_map() else {
+    let Ok(map) = service.get_client_map() else {
         return Ok(summarize_cluster(vec![local], &BTreeMap::new(), prices));
     };
     let (local, cluster_id) = (&local, &map.cluster_id.to_string());

@@ -25,6 +25,7 @@ const PEER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Host {
     pub options: NodeOptions,
     pub directory: Arc<DataDirectory>,
+    pub directory_identity: crate::DirectoryIdentity,
     pub peer_listener: Arc<TcpListener>,
     pub archive: Arc<dyn ObjectStore>,
     pub security: Security,
@@ -109,7 +110,11 @@ impl Host {
 
         let name = &self.options.info.name;
         let mut options = NodeOptions { boot: BootId(rand::random()), ..self.options.clone() };
-        options.seed_addresses.extend(self.directory.read_peer_addresses());
+        let stored_addresses = self.directory.read_peer_addresses();
+        // At a new address, this node may be a copy, which must not join its original.
+        if stored_addresses.contains(&options.info.peer_address) {
+            options.stored_addresses = stored_addresses;
+        }
         let environment = Environment {
             clock: Arc::new(SystemClock),
             network: Arc::new(Transport::<PeerProtocol>::new(
@@ -121,6 +126,7 @@ impl Host {
             index: metadata.index.clone(),
             log: metadata.log.clone(),
             archive: self.archive.clone(),
+            directory_identity: self.directory_identity.clone(),
             quarantine_path: Some(self.directory.get_quarantine_path()),
             tasks: tasks.clone(),
         };

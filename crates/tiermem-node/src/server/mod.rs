@@ -10,6 +10,7 @@ mod admin_service;
 mod authentication;
 mod boot;
 mod directory;
+mod directory_identity;
 mod error;
 mod grpc;
 mod memory_service;
@@ -67,11 +68,22 @@ impl NodeServer {
         let archive = options.connect_archive()?;
         let directory = Arc::new(DataDirectory::open(&options.data_directory, &options.name)?);
         directory.check_archive_url(options.config.archive.get_normalized_url())?;
+        let directory_identity =
+            directory_identity::read_directory_identity(&directory).map_err(|cause| {
+                ServerError::DirectoryIo { directory: options.data_directory.clone(), cause }
+            })?;
         let client_listener = bind_listener(options.listen_address, "client").await?;
         let peer_listener =
             Arc::new(bind_listener(options.get_peer_listen_address(), "peer").await?);
         let http_listener = bind_listener(options.get_http_listen_address(), "HTTP").await?;
-        let host = Host { options: node_options, directory, peer_listener, archive, security };
+        let host = Host {
+            options: node_options,
+            directory,
+            directory_identity,
+            peer_listener,
+            archive,
+            security,
+        };
         let boot = host.start_boot().await?;
         let gateway = Arc::new(Gateway::new(
             boot.service.clone(),

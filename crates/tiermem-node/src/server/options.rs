@@ -82,6 +82,7 @@ impl ServerOptions {
         Ok(NodeOptions {
             info: NodeInfo { name: name.clone(), zone: self.zone.clone(), endpoint, peer_address },
             boot: BootId::default(),
+            stored_addresses: Vec::new(),
             seed_addresses: seed_addresses.collect::<Result<_, _>>()?,
             config: self.config.clone(),
         })

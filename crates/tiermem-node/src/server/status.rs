@@ -148,6 +148,7 @@ fn sum_archive_traffic(nodes: &[NodeStatus]) -> ArchiveTraffic {
         total.get_requests += traffic.get_requests;
         total.hedge_requests += traffic.hedge_requests;
         total.probe_requests += traffic.probe_requests;
+        total.claim_requests += traffic.claim_requests;
         total.put_requests += traffic.put_requests;
         total.delete_requests += traffic.delete_requests;
         total.list_requests += traffic.list_requests;

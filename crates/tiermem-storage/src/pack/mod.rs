@@ -4,6 +4,7 @@
 //! - Every returned payload has passed its checksum.
 //! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
+mod claims;
 mod client;
 mod connect;
 mod format;
@@ -33,6 +34,7 @@ use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
 use tokio::sync::Semaphore;
 
+pub use self::claims::{Claim, format_claim_id, parse_claim_id};
 use self::client::{ArchiveClient, FetchedRange};
 pub use self::connect::{PrivateService, connect, connect_private, connect_with_variables};
 pub use self::format::PackBuilder;

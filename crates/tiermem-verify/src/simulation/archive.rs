@@ -69,9 +69,12 @@ impl SimulatedArchive {
         &self.0.objects
     }
 
-    /// Lists the stored objects, except the empty tombstones of fenced uploads.
+    /// Lists the stored objects, except claims and the empty tombstones of fenced uploads.
     pub fn list_objects(&self) -> Vec<ObjectMeta> {
-        let objects = self.0.objects.list(None).try_filter(|object| ready(object.size > 0));
+        let is_pack = |object: &ObjectMeta| {
+            ready(object.size > 0 && !object.location.as_ref().contains("/claims/"))
+        };
+        let objects = self.0.objects.list(None).try_filter(is_pack);
         let listing = objects.try_collect().now_or_never();
         listing.and_then(Result::ok).expect("listing memory neither waits nor fails")
     }

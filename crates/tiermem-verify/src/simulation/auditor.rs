@@ -18,7 +18,7 @@ use super::{Cluster, Machine};
 /// The copies that the guarantees promise, whatever the product believes.
 const REQUIRED_COPY_COUNT: usize = 3;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Auditor {
     /// The live payloads at the highest applied index of each shard.
     newest: BTreeMap<ShardId, (u64, Vec<(GroupKey, PayloadRecord)>)>,
@@ -29,6 +29,8 @@ pub(super) struct Auditor {
     /// A fault may have removed or damaged the copies of these boots and files.
     excused_boots: BTreeSet<BootId>,
     excused_files: BTreeSet<FileId>,
+    /// The original of a copy may have deleted the packs that these boots wrote.
+    excused_pack_boots: BTreeSet<BootId>,
     missing_counts: BTreeMap<ShardId, usize>,
     deletion_count: u64,
     is_invalid: bool,
@@ -47,6 +49,10 @@ impl Auditor {
     pub fn excuse_boots(&mut self, boots: &[BootId]) {
         self.excused_boots.extend(boots);
         self.invalidate();
+    }
+
+    pub fn excuse_packs_of(&mut self, machines: &[Arc<Machine>]) {
+        self.excused_pack_boots.extend(machines.iter().flat_map(|m| m.boot_ids.lock().clone()));
     }
 
     pub fn excuse_file(&mut self, file: FileId) {
@@ -114,6 +120,9 @@ impl Auditor {
                         continue;
                     }
                     let is_excused = self.excused_files.contains(&location.file)
+                        || location
+                            .pack()
+                            .is_some_and(|p| self.excused_pack_boots.contains(&p.boot))
                         || location.segment().is_some_and(|s| self.excused_boots.contains(&s.boot));
                     ensure!(is_excused, "the copy {location:?} is not durable: {}", describe());
                     missing_count += 1;

@@ -94,8 +94,10 @@ pub struct Cluster {
     pub(super) auditor: Mutex<Auditor>,
     /// The machines whose configuration is not `options.config`.
     configs: Mutex<BTreeMap<usize, Config>>,
-    machines: Mutex<Vec<Arc<Machine>>>,
-    start_time: OnceLock<Instant>,
+    /// The cluster of which this one is a copy.
+    pub(super) source: Option<(std::sync::Weak<Cluster>, super::CopyKind)>,
+    pub(super) machines: Mutex<Vec<Arc<Machine>>>,
+    pub(super) start_time: OnceLock<Instant>,
     failure: OnceLock<String>,
 }
 
@@ -109,6 +111,7 @@ impl Cluster {
             auditor: Mutex::default(),
             configs: Mutex::new(options.initial_configs.iter().cloned().enumerate().collect()),
             options,
+            source: None,
             machines: Mutex::default(),
             start_time: OnceLock::new(),
             failure: OnceLock::new(),
@@ -227,15 +230,14 @@ impl Cluster {
         let (name, storage) = (machine.name(), machine.get_storage());
         let options = NodeOptions {
             info: NodeInfo {
-                endpoint: name.clone(),
-                peer_address: name.clone(),
+                endpoint: self.format_address(index),
+                peer_address: self.format_address(index),
                 name,
                 zone: String::new(),
             },
             boot: boot.id,
-            seed_addresses: (0..self.options.node_count.max(self.list_machines().len()))
-                .map(|index| format!("node-{index}"))
-                .collect(),
+            stored_addresses: self.list_stored_addresses(),
+            seed_addresses: self.list_seed_addresses(),
             config: self.configs.lock().get(&index).unwrap_or(&self.options.config).clone(),
         };
         let (cluster, weak_boot) = (Arc::downgrade(self), Arc::downgrade(&boot));
@@ -246,6 +248,7 @@ impl Cluster {
             index: storage.index,
             log: storage.log,
             archive: Arc::new(self.archive.clone()),
+            directory_identity: machine.get_directory_identity(),
             quarantine_path: None,
             tasks: boot.tasks.clone(),
         };
@@ -293,6 +296,7 @@ impl Cluster {
         tracing::info!(index, "replacing the disk");
         self.power_off(index);
         let machine = self.get_machine(index);
+        machine.directory_id.fetch_add(1, Ordering::Relaxed);
         self.auditor.lock().excuse_boots(&machine.boot_ids.lock());
         *machine.storage.lock() = image.copy_durable_state(self.draw_seed());
     }

@@ -1,12 +1,12 @@
 //! One simulated machine: its devices, and the node that runs on it.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use tiermem_node::{Clock, NodeService};
+use tiermem_node::{Clock, DirectoryIdentity, NodeService};
 use tiermem_proto::BootId;
 use tiermem_storage::disk::MemoryDisk;
 use tiermem_storage::index::{Index, IndexRead, MemoryIndex, WriteBatch};
@@ -133,6 +133,8 @@ pub struct Machine {
     pub(super) storage: Mutex<DiskImage>,
     pub(super) boot: Mutex<Option<Arc<Boot>>>,
     pub(super) boot_ids: Mutex<Vec<BootId>>,
+    /// Changes when files replace the data directory, as an inode number does.
+    pub(super) directory_id: AtomicU64,
     pub(super) is_destroyed: AtomicBool,
     pub(super) clock: Arc<SimulatedClock>,
 }
@@ -144,6 +146,7 @@ impl Machine {
             storage: Mutex::new(DiskImage::create_empty(seed)),
             boot: Mutex::default(),
             boot_ids: Mutex::default(),
+            directory_id: AtomicU64::new(0),
             is_destroyed: AtomicBool::new(false),
             clock: Arc::new(SimulatedClock { start, skew_us: Mutex::new(0) }),
         }
@@ -157,6 +160,11 @@ impl Machine {
     /// The devices that are in the machine now.
     pub fn get_storage(&self) -> DiskImage {
         self.storage.lock().clone()
+    }
+
+    pub(super) fn get_directory_identity(&self) -> DirectoryIdentity {
+        let attributes = self.directory_id.load(Ordering::Relaxed).to_le_bytes().into();
+        DirectoryIdentity { attributes, may_be_copy: false }
     }
 
     pub(super) fn get_boot(&self) -> Option<Arc<Boot>> {

@@ -10,7 +10,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tiermem_proto::Location;
 
+use super::copies::RestoreDrill;
 use super::{ArchiveFaults, Cluster, DiskImage};
+use crate::workload::WorkloadOptions;
 
 const MAX_DAMAGED_COUNT: usize = 2;
 const MAX_MACHINE_COUNT: usize = 9;
@@ -44,6 +46,8 @@ enum Fault {
     FullDisk,
     UnreliableArchive,
     ClockSkew,
+    /// A copy of all disks starts beside the cluster, on the same archive.
+    CloneCluster,
     /// No fault, but it overlaps the others.
     Split,
     Heal,
@@ -51,7 +55,7 @@ enum Fault {
     Recover,
 }
 
-const FAULTS: [Fault; 24] = {
+const FAULTS: [Fault; 25] = {
     use Fault::*;
     [
         PowerLoss,
@@ -76,6 +80,7 @@ const FAULTS: [Fault; 24] = {
         FullDisk,
         UnreliableArchive,
         ClockSkew,
+        CloneCluster,
         Split,
         Recover,
     ]
@@ -88,13 +93,16 @@ pub(super) struct Nemesis {
     enabled: Vec<Fault>,
     images: BTreeMap<usize, DiskImage>,
     damaged: BTreeSet<usize>,
+    workload_options: WorkloadOptions,
+    /// The copy that [`Fault::CloneCluster`] has started.
+    pub drill: Option<RestoreDrill>,
     pub fault_count: u64,
     /// How often a [`Fault::ControlPowerLoss`] has hit the control leader.
     pub control_failure_count: u64,
 }
 
 impl Nemesis {
-    pub fn new(cluster: Arc<Cluster>) -> Self {
+    pub fn new(cluster: Arc<Cluster>, workload_options: WorkloadOptions) -> Self {
         let mut random = SmallRng::seed_from_u64(cluster.draw_seed());
         let count = random.random_range(2..=FAULTS.len());
         let enabled = FAULTS.choose_multiple(&mut random, count).copied().collect();
@@ -104,6 +112,8 @@ impl Nemesis {
             enabled,
             images: BTreeMap::new(),
             damaged: BTreeSet::new(),
+            workload_options,
+            drill: None,
             fault_count: 0,
             control_failure_count: 0,
         }
@@ -265,6 +275,9 @@ impl Nemesis {
             }),
             Fault::ClockSkew => {
                 machine.set_clock_skew(self.random.random_range(-300..300) * 1_000_000)
+            }
+            Fault::CloneCluster if self.drill.is_none() => {
+                self.drill = Some(RestoreDrill::start(&cluster, self.workload_options.clone()));
             }
             Fault::Split => cluster.start_random_split(index, &mut self.random),
             Fault::Heal => cluster.heal(),

@@ -106,7 +106,7 @@ pub(super) struct SimulatedNetwork {
 impl SimulatedNetwork {
     fn connect(&self, address: &str) -> Option<(Arc<Cluster>, usize)> {
         self.boot.upgrade().filter(|boot| boot.is_powered.load(Ordering::Relaxed))?;
-        Some((self.cluster.upgrade()?, address.strip_prefix("node-")?.parse().ok()?))
+        self.cluster.upgrade()?.resolve_address(address)
     }
 }
 

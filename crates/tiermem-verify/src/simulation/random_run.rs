@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use tiermem_proto::{Tier, api};
 
 use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults};
+use super::copies::RestoreDrill;
 use super::nemesis::Nemesis;
 use super::overrides::run_override_client;
 use super::{Cluster, ClusterOptions, SimulatedClient, run_scenario};
@@ -107,7 +108,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     if cluster.random.lock().random_bool(0.4) {
         tokio::spawn(run_clock_faults(cluster.clone(), workload.clone()));
     }
-    let mut nemesis = Nemesis::new(cluster.clone());
+    let mut nemesis = Nemesis::new(cluster.clone(), workload.options.clone());
     nemesis.run(FAULT_DURATION).await;
     cluster.recover().await?;
     cluster.wait_until_rejoined(RECOVERY_TIMEOUT).await?;
@@ -121,6 +122,9 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
         let _ = workload.move_group(&client, 0, Tier::Archive).await;
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+    let has_copy = nemesis.drill.take().map(RestoreDrill::finish).transpose()?.is_some();
+    // A copy that has stopped while it replaced its claim leaves more than one.
+    cluster.forget_copies(if has_copy { usize::MAX } else { 0 }).await?;
     workload.stop();
     clock_audit.await?;
     for client in clients {

@@ -9,6 +9,7 @@
 mod archive_durability;
 mod breakpoint;
 mod clocks;
+mod cluster_copies;
 mod commits;
 mod crashes;
 mod damping;

@@ -15,6 +15,7 @@ mod membership;
 mod migration;
 mod overload;
 mod placement;
+mod restore_drill;
 mod scrub;
 mod servers;
 mod splits;

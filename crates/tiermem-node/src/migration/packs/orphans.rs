@@ -25,6 +25,18 @@ const MAX_LISTING_DELAY: Duration = Duration::from_secs(80);
 const CHECKED_TOMBSTONE_COUNT: usize = 64;
 
 impl Leadership {
+    /// Deletes or registers the packs that a forgotten copy of the cluster has written as this shard.
+    pub async fn sweep_foreign_packs(&self) -> Result<()> {
+        let engine = &self.engine;
+        let listed = engine.node.packs.list_packs(engine.shard.id).await?;
+        // No attempt of this cluster had an epoch above `last_epoch` during the listing.
+        engine.shard.take_linearizable_snapshot().await?;
+        let last_epoch = engine.get_shard_record()?.counter;
+        engine.register_orphans(&listed).await?;
+        let packs = listed.into_iter().map(|(pack, _)| pack);
+        engine.delete_packs(packs.filter(|pack| pack.epoch.0 > last_epoch).collect()).await
+    }
+
     /// Registers the packs that have replaced their tombstones.
     pub async fn check_tombstones(&self) -> Result<()> {
         self.engine.check_tombstones(self.engine.list_tombstones()?).await

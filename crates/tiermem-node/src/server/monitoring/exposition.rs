@@ -172,6 +172,7 @@ impl Families {
                 ("delete", traffic.delete_requests),
                 ("list", traffic.list_requests),
                 ("probe", traffic.probe_requests),
+                ("claim", traffic.claim_requests),
             ],
         );
         self.add_counts(

@@ -36,6 +36,7 @@ fn fuzz_peer_handshake() {
 #[test]
 fn fuzz_peer_caller_frame() {
     let (cluster_id, to, shard) = (BootId([1; 16]), NodeId(2), ShardId(3));
+    let from = crate::cluster::Sender::new(NodeId(1), "node-1:7401");
     let requests = [
         MemberRequest::Propose(shard, Command::BeginMigration(vec![GroupKey::new("t", "n", "g")])),
         MemberRequest::WritePayloads { writes: Vec::new(), priority: Priority::Foreground },
@@ -43,10 +44,9 @@ fn fuzz_peer_caller_frame() {
     ];
     let calls = requests.map(|request| CallerFrame::Request {
         call_id: 1,
-        request: Request::Member { cluster_id, to, request },
+        request: Request::Member { cluster_id, from, to, request },
     });
-    let batch =
-        RaftBatch { cluster_id, from: NodeId(1), to, available_bytes: 0, messages: Vec::new() };
+    let batch = RaftBatch { cluster_id, from, to, available_bytes: 0, messages: Vec::new() };
     fuzz_frames(calls.into_iter().chain([CallerFrame::Message(batch)]));
 }
 

@@ -1,0 +1,273 @@
+//! The control leader's requests for the claims in the archive.
+//!
+//! Invariant: a claim ID is committed before its object is written, and a replaced claim is deleted
+//! only after its successor exists. So a cluster always has a claim, and recognizes all its own.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tiermem_control::{ClusterMap, OwnershipCommand};
+use tiermem_proto::{Error, ShardId};
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::{Claim, format_claim_id};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    DELETION_BATCH_LENGTH, TICK_INTERVAL, authorize_deletions, get_ownership, is_control_leader,
+    propose_command,
+};
+use crate::node::Node;
+use crate::peer::{MemberRequest, Response};
+
+/// How often the leader checks with a GET that its claim exists.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A copy that looks identical deletes the claim of its original as its own previous claim. It then
+/// deletes no pack for this time, within which a running original writes a new claim.
+pub(super) const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
+/// The bounds of the time between two listings. Only deletions cause the shorter one.
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(30);
+/// A snapshot of a running cluster does not know the claim that the archive has after this time.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(300);
+/// Covers the listing of all packs of a shard.
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum ClaimError {
+    /// A request to the archive failed.
+    #[error(transparent)]
+    Archive(#[from] StorageError),
+    /// This node cannot act as the control leader, or it refuses an operator's command.
+    #[error(transparent)]
+    Cluster(#[from] Error),
+}
+
+/// The state of the claim requests of one boot.
+#[derive(Default)]
+pub(super) struct ClaimKeeper {
+    /// When this boot last drew a claim, and the content for it. `None` asks for a new claim.
+    replacement: Option<(Instant, Claim)>,
+    /// The start time and the result of the latest listing.
+    listing: Option<(Instant, Result<(), ClaimError>)>,
+    has_claim: bool,
+}
+
+/// The highest ID of an existing or reserved shard.
+fn find_last_shard_id(map: &ClusterMap) -> u32 {
+    let reserved = map.split_requests.values().map(|request| &request.child);
+    map.shards.keys().chain(reserved).max().map_or(0, |id| id.0)
+}
+
+/// The content of a claim of the cluster with `map`, without a time.
+fn describe_cluster(map: &ClusterMap) -> Claim {
+    let mut replicas = map.shards[&ShardId::CONTROL].replicas.clone();
+    replicas.sort_unstable();
+    Claim {
+        is_copy: map.extension.ownership.as_deref().is_some_and(|ownership| ownership.is_copy),
+        write_time_us: 0,
+        endpoints: replicas.iter().map(|id| map.nodes[id].info.endpoint.clone()).collect(),
+        last_shard_id: find_last_shard_id(map),
+    }
+}
+
+impl ClaimKeeper {
+    /// Whether this boot has seen a claim of its history in the archive.
+    pub fn has_claim(&self) -> bool {
+        self.has_claim
+    }
+
+    /// Makes the map reflect a listing that began after `call_time`. Waiting callers share one.
+    pub async fn refresh_claims(
+        &mut self,
+        node: &Node,
+        call_time: Instant,
+    ) -> Result<(), ClaimError> {
+        if !node.ownership.has_compared_fingerprints.load(Ordering::Relaxed) {
+            return Err(Error::unavailable("too few control replicas have answered").into());
+        }
+        match &self.listing {
+            Some((start_time, result)) if *start_time > call_time => return result.clone(),
+            Some((start_time, _)) => sleep_until(*start_time + MIN_LISTING_INTERVAL).await,
+            None => {}
+        }
+        let start_time = Instant::now();
+        let result = self.reconcile_claims(node).await;
+        self.listing = Some((start_time, result.clone()));
+        result
+    }
+
+    /// Lists the claims, replaces that of this cluster if it is due, and records the others.
+    async fn reconcile_claims(&mut self, node: &Node) -> Result<(), ClaimError> {
+        node.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        let mut listed = node.packs.list_claims().await?;
+        let previous = get_ownership(node);
+        let own_count = listed.iter().filter(|id| previous.has_claim(**id)).count();
+        let has_listed_claim = own_count > 0;
+        let is_superseded = !has_listed_claim && !listed.is_empty();
+        let mut content = describe_cluster(&node.get_map());
+        content.is_copy |= is_superseded;
+        let is_current = |id: &u64| {
+            self.replacement.as_ref().is_some_and(|(time, written)| {
+                // Claims must not accumulate while the archive refuses their deletion.
+                let is_expired = time.elapsed() >= CLAIM_LIFETIME && own_count == 1;
+                previous.published_claim != Some(*id)
+                    || listed.contains(id) && !is_expired && *written == content
+            })
+        };
+        let claim = match previous.claim.filter(is_current) {
+            Some(id) => id,
+            None => {
+                let id = node.draw_random();
+                propose_command(node, OwnershipCommand::ReplaceClaim(id)).await?;
+                self.replacement = Some((Instant::now(), content.clone()));
+                id
+            }
+        };
+        if !listed.contains(&claim) {
+            content.write_time_us = node.get_unix_time_us();
+            match node.packs.write_claim(claim, content).await {
+                // Only deletions make space in a full archive, so the previous claim stays valid.
+                Err(StorageError::Full(_)) if has_listed_claim => {}
+                Err(error) => return Err(error.into()),
+                // Of two clusters that write and then list, at least one sees the other.
+                Ok(()) => listed = node.packs.list_claims().await?,
+            }
+        }
+
+        let (ownership, is_published) = (get_ownership(node), listed.contains(&claim));
+        let (own_claims, foreign_claims): (Vec<u64>, Vec<u64>) =
+            listed.into_iter().partition(|id| ownership.has_claim(*id));
+        // `previous` lacks any successor of `claim` that a later leader has drawn in the meantime.
+        for id in own_claims {
+            if is_published && id != claim && previous.has_claim(id) {
+                // A failure must not stop uploads. The next listing repeats the request.
+                let _ = node.packs.delete_claim(id).await;
+            }
+        }
+        let mut last_foreign_shard = 0;
+        for id in &foreign_claims {
+            if !ownership.foreign_claims.contains(id) {
+                let foreign = node.packs.read_claim(*id).await?.unwrap_or_default();
+                last_foreign_shard = last_foreign_shard.max(foreign.last_shard_id);
+            }
+        }
+        let command = OwnershipCommand::RecordListing {
+            claim,
+            is_published,
+            is_superseded: is_superseded && !foreign_claims.is_empty(),
+            foreign_claims,
+            last_foreign_shard,
+        };
+        let mut updated = ownership.clone();
+        updated.apply(command.clone());
+        if updated != ownership {
+            propose_command(node, command).await?;
+        }
+        if get_ownership(node).claim != Some(claim) {
+            return Err(Error::not_leader(None).into());
+        }
+        self.has_claim = true;
+        Ok(())
+    }
+
+    /// Removes the foreign claim `selected`. Without one, it removes all and takes the ownership.
+    pub async fn forget_claims(
+        &mut self,
+        node: &Node,
+        selected: Option<u64>,
+    ) -> Result<(), ClaimError> {
+        self.refresh_claims(node, Instant::now()).await?;
+        let ownership = get_ownership(node);
+        let refuse = |message: String| Err(Error::invalid_argument(message).into());
+        let claims = match selected {
+            None => ownership.foreign_claims,
+            Some(_) if ownership.is_copy => {
+                return refuse(
+                    "this cluster is a copy; run `tiermem archive forget` on the original, or \
+                     `tiermem archive take-ownership` here if the original never runs again"
+                        .to_owned(),
+                );
+            }
+            Some(id) if ownership.foreign_claims.contains(&id) => vec![id],
+            Some(id) => {
+                return refuse(format!(
+                    "no other cluster has the claim {}; a cluster that still runs replaces its \
+                     claim, so stop it and see `tiermem archive claims`",
+                    format_claim_id(id)
+                ));
+            }
+        };
+        try_join_all(claims.iter().map(|id| node.packs.delete_claim(*id))).await?;
+        let takes_ownership = selected.is_none();
+        Ok(propose_command(node, OwnershipCommand::ForgetClaims { claims, takes_ownership })
+            .await?)
+    }
+
+    /// Lists the claims if that is due, or if the claim of this cluster is outdated or gone.
+    async fn check_claim(&mut self, node: &Node) -> Result<(), ClaimError> {
+        if let (Some((time, Ok(()))), Some((_, content))) = (&self.listing, &self.replacement)
+            && time.elapsed() < MAX_LISTING_INTERVAL
+            && *content == describe_cluster(&node.get_map())
+            && let Some(id) = get_ownership(node).published_claim
+            && node.packs.read_claim(id).await?.is_some()
+        {
+            return Ok(());
+        }
+        self.refresh_claims(node, Instant::now()).await
+    }
+}
+
+pub(super) async fn run_claim_maintenance(node: Arc<Node>) {
+    let check_claims = async {
+        loop {
+            node.activity.sleep_until_tick(TICK_INTERVAL).await;
+            if is_control_leader(&node) {
+                let result = node.ownership.keeper.lock().await.check_claim(&node).await;
+                let _ = result.inspect_err(|error| tracing::debug!(%error, "cannot check a claim"));
+                sleep(CHECK_INTERVAL).await;
+            }
+        }
+    };
+    let sweep_shards = async {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if is_control_leader(&node)
+                && let Err(error) = sweep_foreign_shards(&node).await
+            {
+                tracing::debug!(%error, "cannot delete the packs of a forgotten cluster");
+            }
+        }
+    };
+    futures::future::join(check_claims, sweep_shards).await;
+}
+
+/// Deletes the packs that a forgotten history has written.
+async fn sweep_foreign_shards(node: &Arc<Node>) -> Result<(), ClaimError> {
+    let ownership = get_ownership(node);
+    if ownership.is_shared() || ownership.last_foreign_shard == 0 {
+        return Ok(());
+    }
+    for shard_id in 1..=ownership.last_foreign_shard.max(find_last_shard_id(&node.get_map())) {
+        if shard_id <= find_last_shard_id(&node.get_map()) {
+            let request = MemberRequest::SweepForeignPacks(ShardId(shard_id));
+            node.call_leader_within::<Response>(ShardId(shard_id), request, SWEEP_TIMEOUT).await?;
+            continue;
+        }
+        let packs = node.packs.list_packs(ShardId(shard_id)).await?;
+        // A shard that is not reserved after the listing has written none of the listed packs.
+        node.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        if shard_id <= find_last_shard_id(&node.get_map()) {
+            return Err(Error::unavailable(format!("shard {shard_id} is being created")).into());
+        }
+        for batch in packs.chunks(DELETION_BATCH_LENGTH) {
+            authorize_deletions(node).await?;
+            try_join_all(batch.iter().map(|(pack, _)| node.packs.delete(*pack))).await?;
+        }
+    }
+    if get_ownership(node) == ownership {
+        propose_command(node, OwnershipCommand::FinishForeignSweep).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! Notices that the control group runs on copied directories or at other addresses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_control::{OwnershipCommand, detect_copy};
+use tiermem_proto::{BootId, NodeId, Result, ShardId, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{TICK_INTERVAL, propose_command};
+use crate::node::{CALL_TIMEOUT, Node};
+use crate::peer::MemberRequest;
+
+/// What distinguishes a data directory from its copies.
+#[derive(Clone, Debug, Default)]
+pub struct DirectoryIdentity {
+    /// File system attributes that no restart changes and no file copy preserves.
+    pub attributes: Vec<u8>,
+    /// The file times do not show that a node wrote the files here. It decides for a directory of
+    /// format 3, whose attributes have never been recorded.
+    pub may_be_copy: bool,
+}
+
+/// The answer to `MemberRequest::GetFingerprint`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Fingerprint {
+    boot: BootId,
+    hash: u64,
+    may_be_copy: bool,
+}
+
+/// The hash includes the peer address, because a block-level copy has the attributes of its source.
+pub(crate) fn compute_fingerprint(node: &Node) -> Fingerprint {
+    let DirectoryIdentity { attributes, may_be_copy } = &node.environment.directory_identity;
+    Fingerprint {
+        boot: node.boot,
+        hash: xxh3_64(&codec::encode(&(attributes, &node.info.peer_address))),
+        may_be_copy: *may_be_copy || node.cluster.addresses.has_new_address(),
+    }
+}
+
+pub(super) async fn run_comparisons(node: Arc<Node>) {
+    let mut answers = BTreeMap::new();
+    loop {
+        node.activity.sleep_until_tick(TICK_INTERVAL).await;
+        if super::is_control_leader(&node)
+            && let Err(error) = compare_fingerprints(&node, &mut answers).await
+        {
+            tracing::debug!(%error, "cannot record the fingerprints of the control replicas");
+        }
+    }
+}
+
+/// Asks the control replicas whose current boot is not in `answers`, and records any change.
+async fn compare_fingerprints(
+    node: &Arc<Node>,
+    answers: &mut BTreeMap<NodeId, Fingerprint>,
+) -> Result<()> {
+    let control = node.get_led_shard(ShardId::CONTROL)?;
+    let is_first_comparison = !node.ownership.has_compared_fingerprints.load(Ordering::Relaxed);
+    if is_first_comparison {
+        // The map must include the decisions of earlier leaders.
+        control.take_linearizable_snapshot().await?;
+    }
+    let (membership, lost) = (control.get_membership(), node.cluster.get_lost_nodes());
+    let members = &membership.members;
+    answers.retain(|id, answer| members.get(id).is_some_and(|m| m.boot == Some(answer.boot)));
+    let is_unknown = |id: &NodeId| !answers.contains_key(id) && !lost.contains_key(id);
+    let unknown: Vec<NodeId> = members.keys().copied().filter(is_unknown).collect();
+    let responsive = unknown.iter().filter(|id| node.get_peer_health(**id).is_responsive);
+    let calls = responsive.map(|&id| async move {
+        let call = node.call::<Fingerprint>(id, MemberRequest::GetFingerprint, CALL_TIMEOUT);
+        Some((id, call.await.ok()?))
+    });
+    answers.extend(join_all(calls).await.into_iter().flatten());
+
+    let map = node.get_map();
+    let recorded = map.extension.ownership.as_deref().map(|ownership| &ownership.fingerprints);
+    let mut is_new_copy = false;
+    // A copy has only new boots, so later changes are replacements of single nodes.
+    if is_first_comparison {
+        let has_changed = |(id, answer): &(&NodeId, &Fingerprint)| match recorded {
+            Some(recorded) => recorded.get(id).is_some_and(|hash| *hash != answer.hash),
+            None => answer.may_be_copy,
+        };
+        let changed_count = answers.iter().filter(has_changed).count();
+        let unknown_count = unknown.iter().filter(|id| !answers.contains_key(id)).count();
+        match detect_copy(changed_count, answers.len() - changed_count, unknown_count) {
+            Some(is_copy) => is_new_copy = is_copy,
+            None => return Ok(()),
+        }
+    }
+    let mut fingerprints = recorded.filter(|_| !is_new_copy).cloned().unwrap_or_default();
+    fingerprints.retain(|id, _| members.contains_key(id));
+    fingerprints.extend(answers.iter().map(|(id, answer)| (*id, answer.hash)));
+    if recorded != Some(&fingerprints) {
+        let command = OwnershipCommand::RecordFingerprints { fingerprints, is_new_copy };
+        propose_command(node, command).await?;
+    }
+    node.ownership.has_compared_fingerprints.store(true, Ordering::Relaxed);
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! `archive claims`, `archive forget` and `archive take-ownership`.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use clap::Subcommand;
+use serde_json::json;
+use tiermem_client::api::ArchiveClaim;
+
+use crate::connection::{Connection, ReportArguments};
+use crate::output::{escape_text, print_json, print_table};
+
+/// The subcommands of `archive` that concern copies of the cluster.
+#[derive(Subcommand)]
+pub enum ClaimCommand {
+    /// List the claims of this cluster and its copies on the archive
+    Claims(ReportArguments),
+    /// Declare that a copy never runs again, so that the packs which only it needs are deleted
+    Forget {
+        /// ID of its claim, from `tiermem archive claims`
+        claim: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// After a move or a restore, declare that the original and all other copies never run again.
+    /// The packs that only they need are deleted
+    TakeOwnership {
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+impl ClaimCommand {
+    /// Runs the command.
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Claims(arguments) => print_claims(arguments).await,
+            Self::Forget { claim, connection } => {
+                Ok(connection.create_client()?.forget_archive_claim(&claim).await?)
+            }
+            Self::TakeOwnership { connection } => {
+                Ok(connection.create_client()?.take_archive_ownership().await?)
+            }
+        }
+    }
+}
+
+/// The last second that RFC 3339 can express.
+const MAX_UNIX_TIME: Duration = Duration::from_secs(253_402_300_799);
+
+async fn print_claims(arguments: ReportArguments) -> Result<()> {
+    let claims = arguments.connection.create_client()?.list_archive_claims().await?;
+    if arguments.json {
+        let describe_claim = |claim: &ArchiveClaim| {
+            json!({
+                "id": claim.id,
+                "is_own": claim.is_own,
+                "is_copy": claim.is_copy,
+                "write_time_us": claim.write_time_us,
+                "endpoints": claim.endpoints,
+            })
+        };
+        return print_json(&claims.iter().map(describe_claim).collect());
+    }
+    let rows = claims.iter().map(|claim| {
+        let write_time = Duration::from_micros(claim.write_time_us).min(MAX_UNIX_TIME);
+        [
+            claim.id.clone(),
+            if claim.is_own { "this" } else { "other" }.to_owned(),
+            if claim.is_copy { "copy" } else { "owner" }.to_owned(),
+            humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + write_time).to_string(),
+            escape_text(&claim.endpoints.join(",")),
+        ]
+    });
+    let header = ["CLAIM", "CLUSTER", "ROLE", "WRITTEN", "ENDPOINTS"].map(String::from);
+    print_table(std::iter::once(header).chain(rows))
+}
