@@ -47,6 +47,7 @@ pub(crate) fn plan_step(
     desired: &[NodeId],
     leader: NodeId,
     is_ready: impl Fn(NodeId) -> bool,
+    count_zone_excess: impl Fn(&[NodeId]) -> usize,
 ) -> Option<Step> {
     let is_successor = |node: &NodeId| membership.voters.contains(node) && is_ready(*node);
     let transfer_leadership = || {
@@ -70,12 +71,54 @@ pub(crate) fn plan_step(
     }
     let has_rejoined = |node: &NodeId| membership.members[node].boot.is_some();
     let promoted = membership.learners().filter(has_rejoined).find(|node| is_ready(*node));
-    // An unresponsive voter leaves first, so that each step keeps the most working voters.
     let removable = membership.voters.iter().copied().filter(|node| !desired.contains(node));
-    if let (Some(promoted), Some(removed)) =
-        (promoted, removable.min_by_key(|node| is_ready(*node)))
+    // With several swaps pending, the wrong pair would put a majority of the voters in one zone.
+    // Among the safe pairs, an unresponsive voter leaves first, to keep the most working voters.
+    let rank_removal = |removed: &NodeId| {
+        let mut voters = Vec::from_iter(membership.voters.iter().copied());
+        let allowed_excess = count_zone_excess(&voters).max(count_zone_excess(desired));
+        voters.retain(|node| node != removed);
+        voters.extend(promoted);
+        (count_zone_excess(&voters).saturating_sub(allowed_excess), is_ready(*removed))
+    };
+    if let Some(promoted) = promoted
+        && let Some(removed) = removable.min_by_key(rank_removal)
     {
         return Some(Step::Propose(Change::EnterJoint { promoted, removed }));
     }
     desired.first().copied().filter(is_successor).map(Step::TransferLeadership)
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_proto::{BootId, Member};
+
+    use super::*;
+
+    /// The tens digit of an ID is the zone of the node.
+    fn count_zone_excess(voters: &[NodeId]) -> usize {
+        let count_voters = |zone| voters.iter().filter(|node| node.0 / 10 == zone).count();
+        (1..=3).map(|zone| count_voters(zone).saturating_sub(2)).sum()
+    }
+
+    #[test]
+    fn swap_puts_no_third_voter_in_a_zone() {
+        let (voters, desired) =
+            ([31, 11, 12, 21, 22].map(NodeId), [31, 11, 13, 21, 23].map(NodeId));
+        let member = Member { boot: Some(BootId([1; 16])), index: 0 };
+        let members = voters.iter().chain(&desired).map(|node| (*node, member)).collect();
+        let membership = Membership { voters: voters.into(), members, ..Membership::default() };
+        let cases: [(_, &[u32], _); 3] = [
+            ("all are ready", &[], [13, 12]),
+            ("the second learner is ready first", &[13], [23, 22]),
+            ("a voter of another zone is unresponsive", &[22], [13, 12]),
+        ];
+        for (case_name, unready, expected) in cases {
+            let is_ready = |node: NodeId| !unready.contains(&node.0);
+            let step = plan_step(&membership, &desired, desired[0], is_ready, count_zone_excess);
+            let [promoted, removed] = expected.map(NodeId);
+            let expected = Step::Propose(Change::EnterJoint { promoted, removed });
+            assert_eq!(step, Some(expected), "case: {case_name}");
+        }
+    }
 }

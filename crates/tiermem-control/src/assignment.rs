@@ -85,9 +85,11 @@ impl ClusterMap {
         }
     }
 
-    /// Counts the `replicas` that exceed [`MAX_ZONE_REPLICAS`] in their zone.
-    pub(crate) fn count_zone_excess(&self, replicas: impl Iterator<Item = NodeId>) -> usize {
-        let mut zones: Vec<&str> = replicas.map(|node| &*self.nodes[&node].info.zone).collect();
+    /// Counts the `replicas` that exceed [`MAX_ZONE_REPLICAS`] in their zone. A node that this map
+    /// lacks is in no zone.
+    pub fn count_zone_excess(&self, replicas: impl Iterator<Item = NodeId>) -> usize {
+        let mut zones: Vec<&str> =
+            replicas.filter_map(|node| Some(&*self.nodes.get(&node)?.info.zone)).collect();
         zones.sort_unstable();
         let counts = zones.chunk_by(|left, right| left == right).map(<[_]>::len);
         counts.map(|count| count.saturating_sub(MAX_ZONE_REPLICAS)).sum()

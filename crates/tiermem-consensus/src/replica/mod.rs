@@ -251,8 +251,13 @@ impl Replica {
     }
 
     /// Advances time by [`TICK_INTERVAL`]. A leader also moves the members toward
-    /// `desired_voters`, whose first element is the preferred leader.
-    pub fn tick(&mut self, desired_voters: &[NodeId]) {
+    /// `desired_voters`, whose first element is the preferred leader. `count_zone_excess` counts
+    /// the voters of a set that exceed the limit of their zone.
+    pub fn tick(
+        &mut self,
+        desired_voters: &[NodeId],
+        count_zone_excess: &dyn Fn(&[NodeId]) -> usize,
+    ) {
         if !self.admit_tick(desired_voters) {
             return;
         }
@@ -285,7 +290,7 @@ impl Replica {
         self.observe_role();
         if self.is_leader() {
             self.forward_acknowledgements();
-            self.reconfigure(desired_voters);
+            self.reconfigure(desired_voters, count_zone_excess);
         }
         self.request_rejoin();
         if self.leader().is_none() && self.tick_count.is_multiple_of(PROBE_INTERVAL_TICKS) {
@@ -407,7 +412,11 @@ impl Replica {
         }
     }
 
-    fn reconfigure(&mut self, desired_voters: &[NodeId]) {
+    fn reconfigure(
+        &mut self,
+        desired_voters: &[NodeId],
+        count_zone_excess: &dyn Fn(&[NodeId]) -> usize,
+    ) {
         let raft = &self.raw.raft;
         let can_change = !raft.has_pending_conf() && self.applied.term == raft.term;
         let is_ready = |node: NodeId| self.is_peer_ready(node);
@@ -422,7 +431,13 @@ impl Replica {
                     .find(|node| is_ready(*node))
                     .map(Step::TransferLeadership)
             } else if can_change && !desired_voters.is_empty() {
-                configuration::plan_step(membership, desired_voters, self.options.node, is_ready)
+                configuration::plan_step(
+                    membership,
+                    desired_voters,
+                    self.options.node,
+                    is_ready,
+                    count_zone_excess,
+                )
             } else {
                 None
             };

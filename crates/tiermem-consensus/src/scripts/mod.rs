@@ -41,7 +41,7 @@ impl Runner for Group {
                     "propose" => self.propose_command(node),
                     "read" => self.begin_read(node),
                     // Without desired voters, a leader neither changes members nor becomes idle.
-                    "tick" => self.get_replica(node).tick(&[]),
+                    "tick" => self.get_replica(node).tick(&[], &|_| 0),
                     "cut" => self.cut_nodes.push(node),
                     "heal" => self.cut_nodes.clear(),
                     "save" => self.save_disk(node),

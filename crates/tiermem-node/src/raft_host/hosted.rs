@@ -159,7 +159,7 @@ impl HostedReplica {
         if self.shard.id == ShardId::CONTROL || node.activity.has_demand() {
             self.replica.wake_group();
         }
-        self.replica.tick(desired_voters);
+        self.replica.tick(desired_voters, &|voters| map.count_zone_excess(voters.iter().copied()));
         self.claim_inherited_leadership(node);
         let oldest_tick = self.tick_count.saturating_sub(MAX_WAIT_TICKS);
         while self.proposals.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
@@ -293,10 +293,26 @@ impl HostedReplica {
         let round = self.replica.completed_read_round();
         let mut snapshot = None;
         while let Some(waiter) = self.reads.pop_front_if(|waiter| waiter.position <= round) {
-            let snapshot = snapshot.get_or_insert_with(|| self.shard.take_snapshot());
-            let _ = waiter.reply.send(Ok(snapshot.clone()));
+            let snapshot = snapshot.get_or_insert_with(|| self.take_read_snapshot(node));
+            let _ = waiter.reply.send(snapshot.clone());
         }
         Ok(None)
+    }
+
+    /// A node whose map lacks the deletion of a tenant would accept its tokens for the data of the
+    /// next tenant of that name, so it serves no read.
+    fn take_read_snapshot(&self, node: &Node) -> Result<ShardSnapshot, Error> {
+        let snapshot = self.shard.take_snapshot();
+        if self.has_data() {
+            let extension = node.check_index(query::get_shard_extension(&snapshot.rows))?;
+            let (version, fence_version) = (node.get_map().version, extension.tenant_fence_version);
+            if version < fence_version {
+                return Err(Error::unavailable(format!(
+                    "the leader has map version {version}, but its shard requires {fence_version}"
+                )));
+            }
+        }
+        Ok(snapshot)
     }
 
     /// Switches to a downloaded snapshot if it is still of use, and returns the unused layers.
