@@ -71,6 +71,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     let health = match status.health.as_str() {
         "warning" => "needs attention",
         "degraded" => "not healthy (degraded)",
+        "unavailable" => "not healthy (unavailable)",
         health => health,
     };
     // A shard counts at its leader, so these sums are incomplete while a shard is unavailable.
