@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join, join_all};
+use tiermem_control::AccessCommand;
 use tiermem_proto::{DEFAULT_TENANT, ErrorKind, api};
 
 use crate::fixture::{DATA_SHARD, run_script, wait_until};
@@ -11,6 +12,8 @@ fn shed_commits_have_no_effect_and_spare_another_tenant() -> Result<()> {
     run_script(async |scenario| {
         scenario.write_turn(0).await?;
         let service = scenario.get_service(scenario.find_leader()?)?;
+        let (name, change) = ("quiet".into(), Default::default());
+        service.change_access(AccessCommand::PutTenant { name, change, may_create: true }).await?;
         let (namespace, group) = ("burst".to_owned(), "group".to_owned());
         let appends = vec![api::Append { name: "trace".into(), records: vec!["record".into()] }];
         let commit = api::CommitRequest {
