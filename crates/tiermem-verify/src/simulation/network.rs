@@ -24,6 +24,8 @@ use super::machine::Boot;
 pub struct NetworkFaults {
     /// Messages from the first machine of a pair to the second are lost.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Calls from and to these machines fail, while their Raft messages arrive.
+    pub call_cuts: BTreeSet<usize>,
     /// The share of messages that are lost.
     pub loss_rate: f64,
     /// The share of messages that arrive twice.
@@ -133,6 +135,9 @@ impl Network for SimulatedNetwork {
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
         let refused = || Error::unavailable(format!("the connection to {address} failed"));
         let (cluster, to) = self.connect(address).ok_or_else(refused)?;
+        if [self.index, to].iter().any(|index| cluster.network.lock().call_cuts.contains(index)) {
+            return Err(refused());
+        }
         let lane = if request.is_control() {
             Lane::Control
         } else if request.is_background() {

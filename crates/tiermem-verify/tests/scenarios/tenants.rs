@@ -1,11 +1,14 @@
 //! A deleted tenant leaves nothing to the next tenant of its name.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tiermem_control::AccessCommand;
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{ErrorKind, api};
+use tiermem_verify::simulation::ClusterOptions;
 
-use crate::fixture::{DATA_SHARD, Scenario, run_script, wait_until};
+use crate::fixture::{
+    DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+};
 
 const TENANT: &str = "a";
 
@@ -90,5 +93,56 @@ fn interrupted_deletion_ends_without_an_operator_despite_a_split() -> Result<()>
         wait_until("the name is free", 30, async || create_tenant(&service).await.is_ok()).await?;
         scenario.wait_until_healthy().await?;
         wait_until("no payload is live", 10, async || count_payloads(scenario) == 0).await
+    })
+}
+
+#[test]
+fn leader_with_an_old_map_serves_no_read_of_the_next_tenant() -> Result<()> {
+    let options = ClusterOptions { node_count: 7, shard_count: 7, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        let has_replica =
+            |machine, shard_id| scenario.get_replica_status(machine, shard_id).is_some();
+        // A node outside the control group learns of new maps only through calls.
+        let find_leader = |shard_id| scenario.cluster.find_leader(shard_id);
+        sleep_seconds(5).await;
+        let mut leaders = (1..=7).filter_map(|shard_id| Some((shard_id, find_leader(shard_id)?)));
+        let (shard_id, machine) = leaders
+            .find(|(_, machine)| !has_replica(*machine, 0))
+            .context("every leader is in the control group")?;
+        let other = (0..7).find(|index| has_replica(*index, 0)).context("no control replica")?;
+        scenario.cluster.power_off(machine);
+        wait_until("another node leads", 10, async || (1..=7).all(|id| find_leader(id).is_some()))
+            .await?;
+        let service = scenario.get_service(other)?;
+        create_tenant(&service).await?;
+        service.delete_tenant(TENANT, Some(0)).await?;
+        let new = create_tenant(&service).await?;
+        let interim_leader = scenario.get_service(find_leader(shard_id).context("no leader")?)?;
+        let mut names = Vec::new();
+        for name in (10..50).map(|index| index.to_string()) {
+            if interim_leader.commit(new, &build_commit(&name)).await.is_ok() {
+                names.push(name);
+            }
+        }
+
+        scenario.cluster.network.lock().call_cuts.insert(machine);
+        scenario.cluster.power_on(machine);
+        wait_until("the node leads again", 10, async || find_leader(shard_id) == Some(machine))
+            .await?;
+        let leader = scenario.get_service(machine)?;
+        let list_namespaces =
+            async || leader.list_namespaces(TENANT, shard_id, &Default::default()).await;
+        let result = list_namespaces().await;
+        ensure!(
+            result.as_ref().is_err_and(|error| error.to_string().contains("has map version")),
+            "a read under the old map yielded {result:?}"
+        );
+        scenario.cluster.network.lock().call_cuts.clear();
+        let is_served = async || {
+            list_namespaces()
+                .await
+                .is_ok_and(|page| page.names.iter().any(|name| names.contains(name)))
+        };
+        wait_until("the leader serves reads", 10, is_served).await
     })
 }
