@@ -12,6 +12,10 @@ const MIN_SHARE: f64 = 0.1;
 /// Of the keys inside a namespace that are within this share of the middle, the shortest wins, because
 /// a key is never erased. All groups in that window have its name as a prefix, but for one character.
 const SHORT_KEY_WINDOW: f64 = 0.1;
+/// Each character of a key beyond `FREE_CHARACTER_COUNT` is worth this share of imbalance. Otherwise
+/// the name of a user whose groups span the middle would stay in the key.
+const CHARACTER_COST: f64 = 0.05;
+const FREE_CHARACTER_COUNT: usize = 4;
 
 /// Finds the key that best halves the weight of groups, which it receives in key order.
 pub(super) struct KeySelector {
@@ -42,9 +46,12 @@ fn propose_key(lower: &GroupKey, upper: &GroupKey, distance: f64) -> Option<(f64
     }
     let ([tenant, namespace, lower], upper) = (lower.decode_names(), upper.decode_names());
     (tenant == upper[0] && namespace == upper[1]).then(|| {
-        let separator = GroupKey::new(&tenant, &namespace, &find_separator(&lower, &upper[2]));
-        let cost = NAMESPACE_PREFERENCE + (distance - SHORT_KEY_WINDOW).max(0.0);
-        (cost, encode_after_group(&separator))
+        let separator = find_separator(&lower, &upper[2]);
+        let character_count = separator.chars().count().saturating_sub(FREE_CHARACTER_COUNT);
+        let cost = NAMESPACE_PREFERENCE
+            + (distance - SHORT_KEY_WINDOW).max(0.0)
+            + character_count as f64 * CHARACTER_COST;
+        (cost, encode_after_group(&GroupKey::new(&tenant, &namespace, &separator)))
     })
 }
 
@@ -72,7 +79,7 @@ impl KeySelector {
     /// Whether no later group can give a better key.
     pub fn is_complete(&self) -> bool {
         let excess = self.lower_weight / self.total_weight - 0.5;
-        excess > self.best.as_ref().map_or(0.5 - MIN_SHARE, |((cost, ..), _)| *cost)
+        excess > 0.5 - MIN_SHARE || self.best.as_ref().is_some_and(|((cost, ..), _)| excess > *cost)
     }
 
     pub fn finish(self) -> Option<Bytes> {
@@ -119,6 +126,17 @@ mod tests {
             names.iter().for_each(|name| selector.add_group(GroupKey::new("t", "n", name), 1));
             assert_eq!(decode_group_name(&selector.finish().unwrap()).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn key_omits_the_name_of_a_user_whose_groups_span_the_middle() {
+        let weights =
+            [("alice", 15), ("carol@example.com/1", 35), ("carol@example.com/3", 35), ("erin", 15)];
+        let mut selector = KeySelector::new(100);
+        for (name, weight) in weights {
+            selector.add_group(GroupKey::new("t", "n", name), weight);
+        }
+        assert_eq!(decode_group_name(&selector.finish().unwrap()).unwrap().len(), 1);
     }
 
     #[test]
