@@ -100,7 +100,7 @@ pub fn evaluate_group(
     record: &GroupRecord,
     context: &Context<'_>,
 ) -> Result<Decision> {
-    let mut history = History::decode(&record.placement.history)?;
+    let mut history = History::decode(&record.placement.history)?.clamp_times(context.now);
     let (usage, now) = (record.usage, context.now);
     let mut unsettled = Unsettled::default();
     let plan = plan_tier(record, &history, context);

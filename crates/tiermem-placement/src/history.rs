@@ -81,6 +81,15 @@ impl History {
         codec::encode(&(FORMAT_VERSION, self)).into()
     }
 
+    /// Lowers the times that a wrong clock has put further into the future than any rule allows.
+    pub(crate) fn clamp_times(mut self, now: AgingTime) -> Self {
+        self.residency_end = self.residency_end.min(now + self.get_residency());
+        if let Some(demotion) = &mut self.demotion {
+            demotion.time = demotion.time.min(now);
+        }
+        self
+    }
+
     /// Records a cutover to the archive.
     pub fn record_demotion(&mut self, cause: DemotionCause, now: AgingTime, access: AgingTime) {
         self.demotion = Some(Demotion { cause, time: now, access_time: access });
@@ -136,6 +145,19 @@ mod tests {
             assert_eq!(residency, MIN_RESIDENCY * expected_days, "case: {case_name}");
             assert_eq!(History::decode(&history.encode()), Ok(history));
         }
+    }
+
+    #[test]
+    fn residency_from_the_future_restarts_once() {
+        let mut history = History::default();
+        let (now, future) = (AgingTime(100), AgingTime(100) + MIN_RESIDENCY * 90);
+        history.record_demotion(DemotionCause::Aging, future, future);
+        assert_eq!(history.clamp_times(now).demotion.unwrap().time, now);
+        history.record_promotion(false, future);
+        assert_eq!(history.clamp_times(future), history);
+        let clamped = history.clamp_times(now);
+        assert_eq!(clamped.residency_end, now + MIN_RESIDENCY);
+        assert_eq!(clamped.clamp_times(AgingTime(200)), clamped);
     }
 
     #[test]

@@ -3,13 +3,14 @@
 //! The shard row has the latest start of any TTL, so a leader notices such times without a scan.
 //! The rows are then visited through the garbage queue, in bounded steps.
 
+use bytes::Bytes;
 use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_storage::Result;
 
-use crate::Overrides;
-use crate::keys::{Key, RowRange, Table};
+use crate::keys::{self, Key, RowRange, Table};
 use crate::rows::{Garbage, GarbageKind, NamespaceRow};
 use crate::writer::Writer;
+use crate::{Overrides, PayloadRecord};
 
 impl Overrides {
     fn clamp_ttl_start(&mut self, limit: AgingTime) {
@@ -56,6 +57,7 @@ impl Writer<'_> {
     pub fn clamp_group_times(&mut self, group: &GroupKey, aging_time: AgingTime) -> Result<()> {
         self.refresh_group(group, aging_time)?;
         let ttl_limit = self.get_ttl_start_limit();
+        let mut payload_rows = None;
         self.update_group(group, |record| {
             record.ttl_start_time = record.ttl_start_time.min(ttl_limit);
             record.overrides.own.clamp_ttl_start(ttl_limit);
@@ -65,7 +67,35 @@ impl Writer<'_> {
                 placement.last_access_time = aging_time;
                 placement.due_time = placement.due_time.min(aging_time);
                 placement.dram_entries = Default::default();
+                // A write is also an access, so the payloads of other groups need no visit.
+                payload_rows = Some(keys::select_versions(
+                    Table::Payloads,
+                    group,
+                    record.created_version,
+                    record.version,
+                ));
             }
+        })?;
+        let Some(rows) = payload_rows else { return Ok(()) };
+        let kind = GarbageKind::FuturePayloadTimes { group: group.clone(), aging_time };
+        self.discard(Garbage { kind, rows }).map(drop)
+    }
+
+    /// Lowers the write time of the payload row `key`, which would delay its upload.
+    pub fn clamp_write_time(
+        &mut self,
+        group: &GroupKey,
+        key: &Bytes,
+        payload: PayloadRecord,
+        aging_time: AgingTime,
+    ) -> Result<()> {
+        if payload.write_time <= aging_time {
+            return Ok(());
+        }
+        self.put(&Key::from(key), &PayloadRecord { write_time: aging_time, ..payload });
+        // The leader may have scheduled the group by the old write time while this row was queued.
+        self.update_group(group, |record| {
+            record.placement.due_time = record.placement.due_time.min(aging_time);
         })
     }
 }

@@ -207,6 +207,9 @@ impl Writer<'_> {
                 GarbageKind::FutureGroupTimes { aging_time } => {
                     self.clamp_group_times(&KeyReader::new(&key).read_group()?, *aging_time)?;
                 }
+                GarbageKind::FuturePayloadTimes { group, aging_time } => {
+                    self.clamp_write_time(group, &key, codec::decode(&value)?, *aging_time)?;
+                }
                 GarbageKind::ForeignGroups => {
                     self.trim_group(&KeyReader::new(&key).read_group()?, &codec::decode(&value)?)?;
                 }

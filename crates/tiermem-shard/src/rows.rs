@@ -245,6 +245,8 @@ pub(crate) enum GarbageKind {
     FutureNamespaceTimes,
     /// Live group rows whose TTL may start in the future, or whose access time may follow `aging_time`.
     FutureGroupTimes { aging_time: AgingTime },
+    /// Payload rows of `group` whose write time may follow `aging_time`.
+    FuturePayloadTimes { group: GroupKey, aging_time: AgingTime },
 }
 
 pub(crate) fn get_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &Key) -> Result<Option<T>> {

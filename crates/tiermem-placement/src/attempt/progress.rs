@@ -325,7 +325,7 @@ impl Progress {
     ) -> Result<Cutover> {
         let (job, now) = (&self.job, context.now);
         let placement = &mut record.placement;
-        let mut history = History::decode(&placement.history)?;
+        let mut history = History::decode(&placement.history)?.clamp_times(now);
         let is_explicit = job.purpose == Purpose::Move;
         match job.target {
             _ if self.is_cut_over => {}

@@ -186,6 +186,25 @@ fn times_in_the_future_heal_and_no_retry_is_applied_twice() -> Result<()> {
     })
 }
 
+#[test]
+fn payload_from_the_future_is_uploaded_after_the_repair() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.policy.upload_delay = Duration::from_secs(120);
+    run_script_with_options(options, async |scenario| {
+        set_skews(scenario, &[0, 1, 2, 3, 4], 40 * DAY_US);
+        sleep_seconds(15).await;
+        write_group(scenario, "a").await?;
+        set_skews(scenario, &[0, 1, 2, 3, 4], 0);
+        sleep_seconds(600).await;
+        ensure!(scenario.list_referenced_packs().is_empty(), "the write time is not in the future");
+        sleep_seconds(120).await;
+        wait_until("the payload is uploaded", 60, async || {
+            !scenario.list_referenced_packs().is_empty()
+        })
+        .await
+    })
+}
+
 /// Three nodes that restart with two wrong clocks cannot tell which clock is correct.
 #[test]
 fn expiry_waits_for_a_confirmed_time_while_commits_continue() -> Result<()> {
