@@ -6,3 +6,4 @@ mod other_services;
 mod pack_store;
 mod protocol;
 mod recovery;
+mod wrong_clock;

@@ -9,14 +9,14 @@ use tiermem_storage::pack::{OpenRequests, PackBuilder, PackStore, connect_with_v
 use crate::mock_bucket::start_bucket;
 
 const BOOT: BootId = BootId([7; 16]);
-const PACK: PackId = PackId { shard: ShardId(3), epoch: Epoch(1), boot: BOOT, ordinal: 0 };
+pub const PACK: PackId = PackId { shard: ShardId(3), epoch: Epoch(1), boot: BOOT, ordinal: 0 };
 
 fn parse_pairs(text: &str) -> impl Iterator<Item = (&str, &str)> {
     text.split_whitespace().map(|pair| pair.split_once('=').unwrap())
 }
 
 /// Connects with static keys and with `variables`, a list of `NAME=VALUE`.
-fn connect_packs(endpoint: &str, variables: &str) -> Result<PackStore> {
+pub fn connect_packs(endpoint: &str, variables: &str) -> Result<PackStore> {
     let keys = parse_pairs("AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test");
     let variables =
         keys.chain(parse_pairs(variables)).map(|(name, value)| (name.into(), value.into()));

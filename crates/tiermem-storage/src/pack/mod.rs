@@ -16,6 +16,7 @@ mod overload;
 mod pacing;
 mod retry;
 mod settings;
+mod signing_time;
 mod single_flight;
 mod striped;
 #[cfg(test)]

@@ -20,6 +20,7 @@ use reqwest::{Method, StatusCode, Url, header::IF_NONE_MATCH};
 use serde::Deserialize;
 
 use super::client::ArchiveClient;
+use super::signing_time::SigningTimeService;
 
 tokio::task_local! {
     /// The LIST and the DELETE requests of the current call, beyond the one that its caller counts.
@@ -58,7 +59,7 @@ pub(super) struct BucketAccess {
     pub is_versioned: AtomicBool,
 }
 
-/// Adds the deletion of versions to the clients of `connector`.
+/// Adds the deletion of versions, and the correction of the signing time, to the clients of `connector`.
 #[derive(Debug)]
 pub(super) struct VersionConnector<C> {
     pub connector: C,
@@ -67,7 +68,8 @@ pub(super) struct VersionConnector<C> {
 
 impl<C: HttpConnector> HttpConnector for VersionConnector<C> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = self.connector.connect(options)?;
+        let client =
+            SigningTimeService::wrap_client(self.connector.connect(options)?, self.bucket.clone());
         Ok(HttpClient::new(VersionService { client, bucket: self.bucket.clone() }))
     }
 }
