@@ -36,12 +36,12 @@ pub fn remove_directory(directory: &Path) -> io::Result<()> {
 pub fn replace_file(
     path: &Path,
     temporary_path: &Path,
-    content: &str,
+    content: &(impl AsRef<[u8]> + ?Sized),
     mode: u32,
 ) -> io::Result<()> {
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(mode).open(temporary_path)?;
-    file.write_all(content.as_bytes())?;
+    file.write_all(content.as_ref())?;
     file.sync_all()?;
     fs::rename(temporary_path, path)?;
     sync_parent(path)

@@ -63,9 +63,15 @@ pub(crate) fn classify_io_error(subject: &str, error: &std::io::Error) -> Storag
             StorageError::Corrupt(format!("{subject} is corrupt: {error}"))
         }
         // Callers repeat an operation after `Full`, and a lack of descriptors is as transient.
-        _ if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) => {
+        _ if is_descriptor_shortage(error) => {
             StorageError::Full(format!("no file descriptor is free for {subject}: {error}"))
         }
         _ => StorageError::Fatal(format!("I/O error in {subject}: {error}")),
     }
+}
+
+/// Compares messages, because the error of a temporary file of lsm-tree has no error number.
+fn is_descriptor_shortage(error: &std::io::Error) -> bool {
+    let message = error.to_string();
+    [Errno::MFILE, Errno::NFILE].iter().any(|errno| message.starts_with(&errno.to_string()))
 }

@@ -9,12 +9,14 @@ use std::sync::Arc;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Error, SequenceNumberCounter, Tree};
+use tiermem_proto::durable_fs::{replace_file, sync_directory};
 
 use super::pacing::{CompactionPacing, Pacer};
 use crate::failure::{catch_recovery_panic, classify_io_error};
 use crate::{Result, StorageError, Tasks};
 
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
+const XXH3_CHECKSUM_TYPE: u8 = 0;
 
 /// Converts the errors of one tree, and stops the node for those that a retry cannot resolve.
 pub(super) struct ErrorReporter {
@@ -93,9 +95,23 @@ pub(super) fn verify_manifest(directory: &Path) -> lsm_tree::Result<()> {
     Ok(())
 }
 
+/// Makes the manifest pointer name `version_id` durably. lsm-tree can fail after it has replaced the
+/// pointer; it then continues with the previous version, and later overwrites the new manifest.
+fn restore_manifest_pointer(directory: &Path, version_id: u64) -> std::io::Result<()> {
+    let (path, version) = (directory.join(CURRENT_VERSION_FILE), version_id.to_le_bytes());
+    if std::fs::read(&path)?.starts_with(&version) {
+        return sync_directory(directory);
+    }
+    let manifest = std::fs::read(directory.join(format!("v{version_id}")))?;
+    let checksum = xxhash_rust::xxh3::xxh3_128(&manifest).to_le_bytes();
+    let pointer = [&version[..], &checksum, &[XXH3_CHECKSUM_TYPE]].concat();
+    replace_file(&path, &path.with_extension("new"), &pointer, 0o600)
+}
+
 /// Deletes the partial output of a failed flush or compaction. Neither may be running.
 pub(super) fn delete_unreferenced_tables(tree: &Tree) -> std::io::Result<()> {
     let version = tree.current_version();
+    restore_manifest_pointer(&tree.tree_config().path, version.id())?;
     let referenced: BTreeSet<_> =
         version.iter_tables().map(|table| table.id().to_string()).collect();
     for file in std::fs::read_dir(tree.tree_config().path.join(TABLES_FOLDER))? {

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use raft_engine::env::{DefaultFileSystem, FileSystem, Permission};
 use raft_engine::internals::parse_reserved_file_name;
 
+use super::engine_descriptors::open_with_free_descriptors;
+
 pub(super) type Engine = raft_engine::Engine<LogFileSystem>;
 
 /// The default file system, except for [`FileSystem::reuse`].
@@ -30,11 +32,11 @@ impl FileSystem for LogFileSystem {
     }
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Self::Handle> {
-        DefaultFileSystem.create(path)
+        open_with_free_descriptors(|| DefaultFileSystem.create(&path))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Self::Handle> {
-        DefaultFileSystem.open(path, permission)
+        open_with_free_descriptors(|| DefaultFileSystem.open(&path, permission))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The write-ahead log that all Raft groups of a node share.
 
 mod engine;
+mod engine_descriptors;
 mod engine_files;
 mod engine_headers;
 mod engine_purge;

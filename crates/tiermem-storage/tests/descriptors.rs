@@ -1,0 +1,108 @@
+//! The index and the log in a process that has no free file descriptors. The limit applies to the
+//! whole process, so these tests have their own executable and run one at a time.
+
+use std::fs::File;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tiermem_proto::ShardId;
+use tiermem_storage::index::{Direction, Index, LsmIndex};
+use tiermem_storage::log::{EngineLog, LogStore, LogWrite};
+use tiermem_storage::{Result, StorageError, Tasks};
+use tokio::sync::Mutex;
+
+static PROCESS_LOCK: Mutex<()> = Mutex::const_new(());
+
+/// Opens files until only `free_count` descriptors remain.
+fn occupy_descriptors(free_count: usize) -> Vec<File> {
+    let limit = Rlimit { current: Some(256), ..getrlimit(Resource::Nofile) };
+    setrlimit(Resource::Nofile, limit).unwrap();
+    let mut files: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
+    files.truncate(files.len() - free_count);
+    files
+}
+
+/// Starts `operation` with `free_count` free descriptors, which it may wait for or refuse with
+/// `Full`. It must succeed once all are free.
+async fn run_during_shortage(free_count: usize, operation: impl AsyncFn() -> Result<()>) {
+    let files = occupy_descriptors(free_count);
+    let mut attempt = Box::pin(operation());
+    let early_result = tokio::time::timeout(Duration::from_millis(200), &mut attempt).await;
+    drop(files);
+    let mut result = if let Ok(result) = early_result { result } else { attempt.await };
+    if let Err(StorageError::Full(_)) = result {
+        result = operation().await;
+    }
+    assert_eq!(result, Ok(()), "free_count: {free_count}");
+}
+
+#[tokio::test]
+async fn index_reads_need_no_descriptor() {
+    let _lock = PROCESS_LOCK.lock().await;
+    let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
+    let index = LsmIndex::open(&directory, &tasks).unwrap();
+    index.write((0..5000).map(|key| (format!("{key:04}").into(), Some("value".into()))).collect());
+    index.flush().await.unwrap();
+    drop(index);
+
+    let index = LsmIndex::open(&directory, &tasks).unwrap();
+    let (_files, snapshot) = (occupy_descriptors(0), index.snapshot());
+    assert_eq!(snapshot.get(b"2500"), Ok(Some("value".into())));
+    let rows: Result<Vec<_>> = snapshot.scan(b"0", b"9", Direction::Forward).collect();
+    assert_eq!(rows.unwrap().len(), 5000);
+}
+
+/// Each `free_count` makes another call of `open` fail.
+#[tokio::test]
+async fn index_writes_resume_after_a_shortage() {
+    let _lock = PROCESS_LOCK.lock().await;
+    let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
+    for free_count in 0..8 {
+        let index = LsmIndex::open(&directory, &tasks).unwrap();
+        let row_count = index.snapshot().scan(b"0", b"9", Direction::Forward).flatten().count();
+        assert_eq!(row_count, free_count);
+        index.write(vec![(free_count.to_string().into(), Some("value".into()))]);
+        run_during_shortage(free_count, async || index.flush().await).await;
+        run_during_shortage(free_count, async || index.purge().await).await;
+    }
+    assert_eq!(tasks.get_failure(), None);
+}
+
+#[tokio::test]
+async fn index_opens_after_a_failed_flush() {
+    let _lock = PROCESS_LOCK.lock().await;
+    let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
+    for free_count in 0..8 {
+        let index = LsmIndex::open(&directory, &tasks).unwrap();
+        index.write(vec![("key".into(), Some("value".into()))]);
+        let _files = occupy_descriptors(free_count);
+        let result = index.flush().await;
+        assert!(matches!(result, Ok(()) | Err(StorageError::Full(_))), "{result:?}");
+        assert!(free_count > 0 || result.is_err());
+    }
+    LsmIndex::open(&directory, &tasks).unwrap();
+}
+
+#[tokio::test]
+async fn log_writes_resume_after_a_shortage() {
+    let _lock = PROCESS_LOCK.lock().await;
+    for free_count in 0..3 {
+        let directory = tempfile::tempdir().unwrap();
+        let log = EngineLog::open(&directory).unwrap();
+        // The first entry fills a file, so the second one needs a new file.
+        let entries = [(1, Bytes::from(vec![7; 16 << 20])), (2, Bytes::from("data"))]
+            .map(|(index, data)| Entry { index, term: 1, data, ..Entry::default() });
+        let append_entry = async |entry: &Entry| {
+            log.write(&[(ShardId(1), LogWrite::Append(vec![entry.clone()]))], true).await
+        };
+        append_entry(&entries[0]).await.unwrap();
+        run_during_shortage(free_count, async || append_entry(&entries[1]).await).await;
+        log.write(&[(ShardId(1), LogWrite::TruncateBefore(2))], true).await.unwrap();
+        run_during_shortage(free_count, async || log.purge().await).await;
+        drop(log);
+        let logs = EngineLog::open(&directory).unwrap().load().unwrap();
+        assert_eq!(logs[&ShardId(1)].entries, entries[1..]);
+    }
+}
