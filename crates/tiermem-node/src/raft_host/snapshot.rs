@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tiermem_consensus::AppliedState;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
-use tiermem_storage::index::{Direction, IndexRead};
+use tiermem_storage::index::{Direction, Index, IndexRead, WriteBatch};
 use tokio::time::Instant;
 
 use super::layout::{KEYSPACE_END, KeyspaceId};
@@ -17,6 +17,8 @@ use crate::node::Node;
 use crate::peer::{MemberRequest, SnapshotChunk};
 
 const CHUNK_BYTES: usize = 512 << 10;
+/// A download waits for a flush of the index after this many bytes.
+const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -79,6 +81,7 @@ pub(super) async fn download(
 ) -> Result<AppliedState> {
     let session = node.draw_random();
     let (mut cursor, mut first_index) = (None, None);
+    let mut writer = ChunkWriter { index: &*node.environment.index, unflushed_bytes: 0 };
     loop {
         let request = MemberRequest::FetchSnapshot { shard, session, cursor };
         let SnapshotChunk { state, rows } = node.call(source, request, CHUNK_TIMEOUT).await?;
@@ -92,6 +95,58 @@ pub(super) async fn download(
         };
         cursor = Some(last_key.clone());
         let batch = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
-        node.environment.index.write(keyspace.qualify(batch));
+        // A flush can outlast `SESSION_TIMEOUT`, and each request renews the session.
+        let renew_session = async {
+            loop {
+                tokio::time::sleep(SESSION_TIMEOUT / 4).await;
+                let request =
+                    MemberRequest::FetchSnapshot { shard, session, cursor: cursor.clone() };
+                let _: Result<SnapshotChunk> = node.call(source, request, CHUNK_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = writer.write_chunk(keyspace.qualify(batch)) => result?,
+            () = renew_session => {}
+        }
+    }
+}
+
+/// Bounds the memory of a download, because [`Index::write`] never waits for the disk.
+struct ChunkWriter<'a> {
+    index: &'a dyn Index,
+    unflushed_bytes: usize,
+}
+
+impl ChunkWriter<'_> {
+    async fn write_chunk(&mut self, batch: WriteBatch) -> Result<()> {
+        for (key, value) in &batch {
+            self.unflushed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        }
+        self.index.write(batch);
+        if self.unflushed_bytes >= MAX_UNFLUSHED_BYTES {
+            self.index.flush().await?;
+            self.unflushed_bytes = 0;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_storage::index::MemoryIndex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unflushed_rows_of_a_download_are_bounded() {
+        let (index, value) = (MemoryIndex::default(), Bytes::from(vec![0; 1 << 20]));
+        let mut writer = ChunkWriter { index: &index, unflushed_bytes: 0 };
+        for row_count in 1..100 {
+            writer.write_chunk(vec![(vec![row_count].into(), Some(value.clone()))]).await.unwrap();
+            let durable = index.copy_durable_state().snapshot();
+            let durable_count = durable.scan(&[0], &[0xFF], Direction::Forward).count();
+            assert_eq!(durable_count, usize::from(row_count / 32 * 32));
+        }
     }
 }
