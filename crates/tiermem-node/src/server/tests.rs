@@ -15,6 +15,8 @@ use tonic::transport::Channel;
 use super::*;
 
 #[cfg(debug_assertions)]
+mod abandoned_reads;
+#[cfg(debug_assertions)]
 mod halts;
 
 const TIMEOUT: Duration = Duration::from_secs(60);

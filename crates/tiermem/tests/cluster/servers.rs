@@ -2,8 +2,10 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use rustix::process::Signal;
 use tiermem_client::{Client, ClientOptions, api};
+use tiermem_proto::api::memory_client::MemoryClient;
 use tokio::net::TcpStream;
 use tokio::process::Command;
 
@@ -144,5 +146,27 @@ async fn connections_above_the_descriptor_limit_stop_no_server() {
     cli.get_text(&["move", "agent-0/group", "archive"]).await;
     let status = String::from_utf8(cli.run(&["status"], b"").await.stdout).unwrap();
     assert_contains(&status, &["client connections have reached the limit of 100", "ulimit"]);
+    drop((clients, idle_sockets));
+    expect_refusal_at_the_call_limit(&endpoints[0]).await;
     assert!(servers.iter_mut().all(|server| server.try_wait().unwrap().is_none()));
+}
+
+/// Keeps calls in progress on 98 connections to `endpoint`, which admits 100 connections.
+async fn expect_refusal_at_the_call_limit(endpoint: &str) {
+    let connect_stub = async || MemoryClient::connect(format!("http://{endpoint}")).await.unwrap();
+    let hold_call = async |_| loop {
+        let status = connect_stub().await.commit_stream(stream::pending()).await.unwrap_err();
+        // A status without detail means that the connection was evicted before its call began.
+        if let Some(error) = tiermem_proto::Error::from_status(&status) {
+            return (status.code(), error);
+        }
+    };
+    let mut calls: FuturesUnordered<_> = (0..98).map(hold_call).collect();
+    let (code, error) = tokio::time::timeout(TIMEOUT, calls.next()).await.unwrap().unwrap();
+    assert_eq!((code, error.detail.retry_after_ms), (tonic::Code::Unavailable, 100));
+    assert_contains(&error.message, &["limit of 93 client connections", "400 open files"]);
+    let cli = CommandLine { endpoints: endpoint.into() };
+    assert_contains(&cli.get_text(&["tenant", "list"]).await, &["default"]);
+    drop(calls);
+    assert_contains(&cli.get_text(&["ls", "agent-1/group"]).await, &["trace"]);
 }
