@@ -6,7 +6,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::memory_client::MemoryClient;
-use tiermem_proto::api::pipeline_client::PipelineClient;
 use tiermem_proto::{DIRECT_METADATA_KEY, FORWARDED_TOKEN_METADATA_KEY};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::codegen::http::HeaderValue;
@@ -55,11 +54,6 @@ pub(crate) struct Attempt {
 impl Attempt {
     pub fn create_memory_stub(&self) -> MemoryClient<Channel> {
         MemoryClient::new(self.route.connection.channel.with_tenant(self.tenant.as_ref()))
-            .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
-    }
-
-    pub fn create_pipeline_stub(&self) -> PipelineClient<Channel> {
-        PipelineClient::new(self.route.connection.channel.clone())
             .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
     }
 

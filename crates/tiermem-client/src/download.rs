@@ -93,9 +93,15 @@ impl PartReader {
     }
 }
 
-async fn read_whole(attempt: Attempt, request: &ReadRequest) -> Result<ReadResponse, Failure> {
+async fn read_whole(
+    client: &Client,
+    target: Target<'_>,
+    attempt: Attempt,
+    request: &ReadRequest,
+) -> Result<ReadResponse, Failure> {
     if attempt.can_use_pipeline()
-        && let Some(response) = attempt.send_pipelined_read(request.clone()).await?
+        && let Some(response) =
+            attempt.send_pipelined_read(request.clone(), &client.router, target).await?
     {
         return Ok(response);
     }
@@ -132,7 +138,9 @@ impl Client {
         let (request, target) = (&request, Target::Key(key.as_bytes()));
         let state = RetryState::new(Semantics::Read, None);
         if !self.options.forwarding {
-            return self.call(target, state, |attempt| read_whole(attempt, request)).await;
+            return self
+                .call(target, state, |attempt| read_whole(self, target, attempt, request))
+                .await;
         }
         self.call_unary(target, state, |attempt| async move {
             attempt.create_memory_stub().read(attempt.wrap_message(request.clone())).await

@@ -12,17 +12,24 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
+use crate::api::pipeline_client::PipelineClient;
 use crate::api::pipeline_request::Call;
 use crate::api::pipeline_response::Result as CallResult;
 use crate::api::{CommitRequest, CommitResponse, PipelineRequest, PipelineResponse};
-use crate::api::{ReadRequest, ReadResponse};
+use crate::api::{ReadConfirmation, ReadRequest, ReadResponse};
 use crate::call::Attempt;
-use crate::peer::describe_status;
+use crate::peer::{Connection, describe_status};
 use crate::retry::Failure;
+use crate::router::Router;
+use crate::shard_map::Target;
 use crate::window::{CallKind, MAX_LIMIT, Window, WindowPermit};
-use crate::{Error, ErrorKind};
+use crate::{Error, ErrorKind, limits};
 
-type Reply = oneshot::Sender<Result<CallResult, Status>>;
+/// The result of a call, and `PipelineResponse::voter_ids`.
+type Answer = (CallResult, Vec<u32>);
+type Reply = oneshot::Sender<Result<Answer, Status>>;
+/// A request without a call has no reply.
+type QueuedRequest = (PipelineRequest, Option<Reply>);
 /// The calls that have been sent, by ID.
 type PendingCalls = Arc<Mutex<HashMap<u64, Reply>>>;
 
@@ -31,11 +38,13 @@ type PendingCalls = Arc<Mutex<HashMap<u64, Reply>>>;
 pub(crate) struct Pipeline {
     stream: Mutex<Option<OpenStream>>,
     window: Window,
+    /// By shard, the nodes that this leader has named for the confirmation of reads.
+    voter_ids: Mutex<HashMap<u32, Vec<u32>>>,
 }
 
 struct OpenStream {
     /// An abandoned call leaves the window but stays in this queue, which therefore has a limit too.
-    calls: mpsc::Sender<(Call, Reply)>,
+    calls: mpsc::Sender<QueuedRequest>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -49,7 +58,9 @@ impl Attempt {
         &self,
         request: CommitRequest,
     ) -> Result<CommitResponse, Failure> {
-        match self.send_pipelined(Call::Commit(request)).await? {
+        let permit = self.wait_for_window(CallKind::Commit).await?;
+        let request = PipelineRequest { call: Some(Call::Commit(request)), ..Default::default() };
+        match self.send_pipelined(request, permit).await?.0 {
             CallResult::Commit(response) => Ok(response),
             _ => Err(Failure::Rejected(Error::internal("a commit had the response of a read"))),
         }
@@ -59,31 +70,54 @@ impl Attempt {
     pub async fn send_pipelined_read(
         &self,
         request: ReadRequest,
+        router: &Arc<Router>,
+        target: Target<'_>,
     ) -> Result<Option<ReadResponse>, Failure> {
-        match self.send_pipelined(Call::Read(request)).await? {
+        let permit = self.wait_for_window(CallKind::Read).await?;
+        let shard_id = router.find_shard_id(target).unwrap_or_default();
+        let confirmation = Some(self.request_confirmations(router, shard_id));
+        let request = PipelineRequest { call_id: 0, call: Some(Call::Read(request)), confirmation };
+        let (result, voter_ids) = self.send_pipelined(request, permit).await?;
+        self.route.connection.pipeline.voter_ids.lock().insert(shard_id, voter_ids);
+        match result {
             CallResult::Read(response) => Ok(Some(response).filter(|response| !response.streamed)),
             _ => Err(Failure::Rejected(Error::internal("a read had the response of a commit"))),
         }
     }
 
-    async fn send_pipelined(&self, call: Call) -> Result<CallResult, Failure> {
-        let kind = if matches!(call, Call::Commit(_)) { CallKind::Commit } else { CallKind::Read };
-        let permit = self.wait_for_window(kind).await?;
-        let (reply, response) = oneshot::channel();
-        let calls = {
-            let mut slot = self.route.connection.pipeline.stream.lock();
-            slot.take_if(|stream| stream.calls.is_closed());
-            slot.get_or_insert_with(|| self.open_stream()).calls.clone()
+    /// Sends a new nonce to the voters that the leader has named. The result has no nonce unless
+    /// all of them have a connection.
+    fn request_confirmations(&self, router: &Arc<Router>, shard_id: u32) -> ReadConfirmation {
+        let voter_ids = self.route.connection.pipeline.voter_ids.lock().get(&shard_id).cloned();
+        let connections = voter_ids.and_then(|ids| router.get_connections(&ids));
+        let Some(connections) = connections.filter(|connections| !connections.is_empty()) else {
+            return ReadConfirmation { shard_id, ..Default::default() };
         };
-        let _ = calls.send((call, reply)).await;
-        drop(calls);
+        let nonce = rand::random::<[u8; 16]>().to_vec().into();
+        let confirmation = ReadConfirmation { shard_id, nonce };
+        for connection in connections {
+            let request =
+                PipelineRequest { confirmation: Some(confirmation.clone()), ..Default::default() };
+            // A full queue means that the voter is late anyway.
+            let _ = connection.get_queue().try_send((request, None));
+        }
+        confirmation
+    }
+
+    async fn send_pipelined(
+        &self,
+        request: PipelineRequest,
+        permit: WindowPermit,
+    ) -> Result<Answer, Failure> {
+        let (reply, response) = oneshot::channel();
+        let _ = self.route.connection.get_queue().send((request, Some(reply))).await;
         let response = response.await;
         if matches!(response, Ok(Ok(_))) {
             // A probe may wait behind the megabytes of other calls, on a connection that works.
             self.route.connection.peer.record_activity();
         }
         match response {
-            Ok(Ok(CallResult::Failure(failure))) => {
+            Ok(Ok((CallResult::Failure(failure), _))) => {
                 let error = Error::from(failure);
                 if error.kind() == ErrorKind::Unavailable && error.detail.retry_after_ms > 0 {
                     permit.record_refusal();
@@ -117,12 +151,22 @@ impl Attempt {
         self.progress.lock().is_incomplete = false;
         Ok(permit.expect("the window drops only the senders of dropped receivers"))
     }
+}
+
+impl Connection {
+    /// The queue of the stream, which is opened if necessary.
+    fn get_queue(&self) -> mpsc::Sender<QueuedRequest> {
+        let mut slot = self.pipeline.stream.lock();
+        slot.take_if(|stream| stream.calls.is_closed());
+        slot.get_or_insert_with(|| self.open_stream()).calls.clone()
+    }
 
     fn open_stream(&self) -> OpenStream {
         let (calls, receiver) = mpsc::channel(MAX_LIMIT);
         let (pending, queue) = (PendingCalls::default(), Arc::new(Mutex::new(receiver)));
         let request = produce_requests(queue.clone(), pending.clone());
-        let mut stub = self.create_pipeline_stub();
+        let mut stub = PipelineClient::new(self.channel.clone())
+            .max_decoding_message_size(limits::MAX_MESSAGE_BYTES);
         let task = tokio::spawn(async move {
             let status = match stub.run(request).await {
                 Ok(responses) => deliver_responses(responses.into_inner(), &pending).await,
@@ -131,7 +175,8 @@ impl Attempt {
             // With the queue locked, no call can become pending after the others have failed.
             let mut queue = queue.lock();
             queue.close();
-            let unsent = std::iter::from_fn(|| queue.try_recv().ok()).map(|(_, reply)| reply);
+            let unsent =
+                std::iter::from_fn(|| queue.try_recv().ok()).filter_map(|(_, reply)| reply);
             for reply in pending.lock().drain().map(|(_, reply)| reply).chain(unsent) {
                 let _ = reply.send(Err(status.clone()));
             }
@@ -142,17 +187,17 @@ impl Attempt {
 
 /// Numbers the queued calls. A call that its caller has abandoned is not sent.
 fn produce_requests(
-    queue: Arc<Mutex<mpsc::Receiver<(Call, Reply)>>>,
+    queue: Arc<Mutex<mpsc::Receiver<QueuedRequest>>>,
     pending: PendingCalls,
 ) -> impl Stream<Item = PipelineRequest> {
     let mut call_id = 0;
     stream::poll_fn(move |context| {
         let mut queue = queue.lock();
-        while let Some((call, reply)) = std::task::ready!(queue.poll_recv(context)) {
-            if !reply.is_closed() {
+        while let Some((request, reply)) = std::task::ready!(queue.poll_recv(context)) {
+            if !reply.as_ref().is_some_and(Reply::is_closed) {
                 call_id += 1;
-                pending.lock().insert(call_id, reply);
-                return Some(PipelineRequest { call_id, call: Some(call) }).into();
+                pending.lock().extend(reply.map(|reply| (call_id, reply)));
+                return Some(PipelineRequest { call_id, ..request }).into();
             }
         }
         None.into()
@@ -166,9 +211,9 @@ async fn deliver_responses(
 ) -> Status {
     loop {
         match responses.message().await {
-            Ok(Some(PipelineResponse { call_id, result: Some(result) })) => {
+            Ok(Some(PipelineResponse { call_id, result: Some(result), voter_ids })) => {
                 if let Some(reply) = pending.lock().remove(&call_id) {
-                    let _ = reply.send(Ok(result));
+                    let _ = reply.send(Ok((result, voter_ids)));
                 }
             }
             Ok(Some(_)) => return Status::unavailable("a response of the stream has no result"),

@@ -3,6 +3,8 @@
 //! All knowledge comes from probes (`GetRouting`) and `NotLeader` replies. Probes run only on
 //! demand, at most one for each peer, and all calls share their results.
 
+mod voters;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;

@@ -7,7 +7,7 @@
 //!
 //! - Votes are withheld until they form a quorum, and a vote must raise the voter's term.
 //! - An acknowledgement that needs the second form of quorum is clamped to the quorum's index.
-//! - Reads are confirmed by rounds of heartbeats, which the same quorum function counts.
+//! - Reads are confirmed by heartbeats or by nonces of clients, which the same quorum function counts.
 //! - Each replica object has a random instance number. Progress and replies belong to one
 //!   instance, so nothing that an earlier boot said or asked is attributed to a later one.
 //!
@@ -25,7 +25,8 @@ mod state;
 
 pub use message::{Envelope, Standing};
 pub use replica::{
-    CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, Output, Replica, ReplicaOptions, TICK_INTERVAL,
+    CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS, Output, ReadId, ReadNonce,
+    Replica, ReplicaOptions, TICK_INTERVAL,
 };
 pub use state::{AppliedState, Tombstone};
 pub use tiermem_proto::VOTER_COUNT;

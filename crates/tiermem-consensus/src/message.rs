@@ -5,7 +5,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{BootId, NodeId};
 
-use crate::Tombstone;
+use crate::{ReadNonce, Tombstone};
 
 /// How far a replica can be trusted since its node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,6 +42,12 @@ impl Envelope {
         matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::Append)
     }
 
+    /// The index of the last entry that the message carries, if it has any.
+    pub fn get_last_entry_index(&self) -> Option<u64> {
+        let Body::Raft(RaftMessage { index, entries, .. }) = &self.body else { return None };
+        (!entries.is_empty()).then(|| index + entries.len() as u64)
+    }
+
     /// An upper estimate of the size of the message, encoded or in memory.
     pub fn estimate_bytes(&self) -> usize {
         let entries = if let Body::Raft(message) = &self.body { &message.entries[..] } else { &[] };
@@ -69,6 +75,11 @@ pub(crate) enum Body {
     Removed(Tombstone),
     /// The sender is no member any more, and ignores the older configuration of the recipient.
     Veto(Tombstone),
+    /// The sender was in `term` when it received `nonce` from a client.
+    ReadConfirmation {
+        term: u64,
+        nonce: ReadNonce,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ use crate::cluster::{ClusterRecord, ClusterView, FailureDetector};
 use crate::cluster_time::{self, ClusterClock};
 use crate::data::{CopyBatches, LoadLimiter, PackPins};
 use crate::peer::{MemberRequest, PeerRequest, Request, Response};
+use crate::peer_latency::PeerLatencies;
 use crate::raft_host::{Inbox, Shard, SnapshotSessions};
 use crate::{Environment, NodeOptions, cluster, holder, migration, raft_host};
 
@@ -70,6 +71,7 @@ pub(crate) struct Node {
     pub tenant_usage: crate::quota::TenantUsage,
     pub activity: cluster::Activity,
     pub warnings: crate::Warnings,
+    pub peer_latencies: PeerLatencies,
     pub inbox: Inbox,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
@@ -124,6 +126,7 @@ impl Node {
             tenant_usage: Default::default(),
             activity: cluster::Activity::default(),
             warnings: crate::Warnings::default(),
+            peer_latencies: PeerLatencies::default(),
             inbox,
             shards: RwLock::default(),
             peer_contacts: Mutex::default(),

@@ -3,12 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use tiermem_config::Config;
+use tiermem_consensus::ReadNonce;
 use tiermem_control::ClusterMap;
 use tiermem_proto::{Error, Result, ShardId, api};
 use tiermem_storage::StorageError;
 
 use crate::node::Node;
 use crate::peer::Genesis;
+use crate::raft_host::Input;
 use crate::{Caller, CommitUpload, DataStream, Environment, NodeOptions, cluster, data, status};
 
 /// One boot of a node. It answers `Unavailable` until it belongs to a cluster, and `NotLeader`
@@ -85,7 +87,24 @@ impl NodeService {
         tenant: &str,
         request: &api::ReadRequest,
     ) -> Result<api::ReadResponse> {
-        data::read_inline(self.get_node()?, tenant, request).await
+        self.read_with_nonce(tenant, request, None).await
+    }
+
+    /// As [`Self::read`], for a client that passes `nonce` to [`Self::confirm_read`] of other nodes.
+    pub async fn read_with_nonce(
+        &self,
+        tenant: &str,
+        request: &api::ReadRequest,
+        nonce: Option<ReadNonce>,
+    ) -> Result<api::ReadResponse> {
+        data::read_inline(self.get_node()?, tenant, request, nonce).await
+    }
+
+    /// Tells the leader of `shard_id` that this node still follows it. It does not block.
+    pub fn confirm_read(&self, shard_id: u32, nonce: ReadNonce) {
+        if let Some(node) = self.node.get() {
+            let _ = node.inbox.send(Input::ConfirmRead(ShardId(shard_id), nonce));
+        }
     }
 
     /// Serves `Memory.ReadStream`. The stream is present if the response is `streamed`.

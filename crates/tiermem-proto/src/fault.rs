@@ -23,6 +23,10 @@ pub enum Bug {
     EarlyRelease,
     /// A leader reads without confirming its leadership.
     UnconfirmedRead,
+    /// The confirmation of one read counts for any other.
+    IgnoredReadNonce,
+    /// A read returns what it has fetched before the confirmation, although the group has changed.
+    UncheckedEarlyFetch,
     /// DRAM copies are keyed by the name of the object.
     DramKeyedByName,
     /// A replica counts as active right after a restart.
@@ -39,16 +43,24 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 8] = [
+    pub const ALL: [(Self, &str); 10] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
         (Self::EarlyRelease, "early-release"),
         (Self::UnconfirmedRead, "unconfirmed-read"),
+        (Self::IgnoredReadNonce, "ignored-read-nonce"),
+        (Self::UncheckedEarlyFetch, "unchecked-early-fetch"),
         (Self::DramKeyedByName, "dram-keyed-by-name"),
         (Self::VoteAfterRestart, "vote-after-restart"),
         (Self::NoDeduplication, "no-deduplication"),
     ];
+}
+
+/// Whether `TIERMEM_SWITCHES` names the experimental switch `name`.
+pub fn is_switched(name: &str) -> bool {
+    static NAMES: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    NAMES.get_or_init(|| std::env::var("TIERMEM_SWITCHES").unwrap_or_default()).contains(name)
 }
 
 impl FromStr for Bug {

@@ -151,7 +151,7 @@ impl Pipeline for MockNode {
     async fn run(&self, request: Request<Streaming<PipelineRequest>>) -> Reply<Self::RunStream> {
         use pipeline_response::Result::{Commit, Failure, Read};
         let node = self.clone();
-        let answer = move |PipelineRequest { call_id, call }| {
+        let answer = move |PipelineRequest { call_id, call, .. }| {
             let node = node.clone();
             async move {
                 let result = match call.unwrap() {
@@ -167,7 +167,7 @@ impl Pipeline for MockNode {
                         }
                     }
                 };
-                Ok(PipelineResponse { call_id, result: Some(result) })
+                Ok(PipelineResponse { call_id, result: Some(result), voter_ids: Vec::new() })
             }
         };
         Ok(Response::new(request.into_inner().map_ok(answer).try_buffer_unordered(64).boxed()))

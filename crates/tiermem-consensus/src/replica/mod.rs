@@ -3,6 +3,8 @@
 mod flow;
 mod idle;
 mod output;
+mod preferred_quorum;
+mod reads;
 mod receive;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +19,7 @@ use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot}
 use raft::{RawNode, StateRole};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+pub use reads::{MAX_WAIT_TICKS, ReadId, ReadNonce};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, NodeId, codec};
 
@@ -52,17 +55,6 @@ pub struct ReplicaOptions {
     pub tombstone: Tombstone,
 }
 
-/// Rounds of heartbeats that confirm the leadership for reads. One round is in flight at a time.
-#[derive(Default)]
-struct ReadRounds {
-    requested: u64,
-    started: u64,
-    confirmed: u64,
-    completed: u64,
-    /// Started and incomplete rounds, with the commit index at their start.
-    indexes: VecDeque<(u64, u64)>,
-}
-
 /// The messages that wait for one log update.
 struct PendingUpdate {
     token: u64,
@@ -87,7 +79,8 @@ pub struct Replica {
     election_timeout: usize,
     next_transfer_tick: u64,
     idleness: idle::Idleness,
-    reads: ReadRounds,
+    reads: reads::Reads,
+    preferred_quorum: preferred_quorum::PreferredQuorum,
     pending_updates: VecDeque<PendingUpdate>,
     must_clear_stored_entries: bool,
     output: Output,
@@ -136,7 +129,8 @@ impl Replica {
             tick_count: 0,
             next_transfer_tick: 0,
             idleness: idle::Idleness::default(),
-            reads: ReadRounds::default(),
+            reads: Default::default(),
+            preferred_quorum: Default::default(),
             pending_updates: VecDeque::new(),
             must_clear_stored_entries,
             output: Output::default(),
@@ -258,10 +252,12 @@ impl Replica {
         desired_voters: &[NodeId],
         count_zone_excess: &dyn Fn(&[NodeId]) -> usize,
     ) {
+        self.send_deferred_appends(&[]);
         if !self.admit_tick(desired_voters) {
             return;
         }
         self.tick_count += 1;
+        self.reads.remove_expired(self.tick_count);
         if self.is_leader() {
             // A quorum of all remaining voters can be a minority, which raft-rs would depose.
             for node in self.get_surplus_lost_voters() {
@@ -331,22 +327,6 @@ impl Replica {
         self.raw.raft.step(message).ok().map(|()| first_index)
     }
 
-    /// Begins a linearizable read and returns its round, or `None` if this replica does not lead.
-    /// The read may use the state machine once [`Replica::completed_read_round`] reaches the round
-    /// within the same term.
-    pub fn request_read(&mut self) -> Option<u64> {
-        self.wake_group();
-        self.is_leader().then(|| {
-            self.reads.requested = self.reads.started + 1;
-            self.reads.requested
-        })
-    }
-
-    /// The latest round that a quorum has confirmed and whose commit index has been applied.
-    pub fn completed_read_round(&self) -> u64 {
-        self.reads.completed
-    }
-
     /// Adopts the state of a downloaded snapshot, unless it is of no use any more. If so, the
     /// driver must switch the state machine to its rows before the next [`Replica::poll`].
     pub fn install_snapshot(&mut self, state: AppliedState) -> bool {
@@ -390,8 +370,8 @@ impl Replica {
             self.wake_replica();
             self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
             self.peers.values_mut().for_each(Peer::reset_reports);
-            self.reads.indexes.clear();
-            (self.reads.requested, self.reads.confirmed) = (self.reads.started, self.reads.started);
+            self.reads.reset();
+            self.preferred_quorum.deferred_appends.clear();
         }
     }
 

@@ -8,7 +8,7 @@ use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType};
 use tiermem_proto::codec::{self, DecodeError};
 use tiermem_proto::{Membership, NodeId};
 
-use super::{PendingUpdate, Replica};
+use super::{PendingUpdate, ReadId, Replica};
 use crate::configuration::Change;
 use crate::message::{Body, RaftMessage};
 use crate::{Envelope, Tombstone};
@@ -22,6 +22,8 @@ pub struct Output {
     pub log_update: Option<LogUpdate>,
     /// Apply these, and store [`Replica::applied`] atomically with their effects.
     pub commands: Vec<CommittedCommand>,
+    /// These reads may use the state machine once `commands` have been applied.
+    pub completed_reads: Vec<ReadId>,
     /// Download a snapshot from this node, unless a download is running, and pass its state to
     /// [`Replica::install_snapshot`].
     pub snapshot_source: Option<NodeId>,
@@ -65,11 +67,7 @@ impl Replica {
         if self.raw.has_ready() {
             self.process_ready()?;
         }
-        while let Some((round, _)) = (self.reads.indexes).pop_front_if(|(round, index)| {
-            *round <= self.reads.confirmed && *index <= self.applied.index
-        }) {
-            self.reads.completed = round;
-        }
+        self.complete_reads();
         Ok(std::mem::take(&mut self.output))
     }
 
@@ -88,26 +86,6 @@ impl Replica {
         }
         if self.is_leader() {
             self.forward_acknowledgements();
-        }
-    }
-
-    fn start_read_round(&mut self) {
-        if !self.is_leader() {
-            return;
-        }
-        if self.reads.confirmed < self.reads.started {
-            let round = self.compute_quorum(self.reads.started, |peer| peer.read_round);
-            self.reads.confirmed = self.reads.confirmed.max(round);
-        }
-        let reads = &mut self.reads;
-        // Before its first commit in this term, a leader may not know the latest commit index.
-        if reads.requested > reads.started
-            && reads.confirmed == reads.started
-            && self.raw.raft.commit_to_current_term()
-        {
-            reads.started += 1;
-            reads.indexes.push_back((reads.started, self.raw.raft.raft_log.committed));
-            self.raw.ping();
         }
     }
 
@@ -143,16 +121,13 @@ impl Replica {
             });
         }
         let mut offered_followers = Vec::new();
-        for message in ready.take_messages() {
-            if message.get_msg_type() == MessageType::MsgSnapshot {
-                offered_followers.push(message.to);
-                if !self.may_offer_snapshot(NodeId(message.to as u32)) {
-                    continue;
-                }
-            }
-            let message = self.seal_raft_message(message);
-            self.output.messages.push(message);
-        }
+        let mut messages = ready.take_messages();
+        messages.retain(|message| {
+            let is_offer = message.get_msg_type() == MessageType::MsgSnapshot;
+            offered_followers.extend(is_offer.then_some(message.to));
+            !is_offer || self.may_offer_snapshot(NodeId(message.to as u32))
+        });
+        self.send_leader_messages(messages);
         for message in ready.take_persisted_messages() {
             // A heartbeat response promises nothing about the disk, so reads do not wait for it.
             let is_heartbeat = message.get_msg_type() == MessageType::MsgHeartbeatResponse;
@@ -211,10 +186,15 @@ impl Replica {
         Ok(())
     }
 
+    pub(super) fn send_raft_message(&mut self, message: Message) {
+        let message = self.seal_raft_message(message);
+        self.output.messages.push(message);
+    }
+
     fn seal_raft_message(&self, mut message: Message) -> (NodeId, Envelope) {
         match message.get_msg_type() {
             MessageType::MsgHeartbeat => {
-                message.context = Bytes::copy_from_slice(&self.reads.started.to_le_bytes());
+                message.context = Bytes::copy_from_slice(&self.reads.started_round.to_le_bytes());
             }
             MessageType::MsgSnapshot => message.index = message.get_snapshot().get_metadata().index,
             _ => {}

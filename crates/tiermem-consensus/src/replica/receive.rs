@@ -44,6 +44,9 @@ impl Replica {
                 self.send(from, Body::Removed(own_configuration));
             }
             Body::Probe => {}
+            Body::ReadConfirmation { term, nonce } => {
+                self.record_confirmation((from, standing), term, nonce);
+            }
             Body::Rejoin { boot, observed_index } => {
                 self.propose_rejoin(from, boot, observed_index);
             }
@@ -79,6 +82,7 @@ impl Replica {
         }
         (peer.standing, peer.last_contact_tick) = (standing, self.tick_count);
         if is_replaced {
+            self.preferred_quorum.deferred_appends.remove(&from);
             let raft = &mut self.raw.raft;
             raft.msgs.retain(|message| message.to != u64::from(from.0));
             let next_index = raft.raft_log.last_index() + 1;

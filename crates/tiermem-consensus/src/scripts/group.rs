@@ -7,7 +7,7 @@ use raft::eraftpb::{Entry, HardState};
 use tiermem_proto::{BootId, NodeId};
 
 use crate::message::Body;
-use crate::{AppliedState, Envelope, Replica, ReplicaOptions, Tombstone};
+use crate::{AppliedState, Envelope, ReadNonce, Replica, ReplicaOptions, Tombstone};
 
 pub const NODES: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
 
@@ -21,8 +21,6 @@ struct Disk {
 struct Member {
     replica: Replica,
     disk: Disk,
-    /// The term and the round of each read that has not completed.
-    reads: Vec<(u64, u64)>,
 }
 
 impl Member {
@@ -30,7 +28,7 @@ impl Member {
         let (boot, seed) = (BootId([boot_number; 16]), u64::from(boot_number) << 8 | node.0 as u64);
         let options = ReplicaOptions { node, boot, seed, tombstone: Tombstone::default() };
         let Disk { applied, hard_state, entries } = disk.clone();
-        Self { replica: Replica::new(options, applied, hard_state, entries), disk, reads: vec![] }
+        Self { replica: Replica::new(options, applied, hard_state, entries), disk }
     }
 }
 
@@ -67,11 +65,9 @@ impl Group {
         }
     }
 
-    pub fn begin_read(&mut self, node: NodeId) {
-        let Member { replica, reads, .. } = self.get_member(node);
-        match replica.request_read() {
-            Some(round) => reads.push((replica.term(), round)),
-            None => self.lines.push(format!("n{node} refuses the read")),
+    pub fn begin_read(&mut self, node: NodeId, nonce: Option<ReadNonce>) {
+        if self.get_replica(node).request_read(nonce).is_none() {
+            self.lines.push(format!("n{node} refuses the read"));
         }
     }
 
@@ -134,17 +130,14 @@ impl Group {
     fn poll_replica(&mut self, node: NodeId) -> Vec<(NodeId, Envelope)> {
         let mut messages = Vec::new();
         loop {
-            let Member { replica, disk, reads } = self.members.get_mut(&node).unwrap();
+            let Member { replica, disk } = self.members.get_mut(&node).unwrap();
             let output = replica.poll().unwrap();
             messages.extend(output.messages);
             disk.applied = replica.applied().clone();
             for command in output.commands.iter().filter(|_| replica.is_leader()) {
                 self.lines.push(format!("n{node} commits entry {}", command.index));
             }
-            let is_complete = |(term, round): &mut (u64, u64)| {
-                *term == replica.term() && *round <= replica.completed_read_round()
-            };
-            for _ in reads.extract_if(.., is_complete) {
+            for _ in output.completed_reads {
                 self.lines.push(format!("n{node} answers a read at entry {}", disk.applied.index));
             }
             let has_more_output = output.log_update.is_some() || replica.has_output();

@@ -4,7 +4,10 @@
 //! |---|---|
 //! | `campaign NODE` | Starts an election |
 //! | `propose NODE` | Proposes a command |
-//! | `read NODE` | Begins a linearizable read |
+//! | `read NODE [nonce=N]` | Begins a linearizable read |
+//! | `confirm NODE... nonce=N` | Passes the nonce of a read to these nodes |
+//! | `prefer NODE` | Makes the node prefer the voters with the lowest IDs |
+//! | `hedge NODE` | Reports that its proposals and reads are late |
 //! | `tick NODE... [count=N]` | Advances the clock of these nodes, or of all |
 //! | `cut NODE...`, `heal` | Separates these nodes from the others; ends that |
 //! | `save NODE...` | Copies the disks for a later `restart disk=saved` |
@@ -20,12 +23,14 @@ use std::error::Error;
 use goldenscript::{Command, Runner};
 use tiermem_proto::NodeId;
 
+use crate::ReadNonce;
 use group::{Group, NODES};
 
 impl Runner for Group {
     fn run(&mut self, command: &Command) -> Result<String, Box<dyn Error>> {
         let mut arguments = command.consume_args();
         let count = arguments.lookup_parse("count")?.unwrap_or(1);
+        let nonce = arguments.lookup_parse("nonce")?.map(|byte| ReadNonce([byte; 16]));
         let disk = arguments.lookup("disk").map(|argument| argument.value.as_str());
         let nodes = arguments.rest_pos().into_iter().map(|argument| argument.parse().map(NodeId));
         let mut nodes = nodes.collect::<Result<Vec<_>, _>>()?;
@@ -39,7 +44,15 @@ impl Runner for Group {
                 match command.name.as_str() {
                     "campaign" => self.get_replica(node).campaign(),
                     "propose" => self.propose_command(node),
-                    "read" => self.begin_read(node),
+                    "read" => self.begin_read(node, nonce),
+                    "confirm" => self.get_replica(node).confirm_read(nonce.ok_or("no nonce")?),
+                    "prefer" => self
+                        .get_replica(node)
+                        .set_ranked_peers(NODES.into_iter().filter(|peer| *peer != node).collect()),
+                    "hedge" => {
+                        self.get_replica(node).hedge_proposals();
+                        self.get_replica(node).hedge_reads();
+                    }
                     // Without desired voters, a leader neither changes members nor becomes idle.
                     "tick" => self.get_replica(node).tick(&[], &|_| 0),
                     "cut" => self.cut_nodes.push(node),

@@ -1,5 +1,6 @@
 //! Linearizable reads: one confirmed snapshot of the index, then exactly its payload IDs.
 
+mod early_fetch;
 pub(super) mod export;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -7,15 +8,18 @@ use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tiermem_consensus::ReadNonce;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
 use tiermem_shard::GroupRecord;
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner, Slice};
 use tiermem_storage::catch_violation;
+use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use self::early_fetch::EarlyFetch;
 use super::group::get_serving_tier;
 use super::payloads::{is_cached_on_read, is_only_in_archive, split_by_size};
 use super::pins::Pin;
@@ -61,8 +65,9 @@ pub(crate) async fn read_inline(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
+    nonce: Option<ReadNonce>,
 ) -> Result<api::ReadResponse> {
-    Ok(read(node, tenant, request, LargeData::Inline).await?.0)
+    Ok(read(node, tenant, request, nonce, LargeData::Inline).await?.0)
 }
 
 /// Returns a `streamed` response without data if the read is too large or slow for a shared stream.
@@ -70,8 +75,9 @@ pub(crate) async fn read_small(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
+    nonce: Option<ReadNonce>,
 ) -> Result<api::ReadResponse> {
-    Ok(read(node, tenant, request, LargeData::Omitted).await?.0)
+    Ok(read(node, tenant, request, nonce, LargeData::Omitted).await?.0)
 }
 
 pub(crate) async fn read_stream(
@@ -79,13 +85,14 @@ pub(crate) async fn read_stream(
     tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
-    read(node, tenant, request, LargeData::Streamed).await
+    read(node, tenant, request, None, LargeData::Streamed).await
 }
 
 async fn read(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
+    nonce: Option<ReadNonce>,
     large_data: LargeData,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
     limits::validate_read(request)?;
@@ -95,13 +102,18 @@ async fn read(
     let mut permit = Some(node.load_limiter.admit(tenant)?);
     let touch_time = (!request.no_touch).then(|| node.get_aging_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time };
+    let mut first_attempt = Some(reader.confirm_while_fetching(request, nonce).await?);
     for _ in 0..MAX_RESTARTS {
-        let (plan, plan_reservation) = reader.plan_read(request).await?;
-        let (mut response, mut slices) = (plan.response, plan.slices);
-        if is_planted(Bug::DramKeyedByName) {
-            crate::planted::key_slices_by_name(&response, &mut slices);
-        }
-        reach_failpoint(node.id, "Read.after_snapshot").await;
+        let (snapshot, early_fetch) = match first_attempt.take() {
+            Some(attempt) => attempt,
+            None => (reader.shard.take_owning_snapshot(reader.group.as_bytes()).await?, None),
+        };
+        let ((plan, plan_reservation), fetched_parts) = match early_fetch {
+            Some(EarlyFetch { plan, parts, .. }) => ((plan, None), Some(parts)),
+            None => (reader.plan_read(&snapshot.rows, request).await?, None),
+        };
+        drop(snapshot);
+        let (mut response, slices) = (plan.response, plan.slices);
         let Some(record) = plan.group else { return Ok((response, None)) };
         response.set_tier(get_serving_tier(node, &reader.group, &record));
         let data_bytes = measure_slices(&slices);
@@ -123,9 +135,10 @@ async fn read(
         let payload_bytes: u64 = slices.iter().map(|slice| u64::from(slice.payload.size)).sum();
         let max_bytes = data_bytes + WINDOW_BYTES;
         permit.iter_mut().for_each(|permit| permit.charge_bytes(payload_bytes.min(max_bytes)));
-        let parts = match payload_bytes <= max_bytes {
-            true => reader.fetch(slices).await?,
-            false => Box::pin(reader.fetch_sparse_slices(slices)).await?,
+        let parts = match fetched_parts {
+            Some(parts) => parts?,
+            None if payload_bytes <= max_bytes => reader.fetch(slices).await?,
+            None => Box::pin(reader.fetch_sparse_slices(slices)).await?,
         };
         if let Some(parts) = parts {
             if is_latency_signal {
@@ -150,20 +163,29 @@ impl Reader {
     /// memory and yields after each, so that it delays no other task and ends with its call.
     async fn plan_read(
         &self,
+        rows: &Keyspace,
         request: &api::ReadRequest,
     ) -> Result<(ReadPlan, Option<OwnedSemaphorePermit>)> {
         let Self { node, group, .. } = self;
-        let snapshot = self.shard.take_owning_snapshot(group.as_bytes()).await?;
         let mut planner =
-            node.check_index(catch_violation(|| ReadPlanner::new(&snapshot.rows, group, request)))?;
+            node.check_index(catch_violation(|| ReadPlanner::new(rows, group, request)))?;
         let mut reservation = None;
         loop {
             if let Some(plan) = node.check_index(catch_violation(|| planner.advance()))? {
-                return Ok((plan?, reservation));
+                return Ok((self.inject_faults(plan?).await, reservation));
             }
             node.load_limiter.reserve_plan_bytes(&mut reservation, planner.get_plan_bytes())?;
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Runs the planted bug and the failpoint that follow the planning of a read.
+    async fn inject_faults(&self, mut plan: ReadPlan) -> ReadPlan {
+        if is_planted(Bug::DramKeyedByName) {
+            crate::planted::key_slices_by_name(&plan.response, &mut plan.slices);
+        }
+        reach_failpoint(self.node.id, "Read.after_snapshot").await;
+        plan
     }
 
     /// As [`Reader::fetch`], for slices that are much smaller than their payloads. It fetches each

@@ -84,14 +84,17 @@ impl Node {
         Ok(self.segments.write(writes, priority).await?)
     }
 
-    /// Orders `holders` as a ring that starts after this node and advances with the clock. Writes
-    /// of one period then share messages and fsyncs, and each member serves equally many leaders.
-    fn rotate_holders(&self, holders: &mut [NodeId]) {
+    /// Orders `holders` by preference, with this node last. The order rotates, so that the commits of
+    /// one period share messages and fsyncs, and each member that is not slow serves equally many.
+    pub(crate) fn rank_holders(&self, holders: &mut [NodeId]) {
         holders.sort_by_key(|holder| (*holder == self.id, holder.0.wrapping_sub(self.id.0)));
         let peer_count = holders.iter().filter(|holder| **holder != self.id).count();
         let period = self.get_unix_time_us() / HOLDER_ROTATION_PERIOD.as_micros() as u64;
         holders[..peer_count]
             .rotate_left(period.checked_rem(peer_count as u64).unwrap_or(0) as usize);
+        if !tiermem_proto::fault::is_switched("no_slow") {
+            self.peer_latencies.move_slow_peers_last(&mut holders[..peer_count]);
+        }
     }
 
     /// Writes all of `writes` to `copy_count` holders other than `excluded`, and returns the
@@ -117,7 +120,7 @@ impl Node {
             );
             return Err(Error::new(ErrorKind::TierFull, message));
         }
-        self.rotate_holders(&mut holders);
+        self.rank_holders(&mut holders);
         // The leader keeps a copy for its reads.
         holders.sort_by_cached_key(|holder| {
             let health = self.get_peer_health(*holder);

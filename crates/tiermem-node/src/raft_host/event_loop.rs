@@ -5,16 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tiermem_consensus::{AppliedState, CommittedCommand, Envelope, Tombstone};
+use futures::future::OptionFuture;
+use tiermem_consensus::{AppliedState, CommittedCommand, Envelope, ReadNonce, Tombstone};
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep_until};
 
-use super::hosted::{HostedReplica, Reply};
+use super::hosted::HostedReplica;
 use super::layout::{self, KeyspaceId, ReplicaRow};
 use super::log_writer::{LogBatch, run_index_flusher, run_log_writer};
+use super::waiters::Reply;
 use super::{ShardSnapshot, snapshot, split};
 use crate::node::Node;
 use crate::peer::RaftBatch;
@@ -26,7 +29,9 @@ pub(crate) type Inbox = UnboundedSender<Input>;
 pub(crate) enum Input {
     Messages(NodeId, Vec<(ShardId, Envelope)>),
     Propose(ShardId, Bytes, Reply<Outcome>),
-    Read(ShardId, Reply<ShardSnapshot>),
+    Read(ShardId, Option<ReadNonce>, Reply<ShardSnapshot>),
+    /// A client has sent a read with this nonce to the leader.
+    ConfirmRead(ShardId, ReadNonce),
     /// The log updates with these tokens are durable.
     Persisted(Vec<(ShardId, (u64, u64))>),
     /// The index files hold these applied indexes.
@@ -47,6 +52,8 @@ pub(super) struct EventLoop {
     last_keyspace: KeyspaceId,
     /// The replicas that may have output.
     changed: BTreeSet<ShardId>,
+    /// When the requests of each replica that waits for a quorum are late.
+    hedge_times: BTreeMap<ShardId, Instant>,
     outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
     log_batch: LogBatch,
     log_writer: UnboundedSender<LogBatch>,
@@ -69,6 +76,7 @@ pub(crate) fn start(node: &Arc<Node>, inputs: UnboundedReceiver<Input>) -> Resul
         )?,
         last_keyspace: keyspaces.last().copied().unwrap_or_default(),
         changed: BTreeSet::new(),
+        hedge_times: BTreeMap::new(),
         outgoing: BTreeMap::new(),
         log_batch: LogBatch::default(),
         log_writer,
@@ -123,18 +131,32 @@ impl EventLoop {
         let mut ticker = node.activity.create_ticker();
         let mut inputs = Vec::new();
         loop {
+            let hedge_timer =
+                OptionFuture::from(self.hedge_times.values().min().copied().map(sleep_until));
             tokio::select! {
                 biased;
                 count = node.activity.wait_for_ticks(&mut ticker, self.is_idle()) => self.run_ticks(count),
                 _ = receiver.recv_many(&mut inputs, MAX_INPUTS_PER_ROUND) => {}
                 () = std::future::ready(()), if !self.changed.is_empty() => {}
+                Some(()) = hedge_timer => {}
             }
             for input in inputs.drain(..) {
                 self.handle_input(input)?;
             }
             self.process_changed_replicas()?;
+            self.hedge_late_requests();
             // Lets the woken tasks run, so that the next round finds a larger batch.
             tokio::task::yield_now().await;
+        }
+    }
+
+    fn hedge_late_requests(&mut self) {
+        let now = Instant::now();
+        let late: Vec<_> = self.hedge_times.extract_if(.., |_, time| *time <= now).collect();
+        for (id, _) in late {
+            if let Some(hosted) = self.get_replica(id) {
+                hosted.hedge_late_requests(now);
+            }
         }
     }
 
@@ -189,7 +211,7 @@ impl EventLoop {
                     }
                     let is_request = envelope.creates_replica();
                     if let Some(hosted) = self.get_replica(id) {
-                        hosted.replica.receive(from, envelope);
+                        hosted.receive_message(&node, from, envelope);
                         if is_request && hosted.row.applied.index == 0 {
                             self.download_skipped_child(id, from);
                         }
@@ -200,9 +222,14 @@ impl EventLoop {
                 Some(hosted) => hosted.queue_proposal(data, reply),
                 None => drop(reply.send(Err(Error::not_leader(None)))),
             },
-            Input::Read(id, reply) => {
+            Input::ConfirmRead(id, nonce) => {
                 if let Some(hosted) = self.get_replica(id) {
-                    hosted.request_read(&node, reply);
+                    hosted.replica.confirm_read(nonce);
+                }
+            }
+            Input::Read(id, nonce, reply) => {
+                if let Some(hosted) = self.get_replica(id) {
+                    hosted.request_read(&node, nonce, reply);
                 }
             }
             Input::Persisted(tokens) => {
@@ -283,7 +310,9 @@ impl EventLoop {
         hosted.submit_proposals(&self.node);
         let output = hosted.replica.poll().map_err(Into::into);
         let Some(mut output) = self.halt_on_violation(id, output)? else { return Ok(None) };
+        let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
         for (to, envelope) in output.messages.drain(..) {
+            hosted.latency_samples.record_message(to, &envelope);
             self.outgoing.entry(to).or_default().push((id, envelope));
         }
         if let Some(update) = output.log_update.take() {
@@ -307,7 +336,13 @@ impl EventLoop {
         if self.halt_on_violation(id, result)?.is_none() {
             return Ok(());
         }
-        if self.replicas[&id].replica.has_output() {
+        let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
+        hosted.answer_reads(output.completed_reads);
+        match hosted.get_hedge_time() {
+            Some(time) => self.hedge_times.insert(id, time),
+            None => self.hedge_times.remove(&id),
+        };
+        if hosted.replica.has_output() {
             self.changed.insert(id);
         }
         if let Some(tombstone) = output.removal {

@@ -1,47 +1,38 @@
 //! One replica within the event loop: its state machine and the callers that wait for it.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tiermem_consensus::{
-    AppliedState, CommittedCommand, Replica, ReplicaOptions, Standing, TICK_INTERVAL,
+    AppliedState, CommittedCommand, Envelope, ReadId, ReadNonce, Replica, ReplicaOptions, Standing,
+    TICK_INTERVAL,
 };
 use tiermem_control::ClusterMap;
 use tiermem_proto::codec::version::check_readable;
-use tiermem_proto::{Error, ShardId, codec};
+use tiermem_proto::{Error, NodeId, ShardId, codec};
 use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::log::StoredLog;
 use tiermem_storage::{Result, StorageError, catch_violation};
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::latency_samples::LatencySamples;
 use super::layers::Layers;
 use super::layout::{MAP_KEY, ReplicaRow};
 use super::shard::{Shard, ShardSnapshot, ShardView};
 use super::split::CommittedSplit;
+use super::waiters::{Reply, Waiters};
 use crate::migration::Leadership;
 use crate::node::Node;
 
-/// A caller stops waiting for a quorum after this many ticks.
-const MAX_WAIT_TICKS: u64 = 200;
+/// Above this many reads in a tick, shared rounds cost less than a confirmation for each read.
+const MAX_NONCE_READS_PER_TICK: usize = 25;
 /// Well above the time after which an empty child downloads its state.
 const STRAY_TICKS: u64 = 100;
 /// Bounds the time for which applying blocks the event loop.
 const MAX_DEFERRED_COMMANDS: usize = 32;
-
-pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
-
-/// Dropping a waiter tells the caller that the outcome is unknown.
-struct Waiter<T> {
-    /// The log index of a proposal, or the round of a read.
-    position: u64,
-    start_tick: u64,
-    reply: Reply<T>,
-}
 
 pub(super) struct HostedReplica {
     pub replica: Replica,
@@ -58,10 +49,15 @@ pub(super) struct HostedReplica {
     /// Until then a follower defers its commands.
     next_apply_time: Instant,
     queued_proposals: Vec<(Bytes, Reply<Outcome>)>,
-    proposals: VecDeque<Waiter<Outcome>>,
+    proposals: Waiters<Outcome>,
     /// The outcomes of applied commands whose state has not been published yet.
     replies: Vec<(Reply<Outcome>, Result<Outcome, Error>)>,
-    reads: VecDeque<Waiter<ShardSnapshot>>,
+    reads: Waiters<ShardSnapshot>,
+    /// Reads whose confirmations are already on their way, so that they are late sooner.
+    nonce_reads: Waiters<ShardSnapshot>,
+    /// The reads since the last tick.
+    read_count: usize,
+    pub latency_samples: LatencySamples,
 }
 
 impl HostedReplica {
@@ -79,6 +75,7 @@ impl HostedReplica {
             index: node.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, None)),
             final_snapshot: OnceLock::new(),
+            confirming_voters: RwLock::default(),
             halt_cause: OnceLock::new(),
         });
         node.shards.write().insert(id, shard.clone());
@@ -94,9 +91,12 @@ impl HostedReplica {
             deferred_commands: Vec::new(),
             next_apply_time: Instant::now(),
             queued_proposals: Vec::new(),
-            proposals: VecDeque::new(),
+            proposals: Waiters::default(),
             replies: Vec::new(),
-            reads: VecDeque::new(),
+            reads: Waiters::default(),
+            nonce_reads: Waiters::default(),
+            read_count: 0,
+            latency_samples: LatencySamples::default(),
         }
     }
 
@@ -161,21 +161,70 @@ impl HostedReplica {
         }
         self.replica.tick(desired_voters, &|voters| map.count_zone_excess(voters.iter().copied()));
         self.claim_inherited_leadership(node);
-        let oldest_tick = self.tick_count.saturating_sub(MAX_WAIT_TICKS);
-        while self.proposals.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
-        while self.reads.pop_front_if(|waiter| waiter.start_tick < oldest_tick).is_some() {}
+        self.proposals.remove_expired(self.tick_count);
+        self.reads.remove_expired(self.tick_count);
+        self.nonce_reads.remove_expired(self.tick_count);
+        if self.replica.is_leader() && !self.replica.is_idle() && self.has_data() {
+            self.update_preferred_quorum(node);
+        }
+    }
+
+    fn update_preferred_quorum(&mut self, node: &Node) {
+        self.latency_samples.record_overdue(&node.peer_latencies);
+        let voters = self.row.applied.membership.voters.iter().copied();
+        let mut peers: Vec<_> = voters.filter(|voter| *voter != node.id).collect();
+        node.rank_holders(&mut peers);
+        self.replica.set_ranked_peers(peers.clone());
+        *self.shard.confirming_voters.write() = match std::mem::take(&mut self.read_count) {
+            _ if tiermem_proto::fault::is_switched("no_nonce") => Vec::new(),
+            ..=MAX_NONCE_READS_PER_TICK if tiermem_proto::fault::is_switched("three_voters") => {
+                peers[..3].to_vec()
+            }
+            ..=MAX_NONCE_READS_PER_TICK => self.replica.list_preferred_voters(),
+            _ => Vec::new(),
+        };
+        if tiermem_proto::fault::is_switched("no_lazy") {
+            self.replica.set_ranked_peers(Vec::new());
+        }
+    }
+
+    pub fn receive_message(&mut self, node: &Node, from: NodeId, envelope: Envelope) {
+        self.replica.receive(from, envelope);
+        let index = self.replica.get_acknowledged_index(from);
+        self.latency_samples.record_acknowledgement(from, index, &node.peer_latencies);
+    }
+
+    /// When [`Self::hedge_late_requests`] has work.
+    pub fn get_hedge_time(&self) -> Option<Instant> {
+        let read_times = [&self.reads, &self.nonce_reads].map(Waiters::get_hedge_time);
+        read_times.into_iter().flatten().chain(self.proposals.get_hedge_time()).min()
+    }
+
+    /// Brings in the lazy voters for the requests that the preferred ones have not answered in time.
+    pub fn hedge_late_requests(&mut self, now: Instant) {
+        if self.proposals.take_due_hedge(now) {
+            self.replica.hedge_proposals();
+        }
+        if self.reads.take_due_hedge(now) | self.nonce_reads.take_due_hedge(now) {
+            self.replica.hedge_reads();
+        }
     }
 
     pub fn queue_proposal(&mut self, data: Bytes, reply: Reply<Outcome>) {
         self.queued_proposals.push((data, reply));
     }
 
-    pub fn request_read(&mut self, node: &Node, reply: Reply<ShardSnapshot>) {
+    pub fn request_read(
+        &mut self,
+        node: &Node,
+        nonce: Option<ReadNonce>,
+        reply: Reply<ShardSnapshot>,
+    ) {
         self.observe_term(node);
-        match self.replica.request_read() {
-            Some(position) => {
-                self.reads.push_back(Waiter { position, start_tick: self.tick_count, reply });
-            }
+        self.read_count += 1;
+        let waiters = if nonce.is_some() { &mut self.nonce_reads } else { &mut self.reads };
+        match self.replica.request_read(nonce) {
+            Some(id) => waiters.add_waiter(id, self.tick_count, reply),
             None => drop(reply.send(Err(Error::not_leader(self.replica.leader())))),
         }
     }
@@ -188,11 +237,7 @@ impl HostedReplica {
         let other_leader = self.replica.leader().filter(|leader| *leader != node.id);
         for (offset, reply) in (0..).zip(replies) {
             match first_index {
-                Some(index) => self.proposals.push_back(Waiter {
-                    position: index + offset,
-                    start_tick: self.tick_count,
-                    reply,
-                }),
+                Some(index) => self.proposals.add_waiter(index + offset, self.tick_count, reply),
                 None => drop(reply.send(Err(Error::not_leader(other_leader)))),
             }
         }
@@ -211,6 +256,8 @@ impl HostedReplica {
     pub fn stop_leading(&mut self, node: &Node) {
         self.proposals.clear();
         self.reads.clear();
+        self.nonce_reads.clear();
+        self.latency_samples = LatencySamples::default();
         let leadership = self.shard.view.write().leadership.take();
         if let Some(leadership) = leadership {
             leadership.stop();
@@ -266,10 +313,9 @@ impl HostedReplica {
             self.deferred_commands = commands.split_off(outcomes.len());
             for (command, outcome) in commands.iter().zip(outcomes) {
                 if self.led_term == Some(command.term)
-                    && let Some(waiter) =
-                        self.proposals.pop_front_if(|w| w.position == command.index)
+                    && let Some(reply) = self.proposals.take_reply(command.index)
                 {
-                    self.replies.push((waiter.reply, outcome));
+                    self.replies.push((reply, outcome));
                 }
             }
             match (&split, &commands[..]) {
@@ -290,29 +336,20 @@ impl HostedReplica {
         for (reply, outcome) in self.replies.drain(..) {
             let _ = reply.send(outcome);
         }
-        let round = self.replica.completed_read_round();
-        let mut snapshot = None;
-        while let Some(waiter) = self.reads.pop_front_if(|waiter| waiter.position <= round) {
-            let snapshot = snapshot.get_or_insert_with(|| self.take_read_snapshot(node));
-            let _ = waiter.reply.send(snapshot.clone());
-        }
         Ok(None)
     }
 
-    /// A node whose map lacks the deletion of a tenant would accept its tokens for the data of the
-    /// next tenant of that name, so it serves no read.
-    fn take_read_snapshot(&self, node: &Node) -> Result<ShardSnapshot, Error> {
-        let snapshot = self.shard.take_snapshot();
-        if self.has_data() {
-            let extension = node.check_index(query::get_shard_extension(&snapshot.rows))?;
-            let (version, fence_version) = (node.get_map().version, extension.tenant_fence_version);
-            if version < fence_version {
-                return Err(Error::unavailable(format!(
-                    "the leader has map version {version}, but its shard requires {fence_version}"
-                )));
+    /// Answers the reads `ids`. The commands of the same output must have been applied.
+    pub fn answer_reads(&mut self, ids: Vec<ReadId>) {
+        let mut snapshot = None;
+        for id in ids {
+            if let Some(reply) =
+                self.reads.take_reply(id).or_else(|| self.nonce_reads.take_reply(id))
+            {
+                let snapshot = snapshot.get_or_insert_with(|| self.shard.take_snapshot());
+                let _ = reply.send(Ok(snapshot.clone()));
             }
         }
-        Ok(snapshot)
     }
 
     /// Switches to a downloaded snapshot if it is still of use, and returns the unused layers.

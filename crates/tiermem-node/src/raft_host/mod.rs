@@ -5,13 +5,16 @@
 
 mod event_loop;
 mod halt;
+mod hedge_delay;
 mod hosted;
+mod latency_samples;
 mod layers;
 mod layout;
 mod log_writer;
 mod shard;
 mod snapshot;
 mod split;
+mod waiters;
 
 pub(crate) use event_loop::{Inbox, Input, start};
 pub(crate) use halt::report_failed_query;

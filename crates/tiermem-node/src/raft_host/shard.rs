@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
-use tiermem_consensus::{AppliedState, Standing};
+use tiermem_consensus::{AppliedState, ReadNonce, Standing};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
 use tiermem_shard::{Command, Outcome};
@@ -51,6 +51,8 @@ pub(crate) struct Shard {
     pub(super) view: RwLock<ShardView>,
     /// The last state of a removed replica, for tasks that still have this handle.
     pub(super) final_snapshot: OnceLock<ShardSnapshot>,
+    /// The voters that clients should ask to confirm their reads; empty if they should ask none.
+    pub confirming_voters: RwLock<Vec<NodeId>>,
     pub(super) halt_cause: OnceLock<String>,
 }
 
@@ -108,12 +110,17 @@ impl Shard {
 
     /// Confirms the leadership, then returns a state with every write acknowledged before the call.
     pub async fn take_linearizable_snapshot(&self) -> Result<ShardSnapshot> {
+        self.take_confirmed_snapshot(None).await
+    }
+
+    /// As [`Shard::take_linearizable_snapshot`], for a read that began before the voters got `nonce`.
+    pub async fn take_confirmed_snapshot(&self, nonce: Option<ReadNonce>) -> Result<ShardSnapshot> {
         if is_planted(Bug::UnconfirmedRead) {
             return Ok(self.take_snapshot());
         }
         self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
-        let _ = self.inbox.send(Input::Read(self.id, reply));
+        let _ = self.inbox.send(Input::Read(self.id, nonce, reply));
         receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))
     }
 

@@ -81,7 +81,7 @@ impl EventLoop {
             match half_id == child {
                 true => hosted.inherits_leadership = is_leader,
                 // The heartbeats of a read tell the followers of the commit at once.
-                false => drop(hosted.replica.request_read()),
+                false => hosted.replica.broadcast_commit_index(),
             }
         }
         Ok(())

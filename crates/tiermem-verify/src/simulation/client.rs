@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::Rng;
-use tiermem_node::NodeService;
-use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Result, api};
+use tiermem_node::{NodeService, ReadNonce};
+use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, GroupKey, Result, api};
 use tokio::time::Instant;
 
 use super::Cluster;
@@ -50,6 +50,23 @@ impl SimulatedClient {
         }
         let issue_time_us = now_us.wrapping_add(self.time_offset_us.load(Ordering::Relaxed));
         api::RequestId { issue_time_us, nonce_high, nonce_low }
+    }
+
+    /// For half of all reads, sends a nonce to random machines, whether or not they are voters.
+    fn request_confirmations(&self, request: &api::ReadRequest) -> Option<ReadNonce> {
+        let machine_count = self.cluster.list_machines().len();
+        let mut random = self.cluster.random.lock();
+        let nonce = random.random_bool(0.5).then(|| ReadNonce(random.random()))?;
+        for machine in (0..machine_count).filter(|_| random.random_bool(0.7)) {
+            let key = GroupKey::new(DEFAULT_TENANT, &request.namespace, &request.group);
+            let confirm_read = move |service: Arc<NodeService>| async move {
+                let map = service.get_map();
+                map.map(|map| service.confirm_read(map.find_shard(key.as_bytes()).0, nonce))
+            };
+            let cluster = self.cluster.clone();
+            tokio::spawn(async move { cluster.call_node(None, machine, confirm_read).await });
+        }
+        Some(nonce)
     }
 
     /// Retries until a final answer or the timeout. Also returns whether any attempt may have had
@@ -110,7 +127,11 @@ impl Store for SimulatedClient {
     }
 
     async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse> {
-        self.call(|service| async move { service.read(DEFAULT_TENANT, &request).await }).await.0
+        let nonce = self.request_confirmations(&request);
+        let call = move |service: Arc<NodeService>| async move {
+            service.read_with_nonce(DEFAULT_TENANT, &request, nonce).await
+        };
+        self.call(call).await.0
     }
 
     async fn move_group(&self, request: api::MoveRequest) -> Result<()> {

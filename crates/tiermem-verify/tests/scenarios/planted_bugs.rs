@@ -69,6 +69,17 @@ fn script_catches_unconfirmed_read() -> Result<()> {
 }
 
 #[test]
+fn script_catches_ignored_read_nonce() -> Result<()> {
+    let script = known_faults::read_with_new_nonce_from_deposed_leader;
+    check_script(Bug::IgnoredReadNonce, "a stale read", script)
+}
+
+#[test]
+fn script_catches_unchecked_early_fetch() -> Result<()> {
+    check_script(Bug::UncheckedEarlyFetch, "P2 no stale reads", known_faults::read_from_new_leader)
+}
+
+#[test]
 fn script_catches_dram_keyed_by_name() -> Result<()> {
     check_script(Bug::DramKeyedByName, "P4 whole-group snapshots", async |scenario| {
         let step = "Read.after_fetch";

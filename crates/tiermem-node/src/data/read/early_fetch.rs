@@ -1,0 +1,64 @@
+//! Fetches the payloads of a small read while the leadership is being confirmed.
+//!
+//! Invariant: the result is used only if the confirmed snapshot has the same state of the group.
+
+use bytes::Bytes;
+use tiermem_consensus::ReadNonce;
+use tiermem_proto::fault::{Bug, is_planted};
+use tiermem_proto::{Result, api};
+use tiermem_shard::query::{self, ReadPlan, ReadPlanner};
+
+use super::{Reader, SMALL_READ_BYTES, is_only_in_archive};
+use crate::ShardSnapshot;
+
+/// A read of a snapshot that was not confirmed when it was taken.
+pub(super) struct EarlyFetch {
+    pub plan: ReadPlan,
+    /// The result of [`Reader::fetch`].
+    pub parts: Result<Option<Vec<Bytes>>>,
+    applied_index: u64,
+}
+
+impl Reader {
+    /// Returns a confirmed snapshot that owns the group, and the read of it if that has been done.
+    pub(super) async fn confirm_while_fetching(
+        &self,
+        request: &api::ReadRequest,
+        nonce: Option<ReadNonce>,
+    ) -> Result<(ShardSnapshot, Option<EarlyFetch>)> {
+        let confirmation = async {
+            let snapshot = self.shard.take_confirmed_snapshot(nonce).await?;
+            self.shard.check_ownership(self.group.as_bytes()).map(|()| snapshot)
+        };
+        let (snapshot, mut fetch) = futures::try_join!(confirmation, self.fetch_early(request))?;
+        if fetch.as_ref().is_some_and(|fetch| fetch.applied_index < snapshot.applied.index)
+            && !is_planted(Bug::UncheckedEarlyFetch)
+        {
+            let record = self.node.check_index(query::get_group(&snapshot.rows, &self.group))?;
+            fetch.take_if(|fetch| fetch.plan.group != record);
+        }
+        Ok((snapshot, fetch))
+    }
+
+    /// Returns `None` if the read is large, needs the archive, or is invalid in the applied state.
+    async fn fetch_early(&self, request: &api::ReadRequest) -> Result<Option<EarlyFetch>> {
+        let Self { node, group, .. } = self;
+        if tiermem_proto::fault::is_switched("no_early") {
+            return Ok(None);
+        }
+        let (plan, applied_index) = {
+            let snapshot = self.shard.take_snapshot();
+            let mut planner = node.check_index(ReadPlanner::new(&snapshot.rows, group, request))?;
+            let Some(Ok(plan)) = node.check_index(planner.advance())? else { return Ok(None) };
+            (plan, snapshot.applied.index)
+        };
+        let payload_bytes: u64 = plan.slices.iter().map(|s| u64::from(s.payload.size)).sum();
+        let needs_archive = plan.slices.iter().any(|slice| is_only_in_archive(&slice.payload));
+        if payload_bytes > SMALL_READ_BYTES || needs_archive {
+            return Ok(None);
+        }
+        let plan = self.inject_faults(plan).await;
+        let parts = self.fetch(plan.slices.clone()).await;
+        Ok(Some(EarlyFetch { plan, parts, applied_index }))
+    }
+}
