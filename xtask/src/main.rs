@@ -140,9 +140,12 @@ fn lint_python() -> Result<()> {
 
 /// Builds `tiermem` and returns the path that Cargo reports for it.
 fn build_binary() -> Result<PathBuf> {
-    let arguments = ["build", "--workspace", "--bin", "tiermem"];
-    let mut executables = build_executables(create_cargo_command().args(arguments))?;
-    executables.pop().context("cargo build reported no executable")
+    // With `--examples`, Cargo resolves features with the development dependencies, as `cargo test`
+    // does. Otherwise one feature that only a test enables would compile the workspace again.
+    let arguments = ["build", "--workspace", "--bin", "tiermem", "--examples"];
+    let executables = build_executables(create_cargo_command().args(arguments))?;
+    let binary = executables.into_iter().find(|path| path.ends_with("tiermem"));
+    binary.context("cargo build reported no executable named tiermem")
 }
 
 /// Runs the Cargo command `build`, and returns the paths of the executables that it reports.
