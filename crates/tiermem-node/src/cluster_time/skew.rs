@@ -28,7 +28,6 @@ pub(super) fn update_warnings(clock: &ClusterClock, warnings: &Warnings) {
         "the clock of this machine is {skew_seconds:.0} s {} the cluster time",
         if skew_us > 0 { "ahead of" } else { "behind" }
     );
-    let remedy = "synchronize the clock with NTP; the node uses the cluster time meanwhile, but an \
-                  external S3 service refuses its requests from 15 minutes of skew";
+    let remedy = "synchronize the clock with NTP; the node uses the cluster time meanwhile";
     warnings.set(Warning::new(SKEW_CODE, cause, remedy));
 }

@@ -91,7 +91,11 @@ impl SigningTimeService {
             headers.filter_map(|(name, value)| Some((name.as_str(), value.to_str().ok()?))),
             SignableBody::Precomputed(digest.to_owned()),
         )?;
-        let (instructions, _) = sign(signable, &parameters)?.into_parts();
+        // The trace events of the library would include the session token and the SSE-C key.
+        let output = tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
+            sign(signable, &parameters)
+        });
+        let (instructions, _) = output?.into_parts();
         instructions.apply_to_request_http1x(request);
         Ok(())
     }
