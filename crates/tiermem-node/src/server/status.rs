@@ -254,6 +254,13 @@ mod tests {
     }
 
     #[test]
+    fn lost_node_that_has_been_replaced_is_no_problem() {
+        let mut nodes = create_nodes();
+        nodes.push(NodeStatus { node_id: 6, state: "lost".into(), ..Default::default() });
+        assert_eq!(summarize(nodes).health, "healthy");
+    }
+
+    #[test]
     fn health_is_unavailable_without_a_quorum_although_the_leader_answers() {
         let mut nodes = create_nodes();
         assert_eq!(summarize(nodes.clone()).health, "healthy");
