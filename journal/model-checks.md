@@ -7,10 +7,12 @@ published proof covers them. The simulation samples schedules, and a failure of 
 about twenty steps in one order. Two `stateright` models explore every schedule within small bounds:
 
 ```
-tiermem-verify model                                   # both, with the default bounds
+tiermem-verify model                                   # all, with the default bounds
 tiermem-verify model restart --elections 2 --entries 1
 tiermem-verify model cutover --without pack-fence --order breadth-first
 ```
+
+A third model checks a design: see [A commit in one round](one-round-commit.md).
 
 All times below are from the dev profile on 2 threads of a shared, overloaded 32-core machine.
 

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use tiermem_verify::model::cutover::{self, CutoverModel};
+use tiermem_verify::model::one_round::{self, OneRoundModel};
 use tiermem_verify::model::restart::{self, RestartModel};
 use tiermem_verify::model::{Report, SearchOrder, check_model};
 
@@ -16,7 +17,7 @@ pub struct Arguments {
     /// The order of the search.
     #[arg(long, global = true, default_value = "depth-first")]
     order: SearchOrder,
-    /// The model [default: both, with their default bounds]
+    /// The model [default: all, with their default bounds]
     #[command(subcommand)]
     model: Option<ModelCommand>,
 }
@@ -39,13 +40,24 @@ enum ModelCommand {
         #[arg(long, value_name = "RULE", help_heading = "Variants")]
         without: Option<cutover::Rule>,
     },
+    /// Checks a design of a commit whose payload travels with its entry.
+    OneRound {
+        #[command(flatten, next_help_heading = "Bounds")]
+        bounds: one_round::Bounds,
+        /// When the locations of the payload enter the log.
+        #[arg(long, default_value = "granted-extents", help_heading = "Variants")]
+        protocol: one_round::Protocol,
+        /// Removes a rule, to show the counterexample that it prevents.
+        #[arg(long, value_name = "RULE", help_heading = "Variants")]
+        without: Option<one_round::Rule>,
+    },
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let parse_defaults = |name| clap::Parser::parse_from(["model", name]);
     let commands = match arguments.model {
         Some(command) => vec![command],
-        None => vec![parse_defaults("restart"), parse_defaults("cutover")],
+        None => ["restart", "cutover", "one-round"].map(parse_defaults).to_vec(),
     };
     let (order, thread_count) = (arguments.order, arguments.threads.get());
     for command in commands {
@@ -57,6 +69,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             }
             ModelCommand::Cutover { bounds, without } => {
                 check_model(CutoverModel { bounds, removed_rule: without }, order, thread_count)
+            }
+            ModelCommand::OneRound { bounds, protocol, without } => {
+                check_model(OneRoundModel::new(protocol, bounds, without)?, order, thread_count)
             }
         };
         let Report { state_count, max_depth, counterexamples, unreached_properties } = report;
