@@ -1,0 +1,37 @@
+# Variations of the repaired faults
+
+A tester who wrote none of the fixes varied each fault as an operator would. All runs used real processes
+of an unoptimized build on one overloaded machine, with five nodes unless stated. Each variation ran once
+unless stated. The findings describe the build that was tested, before any repair that they caused.
+
+## Findings
+
+| Variation | Result | Probable cause |
+|---|---|---|
+| A drill runs on the backup directories. Later, one or two nodes of the original are restored from them. | In 5 of 5 runs, shards stopped serving; at worst 0 of 24 groups were readable. Three runs then wiped the restored nodes. Two still had groups of the drill, one of them had **lost 2 of 16 groups** that only the drill had deleted, and all three counted as copies. | The node has the right IDs and address, but a diverged log, which can win an election. |
+| A copy at new addresses keeps the `--join` of its original, of which two nodes are down. The manual forbids this. | `rm` through the endpoints of the copy deleted 8 of 8 groups of the original. Neither side warned of a copy. | The two copied nodes look like moved nodes. |
+| The bundled service beyond loopback is named by `archive.endpoint`. | It counted as durable, and 12 of 24 groups were unreadable after the loss of its disk. | The default follows the option, not the service. |
+| The three survivors of `declare-lost` restart, two of them 90 days ahead. | All 16 hot groups went to the archive, and `explain` showed 7-day TTLs as due. None expired. After the correction, erasure counted as behind. TTLs that had started 90 days late were repaired after ten minutes, as documented. | The aging clock uses the provisional time. |
+| An off-by-one stores a wrong end of the garbage queue. | The replicas halted and kept their files. They halted again on a build without the bug. | A fixed build must also tolerate the stored row. |
+| A copy is upgraded and started before its format 3 original is upgraded. | Nothing was lost, but both counted as copies, so `archive forget` was refused and erasure was held. | The original finds only a foreign claim. |
+
+## Variations that passed
+
+| Fault | Variations |
+|---|---|
+| Wrong clocks, with libfaketime | +10 and -20 years at `init`, then two correct nodes down, and a staggered restart. Each of five pairs at +90 days while a third node restarts. A wiped and a joining node at +90 days, then a drain and two failures. Time scales of 1,000,000 and 0, then export, import and restart. Format 3 founded with two clocks at +90 or -90 days, and upgraded with two others at +400 days. |
+| Copies | `rsync -a` beside the original, with deletions and `erase` on both, and a restart of the copy after `archive forget`. `tar` to the same path and addresses. `rsync` into the existing directories, and back. `rsync -r` of format 3. Five of seven nodes, with the others declared lost. Two nodes restored from a copy that never ran. |
+| Tenant deletion, seven nodes | Six rounds with 15 open streams and 12 writers of commits and overrides, through any node. Two nodes were paused, four rounds requested a split, and one killed all nodes. The new tenant was always empty. |
+| Request IDs | 14 small changes of a commit, unary and streamed, were refused, and true retries through each node returned the first result. This held after a split, an erasure and a kill. All 49 pairs of seven calls, and 40 races of five contents with one ID, behaved as documented. |
+| Bundled archive beyond loopback | A new cluster with pins and targets. An upgrade with cold data, also with the archive down at first. `archive.durable` set and reset. Each then lost the archive and two nodes, and read 24 of 24 groups. |
+| Off-by-one in apply | An object size (seven nodes), a truncated row, and a panic in the control group: no file was discarded, also after a restart, and the correct build resumed. With the bug on one node, the documented rebuild worked. |
+| Unsynced files | A first start was killed at each of its first ten `fsync` calls. Where that call was for a file, the file was emptied, zeroed or halved. All 30 restarts ran for 4 s and set nothing aside. These nodes joined no cluster, so no scrub ran. |
+| Upgrade | Format 3 was killed during appends, soon after a split and a namespace deletion. The new build was killed 11 times, 10 ms to 2 s after its start. Variants had two lagging nodes, two wiped nodes, or a stopped aging clock. Each append appeared once; cold data, TTLs, tokens and an old export were intact. A rolling upgrade, which is unsupported, refused commits while two or three nodes were new, and lost nothing. |
+
+A stream with the admin role that opens before the deletion of a tenant, and sends its header after the name has been
+created again, writes to the new tenant. The same stream with the old tenant's token is refused.
+
+## Not tried
+
+Block-level snapshots, copies of running nodes, real power cuts, an external S3 service, cold data that
+exceeds the NVMe tier, adapter data across the upgrade, and new scenarios of the simulation.
