@@ -254,10 +254,12 @@ mod tests {
     }
 
     #[test]
-    fn lost_node_that_has_been_replaced_is_no_problem() {
-        let mut nodes = create_nodes();
-        nodes.push(NodeStatus { node_id: 6, state: "lost".into(), ..Default::default() });
-        assert_eq!(summarize(nodes).health, "healthy");
+    fn replaced_node_is_reported_until_it_is_declared_lost() {
+        for (state, expected) in [("down", "warning"), ("lost", "healthy")] {
+            let mut nodes = create_nodes();
+            nodes.push(NodeStatus { node_id: 6, state: state.into(), ..Default::default() });
+            assert_eq!(summarize(nodes).health, expected);
+        }
     }
 
     #[test]

@@ -87,8 +87,12 @@ pub(super) fn assess_health(
         let remedy = "run `tiermem init` to create one, or wait until the node has joined";
         vec![create_problem("no_cluster", "this node belongs to no cluster yet", remedy)]
     } else {
-        [list_shard_conditions(nodes, shards, replicas_by_shard), merge_node_conditions(nodes)]
-            .concat()
+        [
+            list_shard_conditions(nodes, shards, replicas_by_shard),
+            list_down_nodes(nodes, shards),
+            merge_node_conditions(nodes),
+        ]
+        .concat()
     };
     let [problems, warnings] = [true, false].map(|is_problem| {
         let selected = conditions.iter().filter(|condition| condition.is_problem == is_problem);
@@ -102,6 +106,20 @@ pub(super) fn assess_health(
     };
     let (healthy, health) = (problems.is_empty(), health.into());
     ClusterStatus { healthy, health, problems, warnings, conditions, ..Default::default() }
+}
+
+/// Reports the nodes that are down and have been replaced in all shards, so that no shard names them.
+fn list_down_nodes(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Vec<HealthCondition> {
+    let is_replaced = |node: &&NodeStatus| {
+        node.state == "down"
+            && !node.reachable
+            && !shards.values().any(|replicas| replicas.contains(&node.node_id))
+    };
+    let describe_node = |NodeStatus { name, .. }: &NodeStatus| {
+        let (_, cause, remedy) = Problem::UnreachableVoter(name.clone()).describe();
+        Warning::new("node_down", cause, remedy).into()
+    };
+    nodes.iter().filter(is_replaced).map(describe_node).collect()
 }
 
 /// The conditions that one node reports about itself.
