@@ -23,7 +23,7 @@ that ended late, "erasure is behind" after a start 3 days in the past, and a ref
 | Tokens | They have a creation time for display, and never expire |
 | TLS | Certificates span 1975 to 4096, so a clock reset to 1970 refused them. They are checked at a fixed time |
 | Signatures at the bundled archive | Any date; TLS prevents replays |
-| Signatures at an external S3 service | Still the local clock: `object_store` takes no other. The warning says so |
+| Signatures at an external S3 service | The local clock until a refusal has another `Date` |
 | Charts of the dashboard | Still the local clock; nothing is decided from them |
 
 ## Options for the time
@@ -74,8 +74,16 @@ Lowering is itself dangerous. If every machine boots in 1970, all stored times l
 NTP has set the clocks every lowered TTL has ended. The pass, and the repair of the aging origin, therefore wait
 until the cluster time has had no step for 10 minutes.
 
-Not repaired: the write times of payloads and the minimum residency in the placement history. A future value delays
-an upload or a demotion, which costs money but changes no answer, and the former would need a visit of every payload row.
+The pass also lowers the write times of payloads, which had kept three local copies until the wrong time arrived.
+It visits only the payloads of groups whose access time is in the future, so an upgrade scans no others. The shard
+cannot decode the placement history, so each evaluation limits the minimum residency to its own length from now.
+
+## External S3 services
+
+`object_store` signs with the local clock and takes no other, so a layer of its HTTP client signs again with
+`aws-sigv4`. The time is the `Date` of the service, not the cluster time: it is the clock that decides, and it is known
+before a quorum is. Giving up the leaderships was rejected because the balancer would return them. The local clock still
+decides whether the certificate of the service is valid, and when `object_store` renews role credentials.
 
 ## In the simulation
 

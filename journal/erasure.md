@@ -99,6 +99,17 @@ An ordered listing needs a bound of group names, so some text must stay. Of the 
 middle, a split takes the one with the shortest separator: `b` between `alice@example.com` and
 `bob@example.com`.
 
+That still kept `carol@example.com/3` when the groups of one user spanned the middle, which takes only 20% of
+the weight, and in a split by load only two busy groups. Each character beyond four now costs as much as 5% of
+imbalance, so any position between 10% and 90% wins if it saves more than six characters. The price is an
+uneven split, and sometimes a second one.
+
+What remains: the tenant, and a prefix of at most 10 characters, or 6 more than the shortest separator between
+10% and 90%. If the groups of one user are 80% of a shard, which repeated splits can bring about, every useful
+boundary begins with their common text. No encoding avoids that: every string between two names has their common
+prefix, and a hash or cipher that routers can compare with names gives the bound away in a binary search. Only
+hash order within a namespace (no ordered listing) or moving the boundary (a merge protocol) would.
+
 ## Overlapping calls
 
 In the [independent check](independent-check.md), eight overlapping calls took up to 309 s, although their data was gone after at

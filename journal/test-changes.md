@@ -98,6 +98,24 @@ precede f20d083, and are a second reading.
 | `split_by_size_keeps_order_and_limit` | It moved. | It is identical. |
 | New tests of the client's window, the limit on archive requests, a failed open in the archive, and a request ID from the future | | Stricter. The failed open is that of an absent directory; no test exhausts the file descriptors. |
 
+## Fifth review: commits 0840034 to 62a573b
+
+The reader wrote none of these changes, and read every hunk that removes a line from a test, the short
+insertions into existing tests, and all changes to the existing files of the simulation.
+
+| Change | Was the test wrong? | Was the replacement as strict? | Action |
+|---|---|---|---|
+| `lone_conditional_writer_never_conflicts_during_migrations` joins its moves before it counts them | Yes. Moves were still being retried after the last power cut. | No. A move that the writer starves ends once the writer stops, and then counted. | The writer continues for up to 100 commits, and only moves that end beside it count. 17 seeds pass. |
+| `problems_count_members_and_shards` is removed with the dashboard's own rules | Its function is gone. | No. The status tests cover unreachable voters and missing leaders, but no node without replicas. A down node that had been replaced caused no problem and no warning. | It gets the warning `node_down`; `replaced_node_is_reported_until_it_is_declared_lost`. |
+| `pack_whose_upload_completes_after_the_sweep_is_collected` sets `scrub.metadata_interval` to 10 minutes | The product changed: it lists the archive only in the scrub. | Its assertions are unchanged, but under defaults such a pack now stays for up to a day, not 700 s. That needs a service that applies an answered PUT again; unanswered ones have tombstones and their own test. | None. |
+| `stored_bytes_are_limited_across_shards_and_deletes_always_work` adds names and metadata | Yes. Quotas count them. | Yes. The sums are computed by hand, and every refusal is unchanged. The last sum is one empty group instead of 0. | None. |
+| `tokens_work_while_the_control_group_is_down`: a quota of 1,000 bytes, not 100 | Yes. Its one put now counts about 200. | Yes. It never expected a refusal by the quota. | None. |
+| `SimulatedClient` takes issue times from the nodes | Yes. The true time hid the rising request floor. | Yes. It adopts only confirmed times, and reads them without the network, so a client that first meets an unconfirmed node is not simulated. | None. |
+| The shard model ignores `SetTtlStart` | No test changed. | Yes. The model has no TTLs, and ignores `RestartTtl` too. | None. |
+| The auditor excuses the packs of some boots; `list_objects` omits claims | No test changed. | Yes. Only the auditor of a copy excuses packs, and only those of its original. | None. |
+| `shed_commits_have_no_effect_and_spare_another_tenant` creates its tenant; the directory test refuses formats 2 and 5; handshakes have version ranges; two dashboard texts; the format 3 generator became that of format 4 | The interfaces changed. | Yes. The format 3 fixture is still verified. | None. |
+| The nemesis has slow links, cloned clusters and larger clock errors | | Stricter. A seed now gives another run. | None. |
+
 ## Still open
 
 Space relief counts garbage that is about to be collected, so after a burst it demotes more than it
