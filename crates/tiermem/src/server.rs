@@ -100,7 +100,11 @@ impl NodeArguments {
     /// Runs the node until SIGINT or SIGTERM.
     pub async fn run(self) -> Result<()> {
         let (mut config, credentials) = self.server.prepare_process(self.listen)?;
-        let archive_addresses = self.select_archive(&mut config.archive)?;
+        let has_bundled_key = credentials.as_ref().is_some_and(|credentials| {
+            let (_, secret) = credentials.derive_archive_keys();
+            std::env::var("AWS_SECRET_ACCESS_KEY").is_ok_and(|key| key == secret.expose())
+        });
+        let archive_addresses = self.select_archive(&mut config.archive, has_bundled_key)?;
         let (name, zone) = (self.name, self.zone.unwrap_or_default());
         let node = NodeServer::bind(ServerOptions {
             name: name.clone(),
@@ -120,9 +124,20 @@ impl NodeArguments {
     }
 
     /// Points `config` at the bundled service and returns its addresses, unless it names a bucket.
-    fn select_archive(&self, config: &mut ArchiveConfig) -> Result<Vec<SocketAddr>> {
+    /// `has_bundled_key` shows that such a bucket is in a bundled service, even while that is down.
+    fn select_archive(
+        &self,
+        config: &mut ArchiveConfig,
+        has_bundled_key: bool,
+    ) -> Result<Vec<SocketAddr>> {
         let addresses = match (&config.url, &config.endpoint, self.archive.first()) {
-            (Some(_), _, None) => return Ok(Vec::new()),
+            (Some(_), _, None) => {
+                if has_bundled_key {
+                    let is_local = config.endpoint.as_deref().is_some_and(is_loopback_endpoint);
+                    config.durable.get_or_insert(is_local && is_loopback(self.listen));
+                }
+                return Ok(Vec::new());
+            }
             (Some(url), _, Some(address)) => {
                 bail!("--archive is {address}, but archive.url is {url:?}; set only one of them")
             }
@@ -186,6 +201,13 @@ fn is_loopback(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }
 
+fn is_loopback_endpoint(endpoint: &str) -> bool {
+    endpoint
+        .split('/')
+        .nth(2)
+        .is_some_and(|address| resolve_address(address).is_ok_and(is_loopback))
+}
+
 /// Prints the line for which the launcher waits, and returns the shutdown request.
 fn announce_readiness(address: SocketAddr) -> Result<impl Future<Output = ()> + Send + 'static> {
     let interrupted = listen_for_signals()?;
@@ -217,4 +239,37 @@ fn exit_with_launcher() -> Result<()> {
         std::process::exit(1);
     });
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::FromArgMatches;
+
+    use super::*;
+
+    #[test]
+    fn url_of_a_bundled_service_is_durable_only_on_loopback() {
+        let (local, remote) = ("127.0.0.1:7400", "192.0.2.1:7400");
+        let cases = [
+            (remote, remote, true, None, false),
+            (local, remote, true, None, false),
+            (remote, local, true, None, false),
+            (local, local, true, None, true),
+            (remote, remote, true, Some(true), true),
+            (remote, remote, false, None, true),
+        ];
+        for case @ (listen_address, archive_address, has_bundled_key, durable, expected) in cases {
+            let command = NodeArguments::augment_args(clap::Command::new("run"));
+            let words = ["run", "--name=a", "--data-dir=a", "--listen", listen_address];
+            let arguments = NodeArguments::from_arg_matches(&command.get_matches_from(words));
+            let mut config = ArchiveConfig {
+                url: Some("s3://tiermem/prefix".into()),
+                endpoint: Some(format!("https://{archive_address}")),
+                durable,
+                ..ArchiveConfig::default()
+            };
+            arguments.unwrap().select_archive(&mut config, has_bundled_key).unwrap();
+            assert_eq!(config.is_durable(), expected, "case: {case:?}");
+        }
+    }
 }
