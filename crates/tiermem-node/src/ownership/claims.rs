@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tiermem_control::{ClusterMap, OwnershipCommand};
+use tiermem_control::{ArchiveOwnership, ClusterMap, OwnershipCommand};
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, format_claim_id};
@@ -72,6 +72,25 @@ fn describe_cluster(map: &ClusterMap) -> Claim {
     }
 }
 
+/// Whether `foreign_claims` show that a history without a listed claim is not the owner. An original
+/// of format 3 has never had a claim, so the claims of its copies cannot have replaced one.
+async fn has_superseding_claim(
+    node: &Node,
+    ownership: &ArchiveOwnership,
+    foreign_claims: &[u64],
+) -> Result<bool, StorageError> {
+    if ownership.published_claim.is_some() {
+        return Ok(!foreign_claims.is_empty());
+    }
+    let claims = try_join_all(foreign_claims.iter().map(|id| node.packs.read_claim(*id))).await?;
+    Ok(may_include_owner(&claims))
+}
+
+/// `None` is a claim that was deleted after the listing, so its role is unknown.
+fn may_include_owner(claims: &[Option<Claim>]) -> bool {
+    claims.iter().any(|claim| claim.as_ref().is_none_or(|claim| !claim.is_copy))
+}
+
 impl ClaimKeeper {
     /// Whether this boot has seen a claim of its history in the archive.
     pub fn has_claim(&self) -> bool {
@@ -105,7 +124,8 @@ impl ClaimKeeper {
         let previous = get_ownership(node);
         let own_count = listed.iter().filter(|id| previous.has_claim(**id)).count();
         let has_listed_claim = own_count > 0;
-        let is_superseded = !has_listed_claim && !listed.is_empty();
+        let is_superseded =
+            !has_listed_claim && has_superseding_claim(node, &previous, &listed).await?;
         let mut content = describe_cluster(&node.get_map());
         content.is_copy |= is_superseded;
         let is_current = |id: &u64| {
@@ -270,4 +290,19 @@ async fn sweep_foreign_shards(node: &Arc<Node>) -> Result<(), ClaimError> {
         propose_command(node, OwnershipCommand::FinishForeignSweep).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claims_of_copies_include_no_owner() {
+        let [owner, copy] =
+            [false, true].map(|is_copy| Some(Claim { is_copy, ..Claim::default() }));
+        assert!(!may_include_owner(&[]));
+        assert!(!may_include_owner(&[copy.clone(), copy.clone()]));
+        assert!(may_include_owner(&[copy.clone(), owner]));
+        assert!(may_include_owner(&[copy, None]));
+    }
 }
