@@ -27,7 +27,7 @@ pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };
 pub use map_extension::MapExtension;
-pub use ownership::{ArchiveOwnership, OwnershipCommand, detect_copy};
+pub use ownership::{ArchiveOwnership, HistoryPosition, OwnershipCommand, detect_copy};
 pub use policy::{ClusterPolicy, PolicyCommand};
 pub use splits::SplitRequest;
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

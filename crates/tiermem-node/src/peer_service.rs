@@ -17,7 +17,7 @@ impl NodeService {
     pub fn receive_raft(&self, batch: RaftBatch) {
         if let Some(node) = self.node.get()
             && (batch.cluster_id, batch.to) == (node.cluster.cluster_id, node.id)
-            && node.cluster.addresses.accept_sender(&node.get_map(), batch.from)
+            && node.accept_sender(batch.from)
         {
             let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
             node.record_contact(batch.from.id, batch.available_bytes, is_idle);
@@ -50,7 +50,7 @@ impl NodeService {
                         node.info.peer_address
                     )));
                 }
-                if !node.cluster.addresses.accept_sender(&node.get_map(), from) {
+                if !node.accept_sender(from) {
                     return Err(cluster::create_sender_error(node, from));
                 }
                 node.handle_member_request(request).await?

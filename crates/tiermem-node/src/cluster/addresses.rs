@@ -10,6 +10,7 @@
 //! - A node accepts a message only from the address at which it knows the sender.
 //! - It learns the new address of a sender only if an operator has made it a seed of that sender,
 //!   and no node with that ID answers at the previous address.
+//! - A node whose directory has run in a copy stops at the first message of the original.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -20,13 +21,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ClusterMap, NodeInfo};
+use tiermem_control::{ClusterMap, HistoryPosition, NodeInfo};
 use tiermem_proto::{BootId, Error, NodeId, Result};
 use tiermem_storage::StorageError;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::heartbeat::send_heartbeat;
+use super::view::get_history_position;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::peer::{PeerRequest, PeerResponse, Request, Response};
 
@@ -43,11 +45,16 @@ const MAX_SEED_COUNT: usize = 8;
 pub(crate) struct Sender {
     pub id: NodeId,
     address_hash: u64,
+    history: HistoryPosition,
 }
 
 impl Sender {
     pub fn new(id: NodeId, peer_address: &str) -> Self {
-        Self { id, address_hash: xxh3_64(peer_address.as_bytes()) }
+        Self {
+            id,
+            address_hash: xxh3_64(peer_address.as_bytes()),
+            history: HistoryPosition::default(),
+        }
     }
 }
 
@@ -91,7 +98,7 @@ impl AddressBook {
 
     /// Whether this node knows `sender` at the address from which it sends.
     pub fn accept_sender(&self, map: &ClusterMap, sender: Sender) -> bool {
-        let is_sender = |address: &str| Sender::new(sender.id, address) == sender;
+        let is_sender = |address: &str| xxh3_64(address.as_bytes()) == sender.address_hash;
         let is_known = self.resolve_address(map, sender.id).is_some_and(|known| is_sender(&known));
         let inherited = self.inherited_map.get().and_then(|map| map.nodes.get(&sender.id));
         if is_known && inherited.is_some_and(|node| is_sender(&node.info.peer_address)) {
@@ -128,7 +135,24 @@ impl AddressBook {
 
 impl Node {
     pub fn get_sender(&self) -> Sender {
-        Sender::new(self.id, &self.info.peer_address)
+        let history = get_history_position(&self.get_map());
+        Sender { history, ..Sender::new(self.id, &self.info.peer_address) }
+    }
+
+    /// Whether this node may process a message of `sender`.
+    pub fn accept_sender(&self, sender: Sender) -> bool {
+        let map = self.get_map();
+        // The Raft logs of two histories have different committed entries at the same indexes.
+        if self.cluster.has_diverged_from(&map, sender.history) {
+            self.tasks.fail(StorageError::Fatal(format!(
+                "the data directory of node {:?} has run in a copy of the cluster, but node {} \
+                 belongs to the original; to rejoin the original, start this node with an empty \
+                 directory, the same name and --join",
+                self.info.name, sender.id
+            )));
+            return false;
+        }
+        self.cluster.addresses.accept_sender(&map, sender)
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
-use tiermem_control::{ClusterMap, NodeState};
+use tiermem_control::{ArchiveOwnership, ClusterMap, HistoryPosition, NodeState};
 use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::{BootId, NodeId, codec};
 use tiermem_storage::Result;
@@ -59,18 +59,26 @@ impl ClusterRecord {
     }
 }
 
+pub(super) fn get_history_position(map: &ClusterMap) -> HistoryPosition {
+    map.extension.ownership.as_deref().map(ArchiveOwnership::get_position).unwrap_or_default()
+}
+
 pub(crate) struct ClusterView {
     pub cluster_id: BootId,
     pub addresses: AddressBook,
     /// Why a map was not adopted. Storing it would have dropped the fields that this build lacks.
     pub(super) version_refusal: OnceLock<String>,
+    /// The stored map was that of a copy, so the directory may have been restored into the original.
+    has_started_as_copy: bool,
     record: RwLock<ClusterRecord>,
     index: Arc<dyn Index>,
 }
 
 impl ClusterView {
     pub fn new(record: ClusterRecord, index: Arc<dyn Index>) -> Self {
+        let ownership = record.map.extension.ownership.as_deref();
         Self {
+            has_started_as_copy: ownership.is_some_and(|ownership| ownership.is_copy),
             cluster_id: record.map.cluster_id,
             addresses: AddressBook::default(),
             version_refusal: OnceLock::new(),
@@ -99,10 +107,19 @@ impl ClusterView {
         map
     }
 
-    /// Replaces the map if `map` is newer.
+    /// Whether this node, with `map`, has run in a copy of the cluster that is now at `other`.
+    pub fn has_diverged_from(&self, map: &ClusterMap, other: HistoryPosition) -> bool {
+        let ownership = map.extension.ownership.as_deref();
+        self.has_started_as_copy && ownership.is_some_and(|own| own.has_diverged_from(other))
+    }
+
+    /// Replaces the map if `map` is newer and of the same history.
     pub fn adopt_map(&self, mut map: ClusterMap) {
         let mut record = self.record.write();
-        if map.cluster_id == self.cluster_id && map.version > record.map.version {
+        if map.cluster_id == self.cluster_id
+            && map.version > record.map.version
+            && !self.has_diverged_from(&record.map, get_history_position(&map))
+        {
             if let Err(refusal) = check_readable(map.extension.cluster_version) {
                 return drop(self.version_refusal.set(refusal));
             }

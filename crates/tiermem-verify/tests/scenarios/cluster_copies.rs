@@ -223,3 +223,28 @@ fn idle_cluster_sends_few_requests_for_its_claim() -> Result<()> {
         scenario.cluster.forget_copies(0).await
     })
 }
+
+#[test]
+fn node_that_has_run_in_a_copy_stops_in_the_original() -> Result<()> {
+    for kind in [CopyKind::Files, CopyKind::Readdressed] {
+        let result = run_script(async |scenario| {
+            let cluster = &scenario.cluster;
+            archive_groups(scenario, 0..3).await?;
+            cluster.power_off_all();
+            let copy = cluster.create_copy(kind);
+            start_cluster(cluster).await?;
+            start_cluster(&copy).await?;
+            change_copy(scenario, &copy).await?;
+            sleep_seconds(COLLECTION_SECONDS).await;
+            copy.power_off_all();
+            cluster.restore_image(0, &copy.capture_image(0));
+            cluster.power_on(0);
+            sleep_seconds(10).await;
+            Ok(())
+        });
+        let error = format!("{:#}", result.err().context("the restored node kept running")?);
+        let expected = ["machine 0 stopped", "has run in a copy"];
+        ensure!(expected.iter().all(|part| error.contains(part)), "{kind:?}: {error}");
+    }
+    Ok(())
+}
