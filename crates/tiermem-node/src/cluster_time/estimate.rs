@@ -26,12 +26,18 @@ pub(super) enum Estimate {
     /// It is within `TOLERANCE_US` of a correct clock.
     Confirmed { offset_us: i64 },
     /// The reachable clocks disagree, and are too few to tell which of them are wrong.
-    Provisional { median_offset_us: i64, max_offset_us: i64 },
+    Provisional { min_offset_us: i64, median_offset_us: i64, max_offset_us: i64 },
 }
 
 impl Estimate {
     pub fn get_offset_us(self) -> i64 {
         let (Self::Confirmed { offset_us } | Self::Provisional { median_offset_us: offset_us, .. }) =
+            self;
+        offset_us
+    }
+
+    pub fn get_min_offset_us(self) -> i64 {
+        let (Self::Confirmed { offset_us } | Self::Provisional { min_offset_us: offset_us, .. }) =
             self;
         offset_us
     }
@@ -87,7 +93,7 @@ pub(super) fn update_estimate(
         Some(offset_us) => {
             Estimate::Confirmed { offset_us: offset_us.clamp(min_offset_us, max_offset_us) }
         }
-        None => Estimate::Provisional { median_offset_us, max_offset_us },
+        None => Estimate::Provisional { min_offset_us, median_offset_us, max_offset_us },
     })
 }
 
@@ -110,8 +116,11 @@ mod tests {
     #[test]
     fn update_estimate_returns_expected_estimate() {
         let wrong = Some(Estimate::Confirmed { offset_us: 9 * DAY_US });
-        let provisional =
-            Some(Estimate::Provisional { median_offset_us: 0, max_offset_us: 9 * DAY_US });
+        let provisional = Some(Estimate::Provisional {
+            min_offset_us: 0,
+            median_offset_us: 0,
+            max_offset_us: 9 * DAY_US,
+        });
         let cases: [(_, _, &[i64], _); 8] = [
             ("no quorum", None, &[0, 0], None),
             ("three agree", None, &[0, 0, 0], CORRECT),
@@ -155,6 +164,7 @@ mod tests {
                 assert_eq!(update_estimate(CORRECT, &samples, QUORUM_SIZE), CORRECT);
                 let first = update_estimate(None, &samples, QUORUM_SIZE).unwrap();
                 assert_eq!(first.get_confirmed_offset_us().unwrap_or(0), 0, "{offsets_days:?}");
+                assert!(first.get_min_offset_us() <= 0, "{offsets_days:?}");
                 assert!(first.get_max_offset_us() >= 0, "{offsets_days:?}");
             }
         }

@@ -86,6 +86,13 @@ impl ClusterClock {
         Ok(self.convert_to_time(estimate.get_max_offset_us()))
     }
 
+    /// A time that is not ahead of the correct one, at which a group can safely count as idle. It
+    /// fails with `Unavailable` until a quorum has answered.
+    pub fn get_lower_bound_us(&self) -> Result<u64> {
+        let estimate = self.get_estimate().ok_or_else(create_unconfirmed_error)?;
+        Ok(self.convert_to_time(estimate.get_min_offset_us()))
+    }
+
     /// Fails with `Unavailable` until a quorum has answered.
     pub fn check_estimate(&self) -> Result<()> {
         self.get_estimate().map(drop).ok_or_else(create_unconfirmed_error)

@@ -26,9 +26,10 @@ impl Leadership {
         let explanation = node.check_index(explanation)?;
         let compute_delay_us = |time: AgingTime| time.0.saturating_sub(view.now.0);
         let map = node.get_map();
+        let ttl_time = map.convert_to_ttl_time(node.clock.get_lower_bound_us()?);
         let expiry_delay_us = Some(record.get_expiry_time())
             .filter(|time| *time != AgingTime::NEVER)
-            .map(|time| time.0.saturating_sub(map.convert_to_ttl_time(node.get_unix_time_us()).0));
+            .map(|time| time.0.saturating_sub(ttl_time.0));
         let precedes_expiry = |time: &AgingTime| {
             let delay_us = compute_delay_us(*time) as f64 / map.clock.scale.max(1.0);
             expiry_delay_us.is_none_or(|expiry_delay_us| delay_us < expiry_delay_us as f64)

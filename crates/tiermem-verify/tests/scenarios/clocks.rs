@@ -224,6 +224,11 @@ fn expiry_waits_for_a_confirmed_time_while_commits_continue() -> Result<()> {
             sleep_seconds(5).await;
             ensure!(has_warning(scenario, 2, "cluster_time_unconfirmed")?);
         }
+        sleep_seconds(60).await;
+        let explanation = explain_group(scenario, "before").await?;
+        ensure!(explanation.expiry_delay_us > Some(6 * DAY_US as u64), "{explanation:?}");
+        let tier = explanation.stat.context("the group has no stat")?.tier();
+        ensure!(tier != api::Tier::Archive, "two wrong clocks have demoted a group");
         (0..2).for_each(|_| drop(cluster.add_machine()));
         let is_confirmed = async || has_warning(scenario, 0, "clock_skew").unwrap_or(false);
         wait_until("the new nodes confirm the time", 30, is_confirmed).await?;
