@@ -81,6 +81,9 @@ pub struct NodeArguments {
     /// Endpoints through which a node with an empty directory joins or rejoins a cluster
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     join: Vec<String>,
+    /// Previous endpoint of this node; it lets a copy of its directory replace it at a new address
+    #[arg(long, value_name = "HOST:PORT")]
+    moved_from: Option<String>,
     /// Addresses of all bundled archive services of the cluster, unless archive.url is set; packs
     /// are spread over them [default: 127.0.0.1:7403]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
@@ -114,6 +117,7 @@ impl NodeArguments {
             advertise_host: self.server.advertise_host,
             advertise_peer_address: self.advertise_peer_address,
             seed_endpoints: self.join,
+            moved_from: self.moved_from,
             config,
             archive_addresses,
             credentials,

@@ -10,6 +10,7 @@
 //! - A node accepts a message only from the address at which it knows the sender.
 //! - It learns the new address of a sender only if an operator has made it a seed of that sender,
 //!   and no node with that ID answers at the previous address.
+//! - Only a copy learns the new address of a copy, unless an operator has confirmed the move.
 //! - A node whose directory has run in a copy stops at the first message of the original.
 
 use std::borrow::Cow;
@@ -22,7 +23,7 @@ use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, HistoryPosition, NodeInfo};
-use tiermem_proto::{BootId, Error, NodeId, Result};
+use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result};
 use tiermem_storage::StorageError;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
@@ -65,6 +66,8 @@ pub(crate) struct AddressReport {
     sender: Sender,
     /// The recipient is a configured seed of the sender, or the control leader of such a seed.
     is_for_seed: bool,
+    /// The result of [`is_part_of_copy`] for the sender.
+    is_from_copy: bool,
     /// The peer address of the control leader, if the sender has lately heard from it.
     leader_address: Option<String>,
     /// Each with its remaining lifetime.
@@ -81,6 +84,7 @@ pub(crate) struct AddressBook {
     inherited_map: std::sync::OnceLock<Arc<ClusterMap>>,
     /// A node at its address in `inherited_map` has sent a message, so both are in one cluster.
     has_unmoved_peer: AtomicBool,
+    has_logged_refusal: AtomicBool,
 }
 
 impl AddressBook {
@@ -156,6 +160,19 @@ impl Node {
     }
 }
 
+/// Whether `node` belongs to a cluster that is known to be a copy, or has copied files at a new
+/// address. `--moved-from` overrules both for one move only, so a copied command line has no effect.
+fn is_part_of_copy(node: &Node) -> bool {
+    let identity = &node.environment.directory_identity;
+    let inherited_map = node.cluster.addresses.inherited_map.get();
+    let previous_endpoint = inherited_map.map(|map| &map.nodes[&node.id].info.endpoint);
+    match previous_endpoint {
+        Some(endpoint) if identity.moved_from.as_ref() == Some(endpoint) => false,
+        Some(_) if identity.has_copied_files => true,
+        _ => node.get_map().extension.ownership.as_deref().is_some_and(|own| own.is_copy),
+    }
+}
+
 fn create_report(node: &Node) -> AddressReport {
     let (map, now) = (node.get_map(), Instant::now());
     let mut addresses = vec![(node.id, node.info.peer_address.clone(), ADDRESS_LIFETIME)];
@@ -170,6 +187,7 @@ fn create_report(node: &Node) -> AddressReport {
         cluster_id: map.cluster_id,
         sender: node.get_sender(),
         is_for_seed: false,
+        is_from_copy: is_part_of_copy(node),
         leader_address: leader_address.map(Cow::into_owned),
         addresses,
     }
@@ -199,6 +217,18 @@ pub(crate) async fn answer_address_exchange(
 ) -> Result<AddressReport> {
     let (book, map) = (&node.cluster.addresses, node.get_map());
     if !book.accept_sender(&map, report.sender) {
+        let is_known_copy = map.extension.ownership.as_deref().is_some_and(|own| own.is_copy);
+        if report.is_from_copy
+            && !(is_known_copy || is_part_of_copy(node))
+            && let Some(record) = map.nodes.get(&report.sender.id)
+        {
+            let NodeInfo { name, endpoint, .. } = &record.info;
+            return Err(Error::invalid_argument(format!(
+                "the data directory is a copy of that of node {name:?} at {endpoint}; in a drill, \
+                 list only nodes of the copy in --join; to replace that node, pass --moved-from \
+                 {endpoint}"
+            )));
+        }
         let moved = (report.addresses.iter())
             .filter(|(id, address, _)| book.resolve_address(&map, *id).as_deref() != Some(address));
         let probes: Vec<_> = moved.map(|(id, ..)| send_heartbeat(node, *id, Vec::new())).collect();
@@ -222,7 +252,14 @@ async fn exchange_addresses(
     is_for_seed: bool,
 ) -> Result<Option<String>> {
     let request = Request::ExchangeAddresses(AddressReport { is_for_seed, ..create_report(node) });
-    let response = node.environment.network.call(address, PeerRequest(request)).await?;
+    let response = node.environment.network.call(address, PeerRequest(request)).await;
+    let response = response.inspect_err(|error| {
+        if error.kind() == ErrorKind::InvalidArgument
+            && !node.cluster.addresses.has_logged_refusal.swap(true, Ordering::Relaxed)
+        {
+            tracing::error!(address, %error, "a seed refuses the new address of this node");
+        }
+    })?;
     let mut report: AddressReport = response.0.try_into()?;
     let (sender, leader_address) = (report.sender, report.leader_address.take());
     adopt_report(node, report)?;

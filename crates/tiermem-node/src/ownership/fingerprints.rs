@@ -22,6 +22,10 @@ pub struct DirectoryIdentity {
     /// The file times do not show that a node wrote the files here. It decides for a directory of
     /// format 3, whose attributes have never been recorded.
     pub may_be_copy: bool,
+    /// These are not the files with which the node was last a member at its registered address.
+    pub has_copied_files: bool,
+    /// The endpoint from which an operator has moved the node, as `--moved-from` states it.
+    pub moved_from: Option<String>,
 }
 
 /// The answer to `MemberRequest::GetFingerprint`.
@@ -34,7 +38,7 @@ pub(crate) struct Fingerprint {
 
 /// The hash includes the peer address, because a block-level copy has the attributes of its source.
 pub(crate) fn compute_fingerprint(node: &Node) -> Fingerprint {
-    let DirectoryIdentity { attributes, may_be_copy } = &node.environment.directory_identity;
+    let DirectoryIdentity { attributes, may_be_copy, .. } = &node.environment.directory_identity;
     Fingerprint {
         boot: node.boot,
         hash: xxh3_64(&codec::encode(&(attributes, &node.info.peer_address))),
@@ -43,9 +47,15 @@ pub(crate) fn compute_fingerprint(node: &Node) -> Fingerprint {
 }
 
 pub(super) async fn run_comparisons(node: Arc<Node>) {
-    let mut answers = BTreeMap::new();
+    let (mut answers, mut flushed_generation) = (BTreeMap::new(), 0);
     loop {
         node.activity.sleep_until_tick(TICK_INTERVAL).await;
+        // The stored map must show that the directory has run in a copy, also after a crash.
+        let generation =
+            node.get_map().extension.ownership.as_deref().map_or(0, |own| own.generation);
+        if generation != flushed_generation && node.environment.index.flush().await.is_ok() {
+            flushed_generation = generation;
+        }
         if super::is_control_leader(&node)
             && let Err(error) = compare_fingerprints(&node, &mut answers).await
         {

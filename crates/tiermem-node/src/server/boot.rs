@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use object_store::ObjectStore;
+use tiermem_control::NodeInfo;
 use tiermem_proto::BootId;
 use tiermem_storage::disk::DirectDisk;
 use tiermem_storage::index::{Index, LsmIndex};
@@ -13,6 +14,7 @@ use tokio::net::TcpListener;
 
 use super::ServerError;
 use super::directory::DataDirectory;
+use super::directory_identity::record_member_files;
 use super::network::PeerProtocol;
 use super::security::Security;
 use super::transport::{Transport, serve_peers};
@@ -133,7 +135,11 @@ impl Host {
         let service = NodeService::start(options, environment).await?;
         let acceptor = self.security.peer_acceptor.clone();
         serve_peers(self.peer_listener.clone(), acceptor, name, service.clone(), &tasks);
-        tasks.spawn(store_peer_addresses(service.clone(), Arc::downgrade(&self.directory)));
+        tasks.spawn(store_peer_addresses(
+            service.clone(),
+            Arc::downgrade(&self.directory),
+            self.options.info.clone(),
+        ));
         Ok(Boot { service, tasks, metadata })
     }
 }
@@ -143,15 +149,23 @@ impl Host {
 async fn store_peer_addresses(
     service: Arc<NodeService>,
     directory: std::sync::Weak<DataDirectory>,
+    info: NodeInfo,
 ) {
     let mut stored_addresses = Vec::new();
     loop {
         if let (Ok(map), Some(directory)) = (service.get_map(), directory.upgrade()) {
+            let is_registered = map.nodes.values().any(|node| node.info == info);
             let nodes = map.nodes.into_values();
             let addresses: Vec<_> = nodes.map(|node| node.info.peer_address).collect();
             if addresses != stored_addresses {
                 let written = addresses.clone();
-                match run_blocking(move || directory.write_peer_addresses(&written)).await {
+                let store = move || {
+                    if is_registered {
+                        record_member_files(&directory)?;
+                    }
+                    directory.write_peer_addresses(&written)
+                };
+                match run_blocking(store).await {
                     Ok(()) => stored_addresses = addresses,
                     Err(error) => tracing::debug!(%error, "cannot store the peer addresses"),
                 }

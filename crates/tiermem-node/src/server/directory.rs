@@ -5,6 +5,7 @@
 //! identity     the format version and the node name
 //! peers        the last known peer addresses, which are additional seeds
 //! archive-url  the `archive.url` with which the node became a member
+//! inode        identifies the files with which the node was last a member
 //! history      the points of the dashboard
 //! segments/    the NVMe tier
 //! index/ log/  the metadata, which peers can restore
@@ -29,6 +30,7 @@ const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
 const ARCHIVE_URL_FILE: &str = "archive-url";
+const INODE_FILE: &str = "inode";
 const HISTORY_FILE: &str = "history";
 const SEGMENTS: &str = "segments";
 const INDEX: &str = "index";
@@ -98,6 +100,19 @@ impl DataDirectory {
     /// Replaces the history of the dashboard.
     pub fn write_history(&self, content: &str) -> io::Result<()> {
         self.replace_file(HISTORY_FILE, content)
+    }
+
+    /// Reads what [`Self::write_inode_record`] has stored.
+    pub fn read_inode_record(&self) -> Option<String> {
+        fs::read_to_string(self.path.join(INODE_FILE)).ok()
+    }
+
+    /// Stores the description of the files with which the node is a member.
+    pub fn write_inode_record(&self, record: &str) -> io::Result<()> {
+        if self.read_inode_record().as_deref() == Some(record) {
+            return Ok(());
+        }
+        self.replace_file(INODE_FILE, record)
     }
 
     /// Replaces the stored peer addresses.

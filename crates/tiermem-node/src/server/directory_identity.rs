@@ -3,7 +3,7 @@
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use tiermem_proto::codec;
@@ -11,20 +11,58 @@ use tiermem_proto::codec;
 use super::directory::DataDirectory;
 use crate::DirectoryIdentity;
 
+const INODE_RECORD_HEADER: &str = "format_version=1\n";
+
 /// Must run before the index and the log are opened, because that changes their file times.
 pub(super) fn read_directory_identity(directory: &DataDirectory) -> io::Result<DirectoryIdentity> {
     // No node replaces this subdirectory. Its device number is left out, as reboots can change it.
     let path = directory.get_segments_path().canonicalize()?;
-    let metadata = fs::metadata(&path)?;
-    let birth_time = metadata.created().ok();
-    let birth_time = birth_time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+    let (inode, birth_time) = read_inode(directory)?;
     let (index_path, log_path) = (directory.get_index_path(), directory.get_log_path());
     let is_original =
-        has_original_times(&index_path.with_file_name("lock"), &index_path, &log_path);
+        has_original_times(&index_path.with_file_name("lock"), &index_path, &log_path)
+            .unwrap_or(false);
+    let has_copied_files = match directory.read_inode_record() {
+        Some(record) => record != format_inode_record(directory)?,
+        None => {
+            // The file times are valid only at the first start, so their result is stored. A node
+            // must start on a full disk too.
+            let is_copy = !is_original && !directory.read_peer_addresses().is_empty();
+            let _ = match is_copy {
+                true => directory.write_inode_record(INODE_RECORD_HEADER),
+                false => record_member_files(directory),
+            };
+            is_copy
+        }
+    };
     Ok(DirectoryIdentity {
-        attributes: codec::encode(&(path.as_os_str().as_bytes(), metadata.ino(), birth_time)),
-        may_be_copy: !is_original.unwrap_or(false),
+        attributes: codec::encode(&(path.as_os_str().as_bytes(), inode, birth_time)),
+        may_be_copy: !is_original,
+        has_copied_files,
+        moved_from: None,
     })
+}
+
+/// Records that the node is a member with the present files, so that they count as no copy.
+pub(super) fn record_member_files(directory: &DataDirectory) -> io::Result<()> {
+    directory.write_inode_record(&format_inode_record(directory)?)
+}
+
+/// The record has no path, because a moved disk may get another mount point.
+fn format_inode_record(directory: &DataDirectory) -> io::Result<String> {
+    let (inode, birth_time) = read_inode(directory)?;
+    let birth_time_ns = birth_time.unwrap_or_default().as_nanos();
+    Ok(format!("{INODE_RECORD_HEADER}inode={inode}\nbirth_time_ns={birth_time_ns}\n"))
+}
+
+/// The inode number and the birth time of the directory of the segments.
+fn read_inode(directory: &DataDirectory) -> io::Result<(u64, Option<Duration>)> {
+    let metadata = fs::metadata(directory.get_segments_path())?;
+    let birth_time = metadata.created().ok();
+    Ok((
+        metadata.ino(),
+        birth_time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok()),
+    ))
 }
 
 /// Whether the file times are those that a node leaves, and a file copy does not.
@@ -53,7 +91,6 @@ fn find_write_period(path: &Path) -> io::Result<(SystemTime, SystemTime)> {
 #[cfg(test)]
 mod tests {
     use std::process::Command;
-    use std::time::Duration;
 
     use super::*;
 

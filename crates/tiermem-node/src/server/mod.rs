@@ -68,10 +68,11 @@ impl NodeServer {
         let archive = options.connect_archive()?;
         let directory = Arc::new(DataDirectory::open(&options.data_directory, &options.name)?);
         directory.check_archive_url(options.config.archive.get_normalized_url())?;
-        let directory_identity =
+        let mut directory_identity =
             directory_identity::read_directory_identity(&directory).map_err(|cause| {
                 ServerError::DirectoryIo { directory: options.data_directory.clone(), cause }
             })?;
+        directory_identity.moved_from = options.moved_from.clone();
         let client_listener = bind_listener(options.listen_address, "client").await?;
         let peer_listener =
             Arc::new(bind_listener(options.get_peer_listen_address(), "peer").await?);

@@ -36,6 +36,8 @@ pub struct ServerOptions {
     pub advertise_peer_address: Option<String>,
     /// The gRPC endpoints through which a node without state finds its cluster.
     pub seed_endpoints: Vec<String>,
+    /// The previous endpoint of this node. It lets a copied directory replace the node there.
+    pub moved_from: Option<String>,
     /// The addresses of the bundled archive services, which must have the same `credentials`.
     pub archive_addresses: Vec<SocketAddr>,
     /// The configuration. `archive.url` must be set.

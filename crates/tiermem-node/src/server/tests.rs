@@ -17,6 +17,7 @@ use super::*;
 #[cfg(debug_assertions)]
 mod abandoned_reads;
 #[cfg(debug_assertions)]
+mod copies;
 mod halts;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -39,6 +40,7 @@ impl TestNode {
             advertise_host: None,
             advertise_peer_address: None,
             seed_endpoints: Vec::new(),
+            moved_from: None,
             archive_addresses: vec![archive_address],
             config: Default::default(),
             credentials: None,

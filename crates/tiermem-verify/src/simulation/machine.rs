@@ -164,7 +164,7 @@ impl Machine {
 
     pub(super) fn get_directory_identity(&self) -> DirectoryIdentity {
         let attributes = self.directory_id.load(Ordering::Relaxed).to_le_bytes().into();
-        DirectoryIdentity { attributes, may_be_copy: false }
+        DirectoryIdentity { attributes, ..DirectoryIdentity::default() }
     }
 
     pub(super) fn get_boot(&self) -> Option<Arc<Boot>> {

@@ -1,0 +1,67 @@
+//! Nodes that start at a new address on copied or moved files.
+
+use super::*;
+
+/// Starts a node with `options` on other ports.
+async fn start_at_new_address(mut options: ServerOptions) -> TestNode {
+    loop {
+        options.listen_address.set_port(rand::random_range(10_000..30_000));
+        match TestNode::start(options.clone()).await {
+            Err(ServerError::Listen { .. }) => {}
+            result => return result.unwrap(),
+        }
+    }
+}
+
+fn copy_directory(options: &ServerOptions, name: &str) -> ServerOptions {
+    let data_directory = options.data_directory.with_file_name(name);
+    let mut command = std::process::Command::new("cp");
+    command.arg("-a").arg(&options.data_directory).arg(&data_directory);
+    assert!(command.status().unwrap().success());
+    ServerOptions { data_directory, ..options.clone() }
+}
+
+async fn expect_refusal(options: ServerOptions, seed: &TestNode) {
+    let copy = start_at_new_address(options).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let list_endpoints = |node: &TestNode| -> Vec<String> {
+        let routing = node.gateway.get_service().unwrap().get_routing().unwrap();
+        routing.nodes.into_iter().map(|node| node.endpoint).collect()
+    };
+    assert!(!list_endpoints(seed).contains(&copy.get_endpoint()));
+    assert!(!list_endpoints(&copy).contains(&seed.get_endpoint()));
+    copy.stop().await;
+}
+
+/// Returns the options of the node after it has stored its new address and stopped.
+async fn expect_admission(options: ServerOptions, client: &Client) -> ServerOptions {
+    let node = start_at_new_address(options).await;
+    let peers_path = node.options.data_directory.join("peers");
+    let peer_address = node.options.get_peer_listen_address().to_string();
+    wait_for_status(client, |status| {
+        status.healthy
+            && status.nodes.iter().any(|status| status.endpoint == node.get_endpoint())
+            && std::fs::read_to_string(&peers_path).is_ok_and(|text| text.contains(&peer_address))
+    })
+    .await;
+    node.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copied_directory_replaces_a_stopped_node_only_with_moved_from() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = start_cluster(root.path()).await;
+    let mut original = nodes.pop().unwrap().stop().await;
+    original.seed_endpoints = nodes.iter().map(TestNode::get_endpoint).collect();
+    let mut copy = copy_directory(&original, "copy");
+    expect_refusal(copy.clone(), &nodes[0]).await;
+
+    copy.moved_from = Some(original.listen_address.to_string());
+    let member = expect_admission(copy, &client).await;
+    // The next copy inherits `moved_from`, which names an endpoint that the node has left.
+    expect_refusal(copy_directory(&member, "second-copy"), &nodes[0]).await;
+
+    let data_directory = root.path().join("moved-disk");
+    std::fs::rename(&member.data_directory, &data_directory).unwrap();
+    expect_admission(ServerOptions { data_directory, moved_from: None, ..member }, &client).await;
+}
