@@ -82,12 +82,14 @@ pub(crate) struct RetryState {
     pub request_id: Option<RequestId>,
     may_be_applied: bool,
     last_error: Option<Error>,
+    /// Whether `last_error` is the reply of a node.
+    has_reply: bool,
 }
 
 impl RetryState {
     pub fn new(semantics: Semantics, request_id: Option<RequestId>) -> Self {
         let may_be_applied = semantics == Semantics::RetriedWrite;
-        Self { semantics, request_id, may_be_applied, last_error: None }
+        Self { semantics, request_id, may_be_applied, last_error: None, has_reply: false }
     }
 
     pub fn needs_request_id(&self) -> bool {
@@ -96,10 +98,10 @@ impl RetryState {
 
     pub fn handle_failure(&mut self, failure: Failure) -> Decision {
         let error = match failure {
-            Failure::NotSent(reason) => return self.retry_after(Error::unavailable(reason)),
+            Failure::NotSent(reason) => return self.retry_without_reply(reason),
             Failure::NoReply(reason) => {
                 self.may_be_applied |= self.semantics != Semantics::Read;
-                return self.retry_after(Error::unavailable(reason));
+                return self.retry_without_reply(reason);
             }
             Failure::Aborted(mut error) => {
                 if let (ErrorKind::Unavailable, Some(cause)) = (error.kind(), &self.last_error) {
@@ -155,7 +157,20 @@ impl RetryState {
     }
 
     fn retry_after(&mut self, error: Error) -> Decision {
-        self.last_error = Some(error);
+        (self.last_error, self.has_reply) = (Some(error), true);
+        Decision::Retry
+    }
+
+    /// The timeout of a call can interrupt an attempt that has just begun. The reply to the attempt
+    /// before it then states why the call fails, so one missing reply does not replace that error.
+    fn retry_without_reply(&mut self, reason: String) -> Decision {
+        let error = match &self.last_error {
+            Some(cause) if self.has_reply && cause.kind() != ErrorKind::NotLeader => {
+                Error::new(cause.kind(), format!("{cause}; the next attempt failed: {reason}"))
+            }
+            _ => Error::unavailable(reason),
+        };
+        (self.last_error, self.has_reply) = (Some(error), false);
         Decision::Retry
     }
 
@@ -249,6 +264,10 @@ mod tests {
             (Idempotent, vec![no_reply(), reject(NotFound)], Fails(NotFound)),
             (Read, vec![no_reply()], Retries(Unavailable)),
             (Read, vec![reject(Internal)], Retries(Internal)),
+            (Read, vec![reject(Internal), no_reply()], Retries(Internal)),
+            (Read, vec![reject(RateLimited), not_sent()], Retries(RateLimited)),
+            (Read, vec![reject(RateLimited), no_reply(), not_sent()], Retries(Unavailable)),
+            (Write, vec![reject(RateLimited), no_reply()], Retries(OutcomeUnknown)),
             (Read, vec![no_reply(), reject(InvalidArgument)], Fails(InvalidArgument)),
         ];
         for (semantics, mut failures, expected) in cases {
