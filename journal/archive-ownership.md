@@ -67,6 +67,29 @@ A new address is learned only by a `--join` seed of the moved node, and only if 
 at the previous address. The probe is a heartbeat, not a description, because the nodes of a copy must accept each
 other although the original answers at all previous addresses; it refuses their heartbeats.
 
+## Mixing a copy into its original
+
+An independent test found two ways past the address check.
+
+With a copied `--join`, two nodes of a drill replaced their stopped twins, and the clients of the drill deleted 8 of 8
+groups of the original. Requiring an option for every copied directory at a new address would break the documented
+restore of a whole cluster. So copies still accept each other, and only an original refuses them. The option names the
+previous endpoint, because a plain switch would stay in a unit file and be copied into the next drill. The map has
+fingerprints only for control replicas, and they include the path, so each directory now records its own inode.
+
+A node that was restored from the directory of a finished drill won elections with its diverged log: 2 of 16 groups
+were lost, and 3 groups of the drill appeared.
+
+| Option | Decision |
+|---|---|
+| Ask the peers before the start | No. They may all be down at that time. |
+| The original refuses senders of an unknown history | No. A lagging member of a restored cluster looks like the original. |
+| Compare map versions | No. A copy that registers five addresses is ahead of its original. |
+| Messages carry the number of copies in the history and the current claim | Chosen. A lagging member has a claim that the copy has inherited, and the original has drawn another one. |
+
+The restored node processes no message of the original, so it gets no vote and acknowledges nothing. Only a node that
+starts as a copy applies the rule. Otherwise one returning node of a former original could stop a restored cluster.
+
 ## What remains
 
 - The original does not know of a copy that has never run, and deletes packs that such a copy needs.
