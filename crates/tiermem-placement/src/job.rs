@@ -97,6 +97,8 @@ pub struct Job {
     /// Archive copies of payloads above this version are written again.
     pub(crate) repack_above: Option<u64>,
     pub(crate) evacuated: BTreeSet<FileId>,
+    /// Warm copies move to the warm holder.
+    pub(crate) relocates: bool,
     /// An automatic demotion is cancelled if the `last_access_time` of the group differs.
     pub(crate) access_time: AgingTime,
     /// An automatic demotion is also cancelled if the requirement of the group differs.
@@ -117,6 +119,7 @@ impl Job {
             upload_until: None,
             repack_above: None,
             evacuated: BTreeSet::new(),
+            relocates: false,
             access_time: record.placement.last_access_time,
             requirement: record.placement.requirement,
             hold_time: record.placement.hold_time,
@@ -220,6 +223,21 @@ impl Job {
         job.estimate_bytes(index, |_, payload| topology.needs_rebuild(payload))
     }
 
+    /// Moves the warm copies of a group to the warm holder, at the priority of a compaction. `None`
+    /// if they are there.
+    pub fn plan_relocation(
+        index: &dyn IndexRead,
+        group: &GroupKey,
+        record: &GroupRecord,
+        topology: &Topology,
+    ) -> Result<Option<Self>> {
+        if record.placement.tier != DurableTier::Nvme || record.usage.warm_bytes == 0 {
+            return Ok(None);
+        }
+        let job = Self { relocates: true, ..Self::new(group, record, Purpose::SegmentCompaction) };
+        job.estimate_bytes(index, |job, payload| job.covers(payload, topology))
+    }
+
     /// Sets `estimated_bytes` from a sample of the rows; `None` if no payload `is_affected`.
     fn estimate_bytes(
         mut self,
@@ -247,7 +265,9 @@ impl Job {
             Purpose::Repair => topology.needs_repair(file),
             _ => self.evacuated.contains(&file),
         };
-        !self.purpose.is_maintenance() || payload.locations.iter().any(|c| is_affected(c.file))
+        !self.purpose.is_maintenance()
+            || payload.locations.iter().any(|c| is_affected(c.file))
+            || self.relocates && topology.needs_relocation(payload)
     }
 
     /// The desired state of the payload at `slot` while the group is on `tier`.
@@ -257,6 +277,7 @@ impl Job {
             upload_until: self.upload_until,
             repack: self.repack_above.is_some_and(|version| slot.version > version),
             restore: self.purpose.restores(),
+            relocate: self.relocates,
             is_archive_durable: policy.is_archive_durable(),
             evacuated: &self.evacuated,
         }

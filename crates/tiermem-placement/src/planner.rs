@@ -10,6 +10,10 @@ use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId, PayloadId};
 use tiermem_shard::{DurableTier, LOCAL_COPY_COUNT, PayloadRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// The preferred leader keeps warm copies while its free space is at least this fraction of the mean
+/// of the shard's holders. One large shard therefore does not fill one node.
+const MIN_FREE_SPACE_RATIO: f64 = 0.8;
+
 /// The holders and files of a shard, as its leader sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
@@ -26,6 +30,8 @@ pub struct Topology {
     pub successors: BTreeMap<NodeId, NodeId>,
     /// Nodes that are short of space, and get a copy only if no other node can.
     pub full: BTreeSet<NodeId>,
+    /// The result of [`select_warm_holder`].
+    pub warm_holder: Option<NodeId>,
     /// Files that are missing or corrupt.
     pub damaged: BTreeSet<FileId>,
 }
@@ -41,6 +47,20 @@ impl Topology {
     pub fn is_backed(&self, payload: &PayloadRecord) -> bool {
         let is_intact = |copy: &Location| !self.damaged.contains(&copy.file);
         payload.locations.iter().any(|copy| copy.pack().is_some() && is_intact(copy))
+    }
+
+    /// The warm holder, if it accepts copies from the other nodes.
+    pub fn get_relocation_target(&self) -> Option<NodeId> {
+        self.warm_holder.filter(|node| self.eligible.contains(node) && !self.full.contains(node))
+    }
+
+    /// Whether the warm copy of `payload` can move from another node to the warm holder.
+    pub fn needs_relocation(&self, payload: &PayloadRecord) -> bool {
+        let Some(target) = self.get_relocation_target() else { return false };
+        let mut holders = payload.locations.iter().filter_map(Location::holder).peekable();
+        holders.peek().is_some()
+            && holders.all(|node| node != target && self.eligible.contains(&node))
+            && self.is_backed(payload)
     }
 
     /// Whether reads of `payload` go to the archive, because its only local copies are on silent
@@ -64,6 +84,8 @@ pub struct Goal<'a> {
     pub repack: bool,
     /// A missing local copy is rebuilt from the archive.
     pub restore: bool,
+    /// A warm copy moves to the warm holder.
+    pub relocate: bool,
     /// An archive copy may replace local copies. Otherwise it is dropped once there are three.
     pub is_archive_durable: bool,
     /// Files that must lose their references.
@@ -115,13 +137,14 @@ fn list_local_copies(
     goal: &Goal<'_>,
     topology: &Topology,
 ) -> Vec<(Condition, NodeId, Location)> {
-    let is_rebuilt = goal.restore && topology.needs_rebuild(payload);
+    let is_replaced = goal.restore && topology.needs_rebuild(payload)
+        || goal.relocate && topology.needs_relocation(payload);
     let describe_copy = |copy: &Location| {
         let node = copy.holder()?;
         let is_retained = topology.retained.contains(&node);
         let condition = match () {
             () if topology.damaged.contains(&copy.file) => Condition::Lost,
-            () if is_retained && !is_rebuilt && !goal.evacuated.contains(&copy.file) => {
+            () if is_retained && !is_replaced && !goal.evacuated.contains(&copy.file) => {
                 Condition::Intact
             }
             () if is_retained || topology.draining.contains(&node) => Condition::Leaving,
@@ -132,11 +155,32 @@ fn list_local_copies(
     payload.locations.iter().filter_map(describe_copy).collect()
 }
 
-/// Orders nodes by rendezvous hashing. The small payloads of a group prefer the same node, so a
-/// recall asks one holder. The chunks of large values spread over all nodes.
+/// Returns `preferred_leader` if it should keep the warm copies of its shard, so that reads find them
+/// on the node at which they arrive. `available_bytes` has the free space of each responsive holder.
+pub fn select_warm_holder(
+    preferred_leader: NodeId,
+    available_bytes: &BTreeMap<NodeId, u64>,
+) -> Option<NodeId> {
+    let leader_bytes = *available_bytes.get(&preferred_leader)? as f64;
+    let total_bytes: f64 = available_bytes.values().map(|bytes| *bytes as f64).sum();
+    let mean_bytes = total_bytes / available_bytes.len() as f64;
+    (leader_bytes >= MIN_FREE_SPACE_RATIO * mean_bytes).then_some(preferred_leader)
+}
+
+/// Ranks `warm_holder` first, and the other nodes by rendezvous hashing. The small payloads of a group
+/// prefer the same node, so a recall asks one holder. The chunks of large values spread over all nodes.
 ///
 /// After the upload, the copy on the node with the lowest rank remains.
-pub fn rank_holder(group: &GroupKey, id: PayloadId, size: u32, node: NodeId) -> u64 {
+pub fn rank_holder(
+    group: &GroupKey,
+    id: PayloadId,
+    size: u32,
+    node: NodeId,
+    warm_holder: Option<NodeId>,
+) -> u64 {
+    if warm_holder == Some(node) {
+        return 0;
+    }
     let is_chunk = size as usize == tiermem_proto::limits::MAX_PAYLOAD_BYTES;
     let stripe = if is_chunk { 1 + id.sequence / 8 } else { 0 };
     xxh3_64_with_seed(group.as_bytes(), stripe << 32 | u64::from(node.0))
@@ -167,6 +211,9 @@ pub fn plan_additions(
     }
     let mut holders: Vec<NodeId> = topology.eligible.iter().copied().collect();
     holders.retain(|node| get_condition(*node) != Some(Condition::Intact));
+    if goal.relocate && topology.needs_relocation(payload) {
+        holders = Vec::from_iter(topology.warm_holder);
+    }
     // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
     holders.sort_by_key(|node| {
         let is_compacted = get_condition(*node) == Some(Condition::Leaving);
@@ -175,7 +222,7 @@ pub fn plan_additions(
             !is_compacted,
             topology.full.contains(node),
             !is_successor,
-            rank_holder(group, payload.id, payload.size, *node),
+            rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
         )
     });
     holders.truncate(missing_count);
@@ -194,7 +241,12 @@ pub fn plan_removals(
     copies.sort_by_key(|(condition, node, _)| {
         let (is_eligible, is_full) =
             (topology.eligible.contains(node), topology.full.contains(node));
-        (*condition, !is_eligible, is_full, rank_holder(group, payload.id, payload.size, *node))
+        (
+            *condition,
+            !is_eligible,
+            is_full,
+            rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
+        )
     });
     let readable_count = copies.iter().filter(|copy| copy.0 != Condition::Lost).count();
     let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();

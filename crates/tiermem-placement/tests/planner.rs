@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tiermem_placement::dram::{compute_residency, select_payloads};
-use tiermem_placement::planner::{Goal, Topology, plan_additions, plan_removals};
+use tiermem_placement::planner::{
+    Goal, Topology, plan_additions, plan_removals, select_warm_holder,
+};
 use tiermem_proto::{
     AgingTime, BootId, Epoch, FileId, GroupKey, Location, NodeId, PackId, PayloadId, SegmentId,
     ShardId,
@@ -74,6 +76,7 @@ fn planner_reaches_expected_copies() {
         upload_until: None,
         repack: false,
         restore: false,
+        relocate: false,
         is_archive_durable: true,
         evacuated: &no_files,
     };
@@ -142,6 +145,7 @@ fn warm_copies_spread_evenly_over_the_nodes() {
         upload_until: Some(AgingTime(100)),
         repack: false,
         restore: false,
+        relocate: false,
         is_archive_durable: true,
         evacuated: &no_files,
     };
@@ -153,6 +157,45 @@ fn warm_copies_spread_evenly_over_the_nodes() {
         copy_counts[kept[0] as usize - 1] += 1;
     }
     assert!(copy_counts.iter().all(|count| (900..1100).contains(count)), "{copy_counts:?}");
+}
+
+#[test]
+fn warm_holder_gets_the_last_copy_unless_it_is_full_or_ineligible() {
+    let goal = Goal {
+        tier: DurableTier::Nvme,
+        upload_until: Some(AgingTime(100)),
+        repack: false,
+        restore: true,
+        relocate: false,
+        is_archive_durable: true,
+        evacuated: &BTreeSet::new(),
+    };
+    let preferred = Topology { warm_holder: Some(NodeId(2)), ..build_topology(&[1, 2, 3, 4, 5]) };
+    let full = Topology { full: [NodeId(2)].into(), ..preferred.clone() };
+    let restarting = Topology { eligible: [1, 3].map(NodeId).into(), ..preferred.clone() };
+    for group in (0..20).map(|index| index.to_string()) {
+        for holders in [&[1, 2, 3][..], &[PACK]] {
+            for (topology, expected) in [(&preferred, true), (&full, false), (&restarting, false)] {
+                let copies = apply_plan(&group, holders, &goal, topology).concat();
+                assert_eq!(copies.contains(&2), expected, "holders={holders:?}, {topology:?}");
+            }
+        }
+        let [_, added] = apply_plan(&group, &[1, PACK], &goal, &preferred);
+        assert!(added.is_empty(), "a change of the leader has copied a warm payload");
+        let relocate = Goal { relocate: true, ..goal };
+        assert_eq!(apply_plan(&group, &[1, PACK], &relocate, &preferred), [[PACK], [2]]);
+        assert!(apply_plan(&group, &[1, PACK], &relocate, &full)[1].is_empty());
+    }
+}
+
+#[test]
+fn leader_with_much_less_space_than_its_peers_is_not_the_warm_holder() {
+    for (leader_bytes, expected) in [(100, true), (77, true), (76, false), (0, false)] {
+        let available_bytes = (1..).map(NodeId).zip([leader_bytes, 100, 100, 100, 100]).collect();
+        let holder = select_warm_holder(NodeId(1), &available_bytes);
+        assert_eq!(holder, expected.then_some(NodeId(1)), "leader_bytes={leader_bytes}");
+        assert_eq!(select_warm_holder(NodeId(6), &available_bytes), None);
+    }
 }
 
 #[test]
@@ -197,6 +240,7 @@ fn archive_that_is_not_durable_replaces_no_local_copy() {
         upload_until: Some(AgingTime::NEVER),
         repack: false,
         restore: false,
+        relocate: false,
         is_archive_durable: false,
         evacuated: &no_files,
     };

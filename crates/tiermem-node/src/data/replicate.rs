@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tiermem_control::NodeState;
-use tiermem_placement::planner::rank_holder;
+use tiermem_placement::planner::{rank_holder, select_warm_holder};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::Payload;
@@ -37,6 +37,16 @@ impl Node {
         let membership = shard.get_membership();
         let rejoined = membership.members.iter().filter(|(_, member)| member.boot.is_some());
         rejoined.map(|(id, _)| *id).filter(is_usable).collect()
+    }
+
+    /// The node that should keep the only local copy of the uploaded payloads of `shard`.
+    pub(crate) fn find_warm_holder(&self, shard: &Shard) -> Option<NodeId> {
+        let preferred_leader = *self.get_map().shards.get(&shard.id)?.replicas.first()?;
+        let available_bytes = self.list_holders(shard).into_iter().filter_map(|holder| {
+            let health = self.get_peer_health(holder);
+            health.is_responsive.then_some((holder, health.available_bytes))
+        });
+        select_warm_holder(preferred_leader, &available_bytes.collect())
     }
 
     /// Makes `holder` fetch `payloads` from their copies and write them to its own segments.
@@ -129,8 +139,10 @@ impl Node {
         });
         let first_holders = &holders[..copy_count.min(holders.len())];
         let mut holders = holders.iter().copied();
+        let warm_holder =
+            (bytes >= MIN_SEPARATED_BYTES as u64).then(|| self.find_warm_holder(shard)).flatten();
         let write_copy = |holder| async move {
-            let writes = assign_lifetimes(writes, holder, first_holders);
+            let writes = assign_lifetimes(writes, holder, first_holders, warm_holder);
             let locations = self.write_payloads(holder, writes, Priority::Foreground).await?;
             let membership = shard.get_membership();
             let mut segments = locations.iter().filter_map(Location::segment);
@@ -169,6 +181,7 @@ fn assign_lifetimes(
     writes: &[SegmentWrite],
     holder: NodeId,
     holders: &[NodeId],
+    warm_holder: Option<NodeId>,
 ) -> Vec<SegmentWrite> {
     let mut writes = writes.to_vec();
     let is_long = |write: &&mut SegmentWrite| write.lifetime == Lifetime::Long;
@@ -178,7 +191,8 @@ fn assign_lifetimes(
             continue;
         }
         for SegmentWrite { group, lifetime, payload } in run.iter_mut().filter(is_long) {
-            let get_rank = |node| rank_holder(group, payload.id, payload.data.len() as u32, node);
+            let get_rank =
+                |node| rank_holder(group, payload.id, payload.data.len() as u32, node, warm_holder);
             if holders.iter().any(|other| get_rank(*other) < get_rank(holder)) {
                 *lifetime = Lifetime::UntilUpload;
             }

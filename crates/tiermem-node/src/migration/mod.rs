@@ -20,6 +20,7 @@
 //! | `relief` | Nearly full holders | Uploads and demotes early |
 //! | `repair` | The file table | Repair and drain |
 //! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
+//! | `relocation` | A moved leadership | Moves the warm copies to the leader |
 //! | `upload` | An abandoned upload | Fences its PUT with a tombstone |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `pack_erasure` | Deletions of groups | Empties the packs that name them |
@@ -51,6 +52,7 @@ mod promotion;
 mod queue;
 mod rebuild;
 mod relief;
+mod relocation;
 mod repair;
 mod resources;
 mod salvage;
@@ -121,6 +123,7 @@ impl Leadership {
         tasks.spawn(engine.clone().run_dram_promotions());
         tasks.spawn_background(engine.clone().run_repairs());
         tasks.spawn_background(engine.clone().run_warm_rebuilds());
+        tasks.spawn_background(engine.clone().run_warm_relocations());
         tasks.spawn_background(engine.clone().run_segment_compaction());
         tasks.spawn_background(engine.clone().run_with_policy(Engine::run_space_relief));
         tasks.spawn_background(engine.clone().run_pack_loop());

@@ -12,14 +12,20 @@ use parking_lot::Mutex;
 use tiermem_placement::Job;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::space::Pressure;
-use tiermem_proto::{NodeId, Result};
+use tiermem_proto::{GroupKey, NodeId, Result};
+use tiermem_shard::GroupRecord;
+use tiermem_storage::index::IndexRead;
 use tokio::time::Instant;
 
 use super::engine::{Engine, RETRY_DELAY};
 use super::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
+use super::view::View;
 
 /// `cluster.failure_timeout` over the silence after which the rebuild starts.
 const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
+
+type PlanJob =
+    fn(&dyn IndexRead, &GroupKey, &GroupRecord, &Topology) -> tiermem_storage::Result<Option<Job>>;
 
 /// The time at which each unresponsive holder was first found so.
 #[derive(Default)]
@@ -50,7 +56,10 @@ impl Engine {
             };
             rebuilt_nodes.retain(|node| silent.contains(node));
             if silent != rebuilt_nodes {
-                match self.rebuild_warm_copies().await {
+                let may_continue = |view: &View| {
+                    !view.topology.silent.is_empty() && view.get_pressure() < Pressure::High
+                };
+                match self.replace_warm_copies(may_continue, Job::plan_rebuild).await {
                     Ok(true) => rebuilt_nodes = silent,
                     result => self.pause_after("warm rebuild", result).await,
                 }
@@ -58,16 +67,20 @@ impl Engine {
         }
     }
 
-    /// Scans the groups, as a repair does. Returns whether all jobs have completed.
-    async fn rebuild_warm_copies(&self) -> Result<bool> {
+    /// Scans the groups, as a repair does, while `may_continue`. Returns whether all jobs have completed.
+    pub(super) async fn replace_warm_copies(
+        &self,
+        may_continue: impl Fn(&View) -> bool,
+        plan_job: PlanJob,
+    ) -> Result<bool> {
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
         loop {
             let view = self.take_view()?;
-            if view.topology.silent.is_empty() || view.get_pressure() >= Pressure::High {
+            if !may_continue(&view) {
                 return Ok(false);
             }
             for (group, record) in self.read_group_page(&view, &mut cursor)? {
-                let job = Job::plan_rebuild(&view.rows, &group, &record, &view.topology);
+                let job = plan_job(&view.rows, &group, &record, &view.topology);
                 jobs.extend(self.node.check_index(job)?);
             }
             drop(view);

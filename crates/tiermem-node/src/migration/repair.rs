@@ -13,7 +13,7 @@ use super::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 use super::view::View;
 
 /// The highest ID of a segment on `node`.
-fn get_last_segment(node: NodeId) -> FileId {
+pub(super) fn get_last_segment(node: NodeId) -> FileId {
     FileId::Segment(SegmentId { node, boot: BootId([u8::MAX; 16]), sequence: u64::MAX })
 }
 

@@ -48,7 +48,8 @@ impl Engine {
             lost: lost_nodes.keys().copied().collect(),
         };
         let damaged = self.get_damaged_files(&snapshot.rows, &shard)?;
-        let mut topology = Topology { damaged, ..Topology::default() };
+        let warm_holder = node.find_warm_holder(&self.shard);
+        let mut topology = Topology { warm_holder, damaged, ..Topology::default() };
         // A peer reports only its free space, so its used space is taken to be like the leader's.
         let local_bytes = count_local_bytes(shard.usage);
         let shard_share_bytes = local_bytes / members.len().max(1) as u64;
