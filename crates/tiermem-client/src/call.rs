@@ -21,7 +21,7 @@ use crate::shard_map::Target;
 use crate::{Client, Error, ErrorKind, RequestId, Result, limits};
 
 /// An attempt without progress for this long makes the client ask who leads.
-const STALL_THRESHOLD: Duration = Duration::from_millis(200);
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_millis(200);
 /// A queued call checks its route again after the time that it has waited, divided by this.
 const QUEUED_CHECK_DIVISOR: u32 = 8;
 /// How many failed attempts of a stream may extend the deadline by their progress.
@@ -145,17 +145,47 @@ impl Client {
         RetryState::new(semantics, request_id)
     }
 
+    /// Prepares an attempt of a call that times out at `deadline`.
+    pub(crate) fn create_attempt(
+        &self,
+        route: Route,
+        request_id: Option<RequestId>,
+        deadline: Instant,
+    ) -> Attempt {
+        Attempt {
+            route,
+            request_id,
+            send_deadline: deadline - self.options.timeout / 10,
+            progress: Arc::default(),
+            tenant: self.selected_tenant.clone(),
+            forwarded_token_id: self.forwarded_token_id,
+        }
+    }
+
     /// Repeats `run_attempt` until it has a definite result or the timeout expires.
     pub(crate) async fn call<T, F>(
         &self,
         target: Target<'_>,
-        mut state: RetryState,
+        state: RetryState,
         run_attempt: impl Fn(Attempt) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let mut deadline = Instant::now() + self.options.timeout;
+        self.call_until(target, state, Instant::now() + self.options.timeout, run_attempt).await
+    }
+
+    /// As [`Self::call`], for a call that times out at `deadline`.
+    pub(crate) async fn call_until<T, F>(
+        &self,
+        target: Target<'_>,
+        mut state: RetryState,
+        mut deadline: Instant,
+        run_attempt: impl Fn(Attempt) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
         let mut extension_count = 0;
         for attempt_index in 0.. {
             let routing = self.router.wait_for_route(target, attempt_index);
@@ -167,14 +197,7 @@ impl Client {
             if state.needs_request_id() {
                 state.request_id = self.router.get_cluster_time_us().map(generate_request_id);
             }
-            let attempt = Attempt {
-                route,
-                request_id: state.request_id,
-                send_deadline: deadline - self.options.timeout / 10,
-                progress: Arc::default(),
-                tenant: self.selected_tenant.clone(),
-                forwarded_token_id: self.forwarded_token_id,
-            };
+            let attempt = self.create_attempt(route, state.request_id, deadline);
             let future = Box::pin(run_attempt(attempt.clone()));
             let failure = match self.supervise(target, &attempt, deadline, future).await {
                 Ok(value) => return Ok(value),

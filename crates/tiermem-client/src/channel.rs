@@ -16,7 +16,8 @@ use crate::{Error, Result};
 /// Opens the channels of one client.
 #[derive(Clone)]
 pub(crate) struct ChannelFactory {
-    tls: Option<ClientTlsConfig>,
+    /// An error if the CA certificate is unusable.
+    tls: Option<Result<ClientTlsConfig>>,
     authorization: Option<HeaderValue>,
     /// The tenant of the token, or the default one.
     pub tenant: Arc<str>,
@@ -26,7 +27,13 @@ impl ChannelFactory {
     pub fn new(credentials: &ClientCredentials) -> Self {
         let tls = credentials.ca_certificate.as_ref().map(|certificate| {
             let certificate = Certificate::from_pem(certificate);
-            ClientTlsConfig::new().ca_certificate(certificate).domain_name(SERVER_NAME)
+            let tls = ClientTlsConfig::new().ca_certificate(certificate).domain_name(SERVER_NAME);
+            Endpoint::from_static("https://localhost").tls_config(tls.clone()).map_err(
+                |error| {
+                    Error::invalid_argument(format!("the CA certificate is unusable: {error:?}"))
+                },
+            )?;
+            Ok(tls)
         });
         let token = credentials.token.as_ref();
         let authorization = token.map(|token| {
@@ -54,9 +61,7 @@ impl ChannelFactory {
             })?;
         let is_remote = !endpoint.uri().host().is_some_and(is_loopback_host);
         match &self.tls {
-            Some(tls) => endpoint.tls_config(tls.clone()).map_err(|error| {
-                Error::invalid_argument(format!("the CA certificate is unusable: {error:?}"))
-            }),
+            Some(Err(error)) => Err(error.clone()),
             None if address.starts_with("https://")
                 || is_remote && self.authorization.is_some() =>
             {
@@ -65,12 +70,17 @@ impl ChannelFactory {
                      TIERMEM_CA_CERTIFICATE"
                 )))
             }
-            None => Ok(endpoint),
+            _ => Ok(endpoint),
         }
     }
 
-    /// A channel that connects at its first call.
+    /// A channel that connects at its first call. The TLS configuration is built here, because a
+    /// client has an endpoint for every node and connects to few of them.
     pub fn connect_lazily(&self, endpoint: &Endpoint) -> Channel {
+        let mut endpoint = endpoint.clone();
+        if let Some(Ok(tls)) = &self.tls {
+            endpoint = endpoint.tls_config(tls.clone()).expect("`new` has validated `tls`");
+        }
         let authorization = self.authorization.clone();
         Channel { inner: endpoint.connect_lazy(), authorization, tenant: None }
     }

@@ -93,7 +93,7 @@ impl PartReader {
     }
 }
 
-async fn read_whole(
+pub(crate) async fn read_whole(
     client: &Client,
     target: Target<'_>,
     attempt: Attempt,
@@ -138,6 +138,9 @@ impl Client {
         let (request, target) = (&request, Target::Key(key.as_bytes()));
         let state = RetryState::new(Semantics::Read, None);
         if !self.options.forwarding {
+            if let Some(route) = self.router.open_first_route() {
+                return Box::pin(self.read_through_seed(route, target, request)).await;
+            }
             return self
                 .call(target, state, |attempt| read_whole(self, target, attempt, request))
                 .await;

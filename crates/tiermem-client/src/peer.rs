@@ -1,6 +1,6 @@
 //! The connection to one endpoint, and whether it answers.
 //!
-//! Invariant: calls only use a connection on which a probe (`GetRouting`) has been answered, so a
+//! Invariant: writes only use a connection on which a probe (`GetRouting`) has been answered, so a
 //! node that was never reachable causes no unknown outcome.
 
 use std::sync::Arc;
@@ -27,7 +27,7 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Far above the stream window, so that unread downloads do not block other calls.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
-/// An established connection.
+/// A connection on which a probe has been answered, except for the first read of a client.
 #[derive(Clone)]
 pub(crate) struct Connection {
     pub channel: Channel,
@@ -54,6 +54,8 @@ pub(crate) enum ProbeFailure {
 #[derive(Default)]
 struct PeerState {
     channel: Option<Channel>,
+    /// The channel of a first read, until the first probe takes it.
+    unconfirmed_channel: Option<Channel>,
     /// Replaced together with `channel`.
     pipeline: Arc<Pipeline>,
     generation: u64,
@@ -101,6 +103,18 @@ impl Peer {
     pub fn get_connection(self: &Arc<Self>) -> Option<Connection> {
         let state = self.state.lock();
         let channel = state.channel.as_ref().filter(|_| state.unreachable_since.is_none())?.clone();
+        let pipeline = state.pipeline.clone();
+        Some(Connection { channel, pipeline, peer: self.clone(), generation: state.generation })
+    }
+
+    /// Creates the connection that the first probe will use. Returns `None` if it exists already.
+    pub fn open_unconfirmed_connection(self: &Arc<Self>) -> Option<Connection> {
+        let mut state = self.state.lock();
+        if state.probe_start.is_some() || state.unconfirmed_channel.is_some() {
+            return None;
+        }
+        let channel = self.channels.connect_lazily(&self.endpoint);
+        state.unconfirmed_channel = Some(channel.clone());
         let pipeline = state.pipeline.clone();
         Some(Connection { channel, pipeline, peer: self.clone(), generation: state.generation })
     }
@@ -172,11 +186,14 @@ impl Probe {
     pub async fn fetch_routing(&self, known_map_version: u64) -> Option<Routing> {
         let peer = &self.0;
         let start = Instant::now();
-        let (channel, timeout) = match &*peer.state.lock() {
+        let (channel, timeout) = match &mut *peer.state.lock() {
             PeerState { channel: Some(channel), round_trip_time: Some(time), .. } => {
                 (channel.clone(), SILENCE_TIMEOUT + 4 * *time)
             }
-            _ => (peer.channels.connect_lazily(&peer.endpoint), CONNECT_TIMEOUT),
+            PeerState { unconfirmed_channel, .. } => {
+                let connect = || peer.channels.connect_lazily(&peer.endpoint);
+                (unconfirmed_channel.take().unwrap_or_else(connect), CONNECT_TIMEOUT)
+            }
         };
         let mut stub =
             MemoryClient::new(channel.clone()).max_decoding_message_size(limits::MAX_MESSAGE_BYTES);

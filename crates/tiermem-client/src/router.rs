@@ -3,6 +3,7 @@
 //! All knowledge comes from probes (`GetRouting`) and `NotLeader` replies. Probes run only on
 //! demand, at most one for each peer, and all calls share their results.
 
+mod first_read;
 mod voters;
 
 use std::collections::HashMap;

@@ -1,6 +1,7 @@
 //! Routing, failover and streaming against mock gRPC servers.
 
 mod failover;
+mod first_read;
 mod mock;
 mod proxy;
 mod streaming;

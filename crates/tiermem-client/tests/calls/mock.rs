@@ -38,6 +38,8 @@ pub enum Fault {
 #[derive(Default)]
 pub struct State {
     pub leader_id: u32,
+    /// `GetRouting` never answers.
+    pub ignores_probes: bool,
     pub faults: VecDeque<Fault>,
     /// For each call that reached the leader, whether it was direct.
     pub calls: Vec<bool>,
@@ -177,6 +179,9 @@ impl Pipeline for MockNode {
 #[tonic::async_trait]
 impl Memory for MockNode {
     async fn get_routing(&self, _: Request<GetRoutingRequest>) -> Reply<Routing> {
+        if self.cluster.state.lock().ignores_probes {
+            return std::future::pending().await;
+        }
         let nodes = (1..).zip(&self.cluster.proxies).map(|(node_id, proxy)| routing::Node {
             node_id,
             name: format!("node-{node_id}"),
@@ -188,11 +193,11 @@ impl Memory for MockNode {
         let nodes = nodes.collect();
         Ok(Response::new(Routing {
             is_partial: false,
-            is_time_unconfirmed: false,
             map_version: 1,
             cluster_time_us: CLUSTER_TIME_US,
             nodes,
             shards,
+            ..Routing::default()
         }))
     }
 
