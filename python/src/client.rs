@@ -101,6 +101,10 @@ fn import_put((name, value, kind, metadata, if_absent): PutTuple<'_>) -> PyResul
     Ok((name, if if_absent { put.if_absent() } else { put }))
 }
 
+fn export_time(time: SystemTime) -> f64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+}
+
 fn import_range((prefix, start, end): NameRangeTuple) -> NameRange {
     NameRange { prefix, start, end }
 }
@@ -172,6 +176,18 @@ impl Client {
     fn create_request_id(&self, py: Python<'_>) -> PyResult<Call> {
         let client = self.get_client(py)?;
         Ok(Call::new(async move { client.create_request_id().await.map(format_request_id) }))
+    }
+
+    fn get_cluster_time(&self, py: Python<'_>) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        Ok(Call::new(async move {
+            let now = client.get_cluster_time().await?;
+            Ok((export_time(now.time), now.is_confirmed))
+        }))
+    }
+
+    fn get_cached_cluster_time(&self, py: Python<'_>) -> PyResult<Option<f64>> {
+        Ok(self.get_client(py)?.get_cached_cluster_time().map(export_time))
     }
 
     fn commit(

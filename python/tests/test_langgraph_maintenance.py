@@ -5,13 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import Cluster, run_command, wait_until
+from cluster_time import replace_cluster_time
 from secure_cluster import SecureCluster
 from test_langgraph_saver import create_config, put_values
 from traffic import measure_traffic
 
 import tiermem
 from tiermem import TAG_PREFIX, Client, NameRange, Put, RangeRead
-from tiermem.langgraph import TiermemSaver, TiermemStore, _store
+from tiermem.langgraph import TiermemSaver, TiermemStore
 
 
 def copy_without_tags(client: Client, namespace: str, source: str, target: str) -> tiermem.Group:
@@ -61,7 +62,7 @@ def test_sweep_reads_only_groups_that_are_due(
     client: Client, namespace: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     clock = SimpleNamespace(minutes=0)
-    monkeypatch.setattr(_store, "time", SimpleNamespace(time=lambda: clock.minutes * 60.0))
+    replace_cluster_time(monkeypatch, lambda: clock.minutes * 60.0)
     store = TiermemStore(client, namespace=namespace)
 
     def sweep_at(minutes: int) -> tuple[int, bool]:

@@ -12,13 +12,14 @@ from typing import Any
 import ormsgpack
 import pytest
 from cluster import wait_until
+from cluster_time import replace_cluster_time
 from langgraph.store.base import GetOp, PutOp
 from langgraph.store.memory import InMemoryStore
 from secure_cluster import SecureCluster
 
 import tiermem
 from tiermem import Client
-from tiermem.langgraph import TiermemStore, _store
+from tiermem.langgraph import TiermemStore
 
 LABELS = ["a", "ab", "a/b", "%🧠 :"]
 KEYS = ["", "k", "../k", "\0", "🧠"]
@@ -54,7 +55,7 @@ def store(client: Client, namespace: str) -> TiermemStore:
 def clock(monkeypatch: pytest.MonkeyPatch) -> SimpleNamespace:
     """The clock of the store, in minutes."""
     clock = SimpleNamespace(minutes=0)
-    monkeypatch.setattr(_store, "time", SimpleNamespace(time=lambda: clock.minutes * 60.0))
+    replace_cluster_time(monkeypatch, lambda: clock.minutes * 60.0)
     return clock
 
 

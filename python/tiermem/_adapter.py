@@ -41,6 +41,12 @@ class Namespace:
     def get_group(self, name: str) -> GroupBase:
         return GroupBase(self._client._native, self._name, name)
 
+    def get_cluster_time(self) -> Operation[tuple[float, bool]]:
+        """Return the Unix time of the cluster, and whether a quorum of clocks has confirmed it."""
+        if (now := self._client._native.get_cached_cluster_time()) is not None:
+            return now, True
+        return (yield from run_call(self._client._native.get_cluster_time()))
+
     def list_groups(
         self, prefix: str = "", *, tags: NameRange | None = None, unmarked: bool = False
     ) -> Operation[list[str]]:

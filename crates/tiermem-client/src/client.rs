@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tiermem_proto::GroupKey;
 use tonic::codegen::http::HeaderValue;
 
@@ -12,6 +13,7 @@ use crate::api::{
     Routing, StatRequest, StatResponse,
 };
 use crate::channel::ChannelFactory;
+use crate::cluster_time::TimeSample;
 use crate::request_id::generate_request_id;
 use crate::retry::{RetryState, Semantics};
 use crate::router::Router;
@@ -52,6 +54,8 @@ pub struct Client {
     pub(crate) selected_tenant: Option<HeaderValue>,
     /// Set by [`Client::with_forwarded_token`].
     pub(crate) forwarded_token_id: Option<u64>,
+    /// The latest confirmed time that [`Client::get_cluster_time`] has fetched.
+    pub(crate) time_sample: Arc<Mutex<Option<TimeSample>>>,
 }
 
 impl fmt::Debug for Client {
@@ -81,6 +85,7 @@ impl Client {
             options,
             selected_tenant: None,
             forwarded_token_id: None,
+            time_sample: Arc::default(),
         })
     }
 

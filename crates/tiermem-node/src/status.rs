@@ -47,6 +47,7 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         map_version: map.version,
         is_time_unconfirmed: node.clock.get_confirmed_time_us().is_none(),
         cluster_time_us: node.get_request_time_us(),
+        unix_time_us: node.get_unix_time_us(),
         nodes: nodes.collect(),
         shards,
         is_partial,

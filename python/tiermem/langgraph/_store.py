@@ -6,7 +6,6 @@ import itertools
 import logging
 import math
 import threading
-import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent import futures
 from typing import Any, NamedTuple
@@ -122,11 +121,15 @@ class TiermemStore(BaseStore):
 
     def _sweep_ttl(self) -> Operation[int]:
         """Delete expired items and empty groups, and return the count of the items."""
-        now = time.time()
-        return tags.visit_groups(
-            self._namespace,
-            [(tags.EXPIRY_PREFIX, tags.format_expiry_tag(now))],
-            lambda group, is_unmarked: writes.sweep_group(group, now, is_unmarked),
+        now, is_confirmed = yield from self._namespace.get_cluster_time()
+        if not is_confirmed:
+            return 0
+        return (
+            yield from tags.visit_groups(
+                self._namespace,
+                [(tags.EXPIRY_PREFIX, tags.format_expiry_tag(now))],
+                lambda group, is_unmarked: writes.sweep_group(group, now, is_unmarked),
+            )
         )
 
     sweep_ttl = make_blocking(_sweep_ttl)
@@ -198,7 +201,8 @@ class TiermemStore(BaseStore):
                 raise create_type_error("an item of ops", "a LangGraph store operation", op)
         for group_name, puts in puts_by_group.items():
             for batch in split_list(puts, ITEMS_PER_COMMIT):
-                yield from _commit_puts(self._namespace.get_group(group_name), batch)
+                now, _ = yield from self._namespace.get_cluster_time()
+                yield from _commit_puts(self._namespace.get_group(group_name), batch, now)
         return results
 
     def _prepare_puts(
@@ -240,7 +244,8 @@ class TiermemStore(BaseStore):
         group = self._namespace.get_group(items.format_group_name(op.namespace))
         name = items.format_item_name(op.key)
         stored = (yield from _group.read(group, [name])).objects.get(name)
-        if stored is None or not items.is_live(stored, time.time()):
+        now, _ = yield from self._namespace.get_cluster_time()
+        if stored is None or not items.is_live(stored, now):
             return None
         item = StoredItem.decode(group.name, stored)
         if op.refresh_ttl:
@@ -257,7 +262,7 @@ class TiermemStore(BaseStore):
         if embedder and op.query:
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
         matches: list[StoredItem] = []
-        now = time.time()
+        now, _ = yield from self._namespace.get_cluster_time()
         prefix = items.format_group_name(op.namespace_prefix)
         group_names = yield from self._namespace.list_groups(prefix)
         for batch in split_list(group_names, _CONCURRENT_GROUP_COUNT):
@@ -282,7 +287,7 @@ class TiermemStore(BaseStore):
             if all(matches_condition(labels, condition) for condition in conditions)
         )
         found: dict[tuple[str, ...], None] = {}
-        now = time.time()
+        now, _ = yield from self._namespace.get_cluster_time()
 
         def add_if_live(labels: tuple[str, ...]) -> Operation[None]:
             def visit_page(objects: list[Object]) -> bool:
@@ -311,7 +316,8 @@ class TiermemStore(BaseStore):
         for group_name, objects in objects_by_group.items():
             batches = split_list(objects, ITEMS_PER_COMMIT)
             while batches:
-                batch, now = batches.pop(), time.time()
+                batch = batches.pop()
+                now, _ = yield from self._namespace.get_cluster_time()
                 try:
                     yield from _group.commit(
                         self._namespace.get_group(group_name),
@@ -326,9 +332,8 @@ class TiermemStore(BaseStore):
                     return
 
 
-def _commit_puts(group: GroupBase, puts: Sequence[_Put]) -> Operation[writes.Changes]:
+def _commit_puts(group: GroupBase, puts: Sequence[_Put], now: float) -> Operation[writes.Changes]:
     def encode_puts(old: Mapping[str, Object]) -> writes.Changes:
-        now = time.time()
         return {put.name: put.encode(old.get(put.name), now) for put in puts}
 
     return writes.update_items(group, [put.name for put in puts], encode_puts)

@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 import json
-import time
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 from ... import _group
-from ..._adapter import preserve_age
+from ..._adapter import Namespace, preserve_age
 from ..._client import Client
 from ..._errors import TiermemError
 from ..._group import GroupBase
@@ -26,11 +25,12 @@ def import_items(source: Source, client: Client, namespace: str, prefix: str) ->
         return False
     group = client.group(namespace, items.format_group_name(prefix.split(".")))
     target = preserve_age(group, last_access_time=decode_time(row["time"]))
-    copied_counts = [_import_page(target, page) for page in _read_pages(source, prefix)]
+    now, _ = run_blocking(Namespace(client, namespace).get_cluster_time())
+    copied_counts = [_import_page(target, page) for page in _read_pages(source, prefix, now)]
     return any(copied_counts)
 
 
-def _read_pages(source: Source, prefix: str) -> Iterator[dict[str, Put]]:
+def _read_pages(source: Source, prefix: str, now: float) -> Iterator[dict[str, Put]]:
     """Yield the items that have not expired."""
     has_vectors = bool(source.list_columns("store_vectors"))
     query = "SELECT * FROM store WHERE prefix = ? AND key {} ? ORDER BY key LIMIT ?"
@@ -48,7 +48,7 @@ def _read_pages(source: Source, prefix: str) -> Iterator[dict[str, Put]]:
         yield {
             items.format_item_name(row["key"]): _encode_row(row, vectors.get(row["key"], []))
             for row in rows
-            if not row.get("expires_at") or decode_time(row["expires_at"]) > time.time()
+            if not row.get("expires_at") or decode_time(row["expires_at"]) > now
         }
         rows = source.fetch_rows(query.format(">"), prefix, rows[-1]["key"], items.PAGE_LENGTH)
 

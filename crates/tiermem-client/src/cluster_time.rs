@@ -1,0 +1,94 @@
+//! The time of the cluster, for decisions that must not depend on the clock of one client.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::time::Instant;
+
+use crate::api::Routing;
+use crate::{Client, Result};
+
+/// Two clocks that differ by less than this agree, as do those of the nodes.
+const TOLERANCE: Duration = Duration::from_secs(1);
+/// Bounds the drift of the monotonic clock.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(60);
+
+/// The result of [`Client::get_cluster_time`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClusterTime {
+    /// The time of the cluster, within a second.
+    pub time: SystemTime,
+    /// Whether a quorum of clocks has confirmed `time`. If not, delete nothing because of it.
+    pub is_confirmed: bool,
+}
+
+/// A time that a node has reported, with both local clocks at its receipt.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeSample {
+    cluster_time: SystemTime,
+    local_time: SystemTime,
+    receipt_time: Instant,
+}
+
+fn is_within_tolerance(left: SystemTime, right: SystemTime) -> bool {
+    left.duration_since(right).unwrap_or_else(|error| error.duration()) < TOLERANCE
+}
+
+impl TimeSample {
+    fn new(routing: &Routing) -> Self {
+        let cluster_time = SystemTime::UNIX_EPOCH + Duration::from_micros(routing.unix_time_us);
+        Self { cluster_time, local_time: SystemTime::now(), receipt_time: Instant::now() }
+    }
+
+    /// Returns `None` if the wall clock has not advanced by the monotonic time `elapsed`. Either it
+    /// has been set, or the monotonic clock has stopped while the machine was suspended.
+    fn extrapolate_time(&self, elapsed: Duration, local_time: SystemTime) -> Option<SystemTime> {
+        let estimate = self.cluster_time + elapsed;
+        // A correct local clock is preferred, because samples of different nodes are not ordered.
+        let time = if is_within_tolerance(estimate, local_time) { local_time } else { estimate };
+        is_within_tolerance(self.local_time + elapsed, local_time).then_some(time)
+    }
+}
+
+impl Client {
+    /// Returns the time of the cluster, even if the local clock is wrong. It sends about one request
+    /// a minute.
+    pub async fn get_cluster_time(&self) -> Result<ClusterTime> {
+        if let Some(time) = self.get_cached_cluster_time() {
+            return Ok(ClusterTime { time, is_confirmed: true });
+        }
+        let routing = self.get_routing().await?;
+        let (sample, is_confirmed) = (TimeSample::new(&routing), !routing.is_time_unconfirmed);
+        *self.time_sample.lock() = is_confirmed.then_some(sample);
+        let time = self.get_cached_cluster_time().unwrap_or(sample.cluster_time);
+        Ok(ClusterTime { time, is_confirmed })
+    }
+
+    /// Returns the confirmed time of the cluster, if that needs no request.
+    pub fn get_cached_cluster_time(&self) -> Option<SystemTime> {
+        let sample = (*self.time_sample.lock())?;
+        let age = sample.receipt_time.elapsed();
+        sample.extrapolate_time(age, SystemTime::now()).filter(|_| age < MAX_SAMPLE_AGE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn local_clock_is_used_only_if_it_agrees() {
+        let create_time = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+        let cases = [
+            ("correct", 50_300, 60_300, Some(60_300)),
+            ("ahead", 900_000, 910_000, Some(60_000)),
+            ("behind", 0, 10_000, Some(60_000)),
+            ("set or suspended", 50_000, 900_000, None),
+        ];
+        for (case_name, receipt_ms, now_ms, expected_ms) in cases {
+            let (cluster_time, local_time) = (create_time(50_000), create_time(receipt_ms));
+            let sample = TimeSample { cluster_time, local_time, receipt_time: Instant::now() };
+            let time = sample.extrapolate_time(Duration::from_secs(10), create_time(now_ms));
+            assert_eq!(time, expected_ms.map(create_time), "case: {case_name}");
+        }
+    }
+}

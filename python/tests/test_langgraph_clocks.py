@@ -1,0 +1,34 @@
+"""The TTLs of store items follow the time of the cluster."""
+
+import time
+from unittest import mock
+
+import pytest
+from cluster_time import replace_cluster_time
+
+from tiermem import Client
+from tiermem.langgraph import TiermemStore
+
+
+@pytest.mark.parametrize("skew_days", [-90, 90])
+def test_wrong_client_clock_expires_no_item(client: Client, namespace: str, skew_days: int) -> None:
+    store = TiermemStore(client, namespace=namespace)
+    store.put(("user",), "before", {}, ttl=60)
+    with mock.patch("time.time", return_value=time.time() + skew_days * 86_400):
+        store.put(("user",), "during", {}, ttl=60)
+        assert store.get(("user",), "before", refresh_ttl=True)
+        assert len(store.search(("user",))) == 2
+        assert store.list_namespaces() == [("user",)]
+        assert store.sweep_ttl() == 0
+    assert store.sweep_ttl() == 0
+    assert len(store.search(("user",))) == 2
+
+
+def test_sweep_waits_for_a_confirmed_time(
+    client: Client, namespace: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = TiermemStore(client, namespace=namespace)
+    store.put(("user",), "key", {}, ttl=60)
+    for is_confirmed, expected_count in [(False, 0), (True, 1)]:
+        replace_cluster_time(monkeypatch, lambda: time.time() + 86_400, is_confirmed)
+        assert store.sweep_ttl() == expected_count
