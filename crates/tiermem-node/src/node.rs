@@ -73,6 +73,7 @@ pub(crate) struct Node {
     pub warnings: crate::Warnings,
     pub peer_latencies: PeerLatencies,
     pub inbox: Inbox,
+    pub inbox_budget: raft_host::InboxBudget,
     /// The replicas on this node, the control group included.
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
     peer_contacts: Mutex<BTreeMap<NodeId, (Instant, u64)>>,
@@ -128,6 +129,7 @@ impl Node {
             warnings: crate::Warnings::default(),
             peer_latencies: PeerLatencies::default(),
             inbox,
+            inbox_budget: Default::default(),
             shards: RwLock::default(),
             peer_contacts: Mutex::default(),
             next_payload_sequence: AtomicU64::new(0),

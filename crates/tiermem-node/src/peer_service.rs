@@ -13,7 +13,7 @@ use crate::raft_host::Input;
 use crate::{NodeService, cluster};
 
 impl NodeService {
-    /// Hands Raft messages to the replicas. It does not block.
+    /// Hands Raft messages to the replicas, or drops them if too many wait. It does not block.
     pub fn receive_raft(&self, batch: RaftBatch) {
         if let Some(node) = self.node.get()
             && (batch.cluster_id, batch.to) == (node.cluster.cluster_id, node.id)
@@ -21,7 +21,9 @@ impl NodeService {
         {
             let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
             node.record_contact(batch.from.id, batch.available_bytes, is_idle);
-            let _ = node.inbox.send(Input::Messages(batch.from.id, batch.messages));
+            if let Some(permit) = node.inbox_budget.admit_messages(&batch.messages) {
+                let _ = node.inbox.send(Input::Messages(batch.from.id, batch.messages, permit));
+            }
         }
     }
 

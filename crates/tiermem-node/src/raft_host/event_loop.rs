@@ -11,6 +11,7 @@ use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
 
@@ -27,7 +28,8 @@ const MAX_INPUTS_PER_ROUND: usize = 1024;
 pub(crate) type Inbox = UnboundedSender<Input>;
 
 pub(crate) enum Input {
-    Messages(NodeId, Vec<(ShardId, Envelope)>),
+    /// The permit is the share of the messages in the `InboxBudget`.
+    Messages(NodeId, Vec<(ShardId, Envelope)>, OwnedSemaphorePermit),
     Propose(ShardId, Bytes, Reply<Outcome>),
     Read(ShardId, Option<ReadNonce>, Reply<ShardSnapshot>),
     /// A client has sent a read with this nonce to the leader.
@@ -204,7 +206,7 @@ impl EventLoop {
     fn handle_input(&mut self, input: Input) -> Result<()> {
         let node = self.node.clone();
         match input {
-            Input::Messages(from, messages) => {
+            Input::Messages(from, messages, _permit) => {
                 for (id, envelope) in messages {
                     if !self.replicas.contains_key(&id) && envelope.creates_replica() {
                         self.create_empty_replica(id);

@@ -7,6 +7,7 @@ mod event_loop;
 mod halt;
 mod hedge_delay;
 mod hosted;
+mod inbox_budget;
 mod latency_samples;
 mod layers;
 mod layout;
@@ -18,6 +19,7 @@ mod waiters;
 
 pub(crate) use event_loop::{Inbox, Input, start};
 pub(crate) use halt::report_failed_query;
+pub(crate) use inbox_budget::InboxBudget;
 pub use layout::load_replica_snapshots;
 pub(crate) use layout::{create_initial_rows, has_surplus_keyspaces};
 pub(crate) use shard::Shard;
