@@ -20,6 +20,7 @@ mod scrub;
 #[cfg(test)]
 mod scrub_tests;
 pub mod segment;
+pub mod switches;
 mod tasks;
 
 pub use error::{Result, StorageError};

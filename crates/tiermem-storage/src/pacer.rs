@@ -40,6 +40,9 @@ impl BatchPacer {
                 self.window_write_count as f64 * WINDOW.div_duration_f64(elapsed);
             let interval = INTERVAL_PER_WRITE.mul_f64(writes_per_window).min(MAX_INTERVAL);
             self.interval = if interval < MIN_INTERVAL { Duration::ZERO } else { interval };
+            if crate::switches::is_set("latepace") && writes_per_window < 200.0 {
+                self.interval = Duration::ZERO;
+            }
             (self.window_start, self.window_write_count) = (now, 0);
         }
         self.window_write_count += write_count;
@@ -48,7 +51,7 @@ impl BatchPacer {
 
     /// Waits until the next batch may start.
     pub async fn wait_for_next_batch(&self) {
-        if self.next_start > Instant::now() {
+        if self.next_start > Instant::now() && !crate::switches::is_set("nopace") {
             tokio::time::sleep_until(self.next_start).await;
         }
     }

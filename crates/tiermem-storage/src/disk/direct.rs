@@ -14,6 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::aligned::AlignedBuffer;
+use super::queue::Queue;
 use super::{BLOCK_BYTES, Disk, Durability, FileName, round_up_to_block};
 use crate::{Result, StorageError};
 
@@ -28,6 +30,7 @@ thread_local! {
 /// Files that bypass the page cache, so that DRAM use is what the configuration says.
 pub struct DirectDisk {
     directory: Arc<Directory>,
+    queue: std::sync::OnceLock<Option<&'static Queue>>,
 }
 
 impl DirectDisk {
@@ -41,7 +44,7 @@ impl DirectDisk {
         let opened = open_directory().map_err(|error| {
             convert_error(&error, format_args!("cannot open directory {}", directory.display()))
         })?;
-        Ok(Self { directory: Arc::new(opened) })
+        Ok(Self { directory: Arc::new(opened), queue: Default::default() })
     }
 
     async fn run_blocking<T: Send + 'static>(
@@ -102,6 +105,19 @@ impl Disk for DirectDisk {
     }
 
     async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes> {
+        if let Some(queue) = self.queue.get_or_init(Queue::create)
+            && length <= 128 << 10
+            && !crate::switches::is_set("threadreads")
+            && let Some(file) = self.directory.get_cached_file(name)
+        {
+            let prefix_length = (offset % BLOCK_BYTES) as usize;
+            let buffer = AlignedBuffer::allocate_zeroed(prefix_length + length);
+            if let Some(Ok(buffer)) =
+                queue.transfer(false, file, offset - prefix_length as u64, buffer).await
+            {
+                return Ok(buffer.into_bytes().slice(prefix_length..prefix_length + length));
+            }
+        }
         self.run_blocking(move |directory| {
             let file = directory.open_file(name)?;
             read_aligned(&file, offset, length).map_err(|error| {
@@ -131,6 +147,21 @@ impl Disk for DirectDisk {
             }
         })
         .await
+    }
+
+    async fn overwrite(&self, name: FileName, offset: u64, buffers: Vec<Bytes>) -> Result<()> {
+        if let Some(queue) = self.queue.get_or_init(Queue::create)
+            && buffers.iter().map(Bytes::len).sum::<usize>() <= 128 << 10
+            && let Some(file) = self.directory.get_cached_file(name)
+            && let Some(result) = queue
+                .transfer(true, file, offset, AlignedBuffer::concatenate_buffers(&buffers))
+                .await
+        {
+            return result
+                .map(drop)
+                .map_err(|error| convert_sync_error(&error, &self.directory.get_path(name)));
+        }
+        self.write(name, offset, buffers, Durability::Synced).await
     }
 
     async fn truncate(&self, name: FileName, length: u64) -> Result<()> {
@@ -194,6 +225,14 @@ impl Directory {
         }
         files.sort_unstable();
         Ok(files)
+    }
+
+    fn get_cached_file(&self, name: FileName) -> Option<Arc<File>> {
+        let cache = &mut *self.cache.lock();
+        cache.use_count += 1;
+        let (file, last_use) = cache.files.get_mut(&name)?;
+        *last_use = cache.use_count;
+        Some(file.clone())
     }
 
     fn open_file(&self, name: FileName) -> Result<Arc<File>> {

@@ -4,8 +4,10 @@
 //! unsynced create, rename, delete or change of length may be undone. Synced bytes can still be
 //! damaged, so the layer above checksums everything.
 
+mod aligned;
 mod direct;
 mod memory;
+mod queue;
 #[cfg(test)]
 mod tests;
 
@@ -104,6 +106,12 @@ pub trait Disk: Send + Sync {
         buffers: Vec<Bytes>,
         durability: Durability,
     ) -> Result<()>;
+
+    /// As [`Self::write`], but cheaper for a range that has been written and synced before. Only
+    /// that range is durable on return.
+    async fn overwrite(&self, name: FileName, offset: u64, buffers: Vec<Bytes>) -> Result<()> {
+        self.write(name, offset, buffers, Durability::Synced).await
+    }
 
     /// Shortens a file to `length`, a multiple of [`BLOCK_BYTES`], and syncs it.
     async fn truncate(&self, name: FileName, length: u64) -> Result<()>;

@@ -130,6 +130,11 @@ impl Catalog {
         self.spares.push_back(Spare { id, length, expiry_time: Instant::now() + SPARE_TIMEOUT });
     }
 
+    /// The length of the spare that [`Self::take_spare`] returns next, or 0.
+    pub fn get_next_spare_length(&self) -> u64 {
+        self.spares.front().map_or(0, |spare| spare.length)
+    }
+
     pub fn take_spare(&mut self) -> Option<SegmentId> {
         self.spares.pop_front().map(|spare| spare.id)
     }

@@ -43,14 +43,15 @@ impl SegmentFiles {
         Ok(())
     }
 
-    /// Durably creates an open segment.
-    pub async fn create_segment(&self) -> Result<SegmentId> {
-        let (id, spare) = {
+    /// Durably creates an open segment, and returns it with the length of its file, which is 0
+    /// unless a spare was reused.
+    pub async fn create_segment(&self) -> Result<(SegmentId, u64)> {
+        let (id, file_length, spare) = {
             let mut catalog = self.catalog.lock();
             let id = catalog.allocate_id();
             // Listed at once, so that no listed segment has a later sequence than an unlisted one.
             catalog.update_segment(id, 0, true);
-            (id, catalog.take_spare())
+            (id, catalog.get_next_spare_length(), catalog.take_spare())
         };
         let create_file = async {
             let name = FileName::Segment(id);
@@ -62,7 +63,7 @@ impl SegmentFiles {
             self.disk.sync_directory().await
         };
         create_file.await.inspect_err(|_| self.catalog.lock().remove_segment(id))?;
-        Ok(id)
+        Ok((id, file_length))
     }
 
     /// Deletes a segment, and keeps its file as a spare if one is needed.
@@ -140,20 +141,25 @@ impl SegmentFiles {
         Ok(if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() })
     }
 
-    /// Writes and syncs one frame.
+    /// Writes and syncs one frame. `is_overwrite` says that its range has been written before.
     pub async fn write_frame(
         &self,
         id: SegmentId,
         mut offset: u64,
         buffers: Vec<Bytes>,
         priority: Priority,
+        is_overwrite: bool,
     ) -> Result<()> {
         let name = FileName::Segment(id);
         let mut remaining_bytes: u64 = buffers.iter().map(|buffer| buffer.len() as u64).sum();
         if priority == Priority::Foreground {
-            let is_deferred = is_planted(Bug::SkippedFsync);
-            let durability = if is_deferred { Durability::Deferred } else { Durability::Synced };
-            let write = self.disk.write(name, offset, buffers, durability);
+            let write = if is_planted(Bug::SkippedFsync) {
+                self.disk.write(name, offset, buffers, Durability::Deferred)
+            } else if is_overwrite {
+                self.disk.overwrite(name, offset, buffers)
+            } else {
+                self.disk.write(name, offset, buffers, Durability::Synced)
+            };
             return self.measure_latency(LatencyClass::Write, remaining_bytes, write).await;
         }
         for chunk in split_into_chunks(buffers) {

@@ -23,6 +23,7 @@ use super::format::{self, FrameKind, Header};
 use super::part::Part;
 use crate::disk::{Durability, FileName};
 use crate::scheduler::Priority;
+use crate::switches::is_set;
 use crate::{BatchPacer, Result, StorageError};
 
 /// The batches of one segment that may be in flight.
@@ -37,6 +38,9 @@ const MAX_OPEN_DURATION: Duration = Duration::from_secs(600);
 /// is closed at this fraction of the used bytes, but not below `MIN_EARLY_CLOSE_BYTES`.
 const EARLY_CLOSE_DIVISOR: u64 = 64;
 const MIN_EARLY_CLOSE_BYTES: u64 = 4 << 20;
+
+const MAX_PADDING_BYTES: u64 = 512 << 10;
+static ZEROS: [u8; MAX_PADDING_BYTES as usize] = [0; _];
 
 pub(super) struct WriteRequest {
     pub part: Part,
@@ -57,6 +61,10 @@ struct OpenSegment {
     creation_time: Instant,
     /// The end of the last submitted batch.
     end_offset: u64,
+    /// The length of the file once the submitted batches are written.
+    file_length: u64,
+    /// The end of the last batch that was followed by padding.
+    padding_offset: u64,
     /// The end of the last acknowledged batch.
     durable_offset: u64,
     /// The header and entries of every submitted batch.
@@ -109,7 +117,12 @@ impl Writer {
         let idle_timer = tokio::time::sleep(IDLE_TIMEOUT);
         tokio::pin!(idle_timer);
         loop {
-            let can_submit = self.in_flight.len() < PIPELINE_DEPTH;
+            let is_padding = self
+                .segment
+                .as_ref()
+                .is_some_and(|segment| segment.durable_offset < segment.padding_offset);
+            let is_serial = is_padding || (is_set("serial") && self.queue.is_empty());
+            let can_submit = self.in_flight.len() < if is_serial { 1 } else { PIPELINE_DEPTH };
             let receive_batch = async {
                 self.pacer.wait_for_next_batch().await;
                 receiver.recv_many(&mut messages, usize::MAX).await
@@ -181,7 +194,7 @@ impl Writer {
         self.pacer.record_batch(requests.iter().map(|request| request.part.group_count).sum());
         if self.segment.is_none() {
             match self.files.create_segment().await {
-                Ok(id) => self.segment = Some(OpenSegment::new(id)),
+                Ok((id, file_length)) => self.segment = Some(OpenSegment::new(id, file_length)),
                 Err(error) => {
                     let error = self.files.stop_if_fatal(Err(error));
                     for request in requests {
@@ -209,9 +222,22 @@ impl Writer {
             offset += part.payload_bytes;
             buffers.extend(part.payloads);
         }
+        let is_overwrite = segment.end_offset <= segment.file_length;
+        if !is_overwrite
+            && is_set("pad")
+            && priority == Priority::Foreground
+            && batch_bytes <= 64 << 10
+        {
+            let padding_bytes = MAX_PADDING_BYTES.min(header.offset);
+            buffers.push(Bytes::from_static(&ZEROS[..padding_bytes as usize]));
+            segment.padding_offset = segment.end_offset;
+            segment.file_length = segment.end_offset + padding_bytes;
+        }
         let files = self.files.clone();
         let write = async move {
-            let result = files.write_frame(header.segment, header.offset, buffers, priority).await;
+            let result = files
+                .write_frame(header.segment, header.offset, buffers, priority, is_overwrite)
+                .await;
             let result = files.stop_if_fatal(result);
             CompletedBatch {
                 result,
@@ -262,11 +288,13 @@ impl Writer {
 }
 
 impl OpenSegment {
-    fn new(id: SegmentId) -> Self {
+    fn new(id: SegmentId, file_length: u64) -> Self {
         Self {
             id,
             creation_time: Instant::now(),
             end_offset: 0,
+            file_length,
+            padding_offset: 0,
             durable_offset: 0,
             directory: Vec::new(),
             durable_directory_length: 0,
