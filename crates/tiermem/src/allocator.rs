@@ -73,10 +73,6 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Keeps freed memory for reuse by any thread. By default it soon returns to the kernel, and each
 /// reuse then stalls a thread in page faults. The resident size stays near its peak.
 pub fn retain_freed_memory() {
-    if std::env::var("DISK_SWITCHES").is_ok_and(|names| names.contains("nothp")) {
-        // SAFETY: all arguments are integers.
-        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64) };
-    }
     // SAFETY: the option exists, and the caller has not started another thread.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, -1) };
     #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -9,6 +9,7 @@ use super::BLOCK_BYTES;
 const BLOCK_LENGTH: usize = BLOCK_BYTES as usize;
 
 /// Whole blocks on the heap. Their address does not change when the value moves.
+#[derive(Default)]
 pub(super) struct AlignedBuffer {
     storage: Vec<u8>,
     start: usize,
@@ -17,22 +18,25 @@ pub(super) struct AlignedBuffer {
 impl AlignedBuffer {
     /// Allocates `length` zeros, rounded up to whole blocks.
     pub fn allocate_zeroed(length: usize) -> Self {
-        Self::allocate_with_prefix(length, &[])
+        let mut buffer = Self::default();
+        buffer.replace_content(&[], length);
+        buffer
     }
 
-    /// Concatenates `buffers`, and pads them with zeros to whole blocks.
-    pub fn concatenate_buffers(buffers: &[Bytes]) -> Self {
-        Self::allocate_with_prefix(buffers.iter().map(Bytes::len).sum(), buffers)
+    /// Replaces the content by the concatenation of `buffers`, padded with zeros to whole blocks.
+    pub fn copy_buffers(&mut self, buffers: &[Bytes]) {
+        self.replace_content(buffers, buffers.iter().map(Bytes::len).sum());
     }
 
-    fn allocate_with_prefix(length: usize, prefix: &[Bytes]) -> Self {
+    fn replace_content(&mut self, prefix: &[Bytes], length: usize) {
         let length = length.next_multiple_of(BLOCK_LENGTH);
-        let mut storage = Vec::<u8>::with_capacity(length + BLOCK_LENGTH);
-        let start = storage.as_ptr().addr().wrapping_neg() % BLOCK_LENGTH;
-        storage.resize(start, 0);
-        prefix.iter().for_each(|buffer| storage.extend_from_slice(buffer));
-        storage.resize(start + length, 0);
-        Self { storage, start }
+        if self.storage.capacity() < length + BLOCK_LENGTH {
+            self.storage = Vec::with_capacity(length + BLOCK_LENGTH);
+        }
+        self.start = self.storage.as_ptr().addr().wrapping_neg() % BLOCK_LENGTH;
+        self.storage.resize(self.start, 0);
+        prefix.iter().for_each(|buffer| self.storage.extend_from_slice(buffer));
+        self.storage.resize(self.start + length, 0);
     }
 
     pub fn into_bytes(self) -> Bytes {

@@ -1,4 +1,5 @@
-//! A [`Disk`] on a file system, with `O_DIRECT`. Each operation is one blocking task.
+//! A [`Disk`] on a file system, with `O_DIRECT`. Small reads and overwrites use Linux AIO. Every
+//! other operation, and each one that the kernel declines, is one blocking task.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -14,23 +15,26 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::aio::AioQueue;
 use super::aligned::AlignedBuffer;
-use super::queue::Queue;
-use super::{BLOCK_BYTES, Disk, Durability, FileName, round_up_to_block};
+use super::{BLOCK_BYTES, Disk, Durability, FileName};
 use crate::{Result, StorageError};
 
 /// Leaves most of the common limit of 1,024 descriptors to sockets and the index.
 const MAX_CACHED_FILE_COUNT: usize = 128;
+/// A longer request would occupy a runtime thread with copying and with pinning pages.
+const MAX_AIO_LENGTH: usize = 128 << 10;
 
 thread_local! {
     /// The aligned source of this thread's writes. Reuse avoids page faults and zeroing.
-    static WRITE_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static WRITE_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
 }
 
 /// Files that bypass the page cache, so that DRAM use is what the configuration says.
 pub struct DirectDisk {
     directory: Arc<Directory>,
-    queue: std::sync::OnceLock<Option<&'static Queue>>,
+    /// `None` where AIO is unavailable.
+    queue: Option<AioQueue>,
 }
 
 impl DirectDisk {
@@ -44,7 +48,18 @@ impl DirectDisk {
         let opened = open_directory().map_err(|error| {
             convert_error(&error, format_args!("cannot open directory {}", directory.display()))
         })?;
-        Ok(Self { directory: Arc::new(opened), queue: Default::default() })
+        let queue = AioQueue::create()
+            .inspect_err(|error| tracing::info!(%error, "Linux AIO is unavailable; using threads"));
+        Ok(Self { directory: Arc::new(opened), queue: queue.ok() })
+    }
+
+    /// Returns the queue and the open file if a request of `length` bytes can use AIO.
+    fn prepare_aio(&self, name: FileName, length: usize) -> Option<(&AioQueue, Arc<File>)> {
+        if !crate::switches::is_set("aio") {
+            return None;
+        }
+        let queue = self.queue.as_ref().filter(|_| (1..=MAX_AIO_LENGTH).contains(&length))?;
+        Some((queue, self.directory.cache.lock().get_file(name)?))
     }
 
     async fn run_blocking<T: Send + 'static>(
@@ -105,16 +120,14 @@ impl Disk for DirectDisk {
     }
 
     async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes> {
-        if let Some(queue) = self.queue.get_or_init(Queue::create)
-            && length <= 128 << 10
+        if let Some((queue, file)) = self.prepare_aio(name, length)
             && !crate::switches::is_set("threadreads")
-            && let Some(file) = self.directory.get_cached_file(name)
         {
             let prefix_length = (offset % BLOCK_BYTES) as usize;
             let buffer = AlignedBuffer::allocate_zeroed(prefix_length + length);
-            if let Some(Ok(buffer)) =
-                queue.transfer(false, file, offset - prefix_length as u64, buffer).await
-            {
+            let result = queue.read_blocks(&file, offset - prefix_length as u64, buffer).await;
+            // The blocking read below handles the end of the file and reports errors.
+            if let Ok(Some(buffer)) = result {
                 return Ok(buffer.into_bytes().slice(prefix_length..prefix_length + length));
             }
         }
@@ -150,16 +163,16 @@ impl Disk for DirectDisk {
     }
 
     async fn overwrite(&self, name: FileName, offset: u64, buffers: Vec<Bytes>) -> Result<()> {
-        if let Some(queue) = self.queue.get_or_init(Queue::create)
-            && buffers.iter().map(Bytes::len).sum::<usize>() <= 128 << 10
-            && let Some(file) = self.directory.get_cached_file(name)
-            && let Some(result) = queue
-                .transfer(true, file, offset, AlignedBuffer::concatenate_buffers(&buffers))
-                .await
-        {
-            return result
-                .map(drop)
-                .map_err(|error| convert_sync_error(&error, &self.directory.get_path(name)));
+        if let Some((queue, file)) = self.prepare_aio(name, buffers.iter().map(Bytes::len).sum()) {
+            let mut buffer = AlignedBuffer::default();
+            buffer.copy_buffers(&buffers);
+            match queue.overwrite_blocks(&file, offset, buffer).await {
+                Ok(Some(_)) => return Ok(()),
+                Ok(None) => {}
+                Err(error) => {
+                    return Err(convert_sync_error(&error, &self.directory.get_path(name)));
+                }
+            }
         }
         self.write(name, offset, buffers, Durability::Synced).await
     }
@@ -199,6 +212,15 @@ struct FileCache {
     removal_count: u64,
 }
 
+impl FileCache {
+    fn get_file(&mut self, name: FileName) -> Option<Arc<File>> {
+        self.use_count += 1;
+        let (file, last_use) = self.files.get_mut(&name)?;
+        *last_use = self.use_count;
+        Some(file.clone())
+    }
+}
+
 impl Directory {
     fn get_path(&self, name: FileName) -> PathBuf {
         self.path.join(name.to_string())
@@ -227,21 +249,11 @@ impl Directory {
         Ok(files)
     }
 
-    fn get_cached_file(&self, name: FileName) -> Option<Arc<File>> {
-        let cache = &mut *self.cache.lock();
-        cache.use_count += 1;
-        let (file, last_use) = cache.files.get_mut(&name)?;
-        *last_use = cache.use_count;
-        Some(file.clone())
-    }
-
     fn open_file(&self, name: FileName) -> Result<Arc<File>> {
         let (use_count, removal_count) = {
             let cache = &mut *self.cache.lock();
-            cache.use_count += 1;
-            if let Some((file, last_use)) = cache.files.get_mut(&name) {
-                *last_use = cache.use_count;
-                return Ok(file.clone());
+            if let Some(file) = cache.get_file(name) {
+                return Ok(file);
             }
             (cache.use_count, cache.removal_count)
         };
@@ -297,26 +309,14 @@ fn convert_sync_error(error: &io::Error, path: &Path) -> StorageError {
     StorageError::Fatal(format!("fsync of {} failed: {error}", path.display()))
 }
 
-/// Grows `buffer` to hold `length` bytes from a block-aligned address, and returns that index.
-fn align_buffer(buffer: &mut Vec<u8>, length: usize) -> usize {
-    let required_length = length + BLOCK_BYTES as usize;
-    if buffer.len() < required_length {
-        *buffer = vec![0; required_length];
-    }
-    buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize
-}
-
 fn read_aligned(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
     let prefix_length = (offset % BLOCK_BYTES) as usize;
     let aligned_offset = offset - prefix_length as u64;
-    let aligned_length = round_up_to_block((prefix_length + length) as u64) as usize;
-    let mut buffer = Vec::new();
-    let start = align_buffer(&mut buffer, aligned_length);
+    let mut buffer = AlignedBuffer::allocate_zeroed(prefix_length + length);
     let mut read_length = 0;
     // An unaligned count means the end of the file, where `O_DIRECT` could not continue.
-    while read_length < aligned_length && read_length.is_multiple_of(BLOCK_BYTES as usize) {
-        let target = &mut buffer[start + read_length..start + aligned_length];
-        match file.read_at(target, aligned_offset + read_length as u64) {
+    while read_length < buffer.len() && read_length.is_multiple_of(BLOCK_BYTES as usize) {
+        match file.read_at(&mut buffer[read_length..], aligned_offset + read_length as u64) {
             Ok(0) => break,
             Ok(count) => read_length += count,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -324,21 +324,13 @@ fn read_aligned(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
         }
     }
     let end = read_length.min(prefix_length + length);
-    Ok(Bytes::from(buffer).slice(start + prefix_length.min(end)..start + end))
+    Ok(buffer.into_bytes().slice(prefix_length.min(end)..end))
 }
 
 fn write_aligned(file: &File, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
     assert!(offset.is_multiple_of(BLOCK_BYTES), "offset={offset} is not block-aligned");
-    let length = round_up_to_block(buffers.iter().map(|buffer| buffer.len() as u64).sum()) as usize;
-    WRITE_BUFFER.with_borrow_mut(|storage| {
-        let start = align_buffer(storage, length);
-        let aligned = &mut storage[start..start + length];
-        let mut position = 0;
-        for buffer in buffers {
-            aligned[position..position + buffer.len()].copy_from_slice(buffer);
-            position += buffer.len();
-        }
-        aligned[position..].fill(0);
+    WRITE_BUFFER.with_borrow_mut(|aligned| {
+        aligned.copy_buffers(buffers);
         file.write_all_at(aligned, offset)
     })
 }

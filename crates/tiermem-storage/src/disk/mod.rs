@@ -4,10 +4,10 @@
 //! unsynced create, rename, delete or change of length may be undone. Synced bytes can still be
 //! damaged, so the layer above checksums everything.
 
+mod aio;
 mod aligned;
 mod direct;
 mod memory;
-mod queue;
 #[cfg(test)]
 mod tests;
 

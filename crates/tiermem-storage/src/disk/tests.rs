@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use futures::FutureExt;
 use tiermem_proto::{BootId, FileId, Location};
 
 use super::*;
@@ -54,6 +55,40 @@ async fn both_disks_have_the_same_semantics() {
     std::fs::write(directory.path().join("notes.txt"), "not a segment").unwrap();
     check_file_operations(&DirectDisk::open(directory.path()).unwrap()).await;
     check_file_operations(&MemoryDisk::new(1)).await;
+}
+
+/// Issues more requests at once than an AIO queue holds, and abandons some of them.
+async fn check_concurrent_overwrites(disk: &dyn Disk) {
+    const BLOCK_COUNT: u64 = 600;
+    let name = create_name(1);
+    let create_data = |index: u64| Bytes::from(index.to_le_bytes().repeat(100));
+    disk.create_file(name).await.unwrap();
+    let old_content = vec![0xff; (BLOCK_COUNT * BLOCK_BYTES) as usize];
+    disk.write(name, 0, vec![old_content.into()], Durability::Synced).await.unwrap();
+    // The last block is beyond the end of the file.
+    let overwrites = (0..=BLOCK_COUNT).map(|index| {
+        drop(disk.read(name, index * BLOCK_BYTES, 4096).now_or_never());
+        disk.overwrite(name, index * BLOCK_BYTES, vec![create_data(index)])
+    });
+    futures::future::try_join_all(overwrites).await.unwrap();
+    for index in 0..=BLOCK_COUNT {
+        let expected = [&create_data(index)[8..], &[0; 8]].concat();
+        assert_eq!(disk.read(name, index * BLOCK_BYTES + 8, 800).await.unwrap(), expected);
+    }
+}
+
+#[test]
+fn overwrites_work_with_and_without_aio() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for has_aio in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        // A disk that is opened outside a runtime has no AIO queue.
+        let runtime_guard = has_aio.then(|| runtime.enter());
+        let disk = DirectDisk::open(directory.path()).unwrap();
+        drop(runtime_guard);
+        runtime.block_on(check_file_operations(&disk));
+        runtime.block_on(check_concurrent_overwrites(&disk));
+    }
 }
 
 #[cfg(target_os = "linux")]

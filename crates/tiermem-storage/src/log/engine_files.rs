@@ -14,45 +14,10 @@ pub(super) type Engine = raft_engine::Engine<LogFileSystem>;
 /// The default file system, except for [`FileSystem::reuse`].
 pub(super) struct LogFileSystem;
 
-pub(super) struct ZeroingWriter(<DefaultFileSystem as FileSystem>::Writer);
-
-impl io::Write for ZeroingWriter {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.0.write(buffer)
-    }
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
-impl io::Seek for ZeroingWriter {
-    fn seek(&mut self, position: io::SeekFrom) -> io::Result<u64> {
-        self.0.seek(position)
-    }
-}
-
-impl raft_engine::env::WriteExt for ZeroingWriter {
-    fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.0.truncate(offset)
-    }
-    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        use io::{Seek, Write};
-        self.0.allocate(offset, size)?;
-        if !crate::switches::is_set("logzero") {
-            return Ok(());
-        }
-        let position = self.0.stream_position()?;
-        self.0.seek(io::SeekFrom::Start(offset as u64))?;
-        let result = (0..size / 4096).try_for_each(|_| self.0.write_all(&[0; 4096]));
-        self.0.seek(io::SeekFrom::Start(position))?;
-        result
-    }
-}
-
 impl FileSystem for LogFileSystem {
     type Handle = <DefaultFileSystem as FileSystem>::Handle;
     type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = ZeroingWriter;
+    type Writer = <DefaultFileSystem as FileSystem>::Writer;
 
     /// An erasure deletes the files that await reuse, but cannot remove them from the list of the
     /// engine. A rotation then gets a new file, and a shutdown has nothing to reserve.
@@ -87,7 +52,7 @@ impl FileSystem for LogFileSystem {
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(handle).map(ZeroingWriter)
+        DefaultFileSystem.new_writer(handle)
     }
 }
 

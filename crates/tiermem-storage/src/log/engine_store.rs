@@ -249,7 +249,6 @@ impl EngineWriter {
         self.engine.write(&mut batch, sync).inspect_err(|_| self.delete_empty_files())?;
         self.batch_number = batch_number;
         if sync
-            && !crate::switches::is_set("nomarker")
             && let Err(error) = self.sync_marker.write_all_at(&encode_sync_marker(batch_number), 0)
         {
             tracing::debug!(%error, "cannot update the sync marker of the Raft log");

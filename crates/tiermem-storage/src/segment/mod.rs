@@ -15,6 +15,7 @@ mod files;
 mod format;
 #[cfg(test)]
 mod fuzzing;
+mod padding;
 mod part;
 mod residue;
 mod scan;

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Batches are acknowledged in file order, so acknowledged batches are a prefix of the segment.
 //! - After a failed batch, no later batch of that segment is acknowledged, and it is closed.
+//! - No batch starts while a padded one is in flight, whose zeros could overwrite it.
 //! - The writer task owns all I/O, so a caller that is cancelled leaves at most unreferenced bytes.
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use tokio::time::Instant;
 
 use super::files::{Reservation, SegmentFiles};
 use super::format::{self, FrameKind, Header};
+use super::padding::create_padding;
 use super::part::Part;
 use crate::disk::{Durability, FileName};
 use crate::scheduler::Priority;
@@ -28,6 +30,8 @@ use crate::{BatchPacer, Result, StorageError};
 
 /// The batches of one segment that may be in flight.
 const PIPELINE_DEPTH: usize = 2;
+/// Behind a smaller foreground batch, requests wait for its completion and then share one sync.
+const MIN_PIPELINED_BYTES: u64 = 256 << 10;
 /// A batch takes no further part once it has this size.
 const BATCH_BYTES: u64 = 1 << 20;
 /// The time without a write after which a segment is closed, so that it can be collected.
@@ -38,9 +42,6 @@ const MAX_OPEN_DURATION: Duration = Duration::from_secs(600);
 /// is closed at this fraction of the used bytes, but not below `MIN_EARLY_CLOSE_BYTES`.
 const EARLY_CLOSE_DIVISOR: u64 = 64;
 const MIN_EARLY_CLOSE_BYTES: u64 = 4 << 20;
-
-const MAX_PADDING_BYTES: u64 = 512 << 10;
-static ZEROS: [u8; MAX_PADDING_BYTES as usize] = [0; _];
 
 pub(super) struct WriteRequest {
     pub part: Part,
@@ -61,10 +62,10 @@ struct OpenSegment {
     creation_time: Instant,
     /// The end of the last submitted batch.
     end_offset: u64,
-    /// The length of the file once the submitted batches are written.
-    file_length: u64,
-    /// The end of the last batch that was followed by padding.
-    padding_offset: u64,
+    /// The length of the spare file that the segment reuses, or 0.
+    spare_length: u64,
+    /// The end of the last submitted padding, or 0.
+    padding_end_offset: u64,
     /// The end of the last acknowledged batch.
     durable_offset: u64,
     /// The header and entries of every submitted batch.
@@ -87,6 +88,8 @@ pub(super) struct Writer {
     segment: Option<OpenSegment>,
     queue: VecDeque<WriteRequest>,
     in_flight: FuturesOrdered<BoxFuture<'static, CompletedBatch>>,
+    /// The next batch starts once fewer batches than this are in flight.
+    in_flight_limit: usize,
     /// Completes when the last closed segment, and so every earlier one, has its directory.
     last_close: Option<oneshot::Receiver<()>>,
     last_write_time: Instant,
@@ -104,6 +107,7 @@ impl Writer {
             segment: None,
             queue: VecDeque::new(),
             in_flight: FuturesOrdered::new(),
+            in_flight_limit: 1,
             last_close: None,
             last_write_time: Instant::now(),
             pacer: BatchPacer::default(),
@@ -117,12 +121,7 @@ impl Writer {
         let idle_timer = tokio::time::sleep(IDLE_TIMEOUT);
         tokio::pin!(idle_timer);
         loop {
-            let is_padding = self
-                .segment
-                .as_ref()
-                .is_some_and(|segment| segment.durable_offset < segment.padding_offset);
-            let is_serial = is_padding || (is_set("serial") && self.queue.is_empty());
-            let can_submit = self.in_flight.len() < if is_serial { 1 } else { PIPELINE_DEPTH };
+            let can_submit = self.in_flight.len() < self.in_flight_limit;
             let receive_batch = async {
                 self.pacer.wait_for_next_batch().await;
                 receiver.recv_many(&mut messages, usize::MAX).await
@@ -194,7 +193,7 @@ impl Writer {
         self.pacer.record_batch(requests.iter().map(|request| request.part.group_count).sum());
         if self.segment.is_none() {
             match self.files.create_segment().await {
-                Ok((id, file_length)) => self.segment = Some(OpenSegment::new(id, file_length)),
+                Ok((id, spare_length)) => self.segment = Some(OpenSegment::new(id, spare_length)),
                 Err(error) => {
                     let error = self.files.stop_if_fatal(Err(error));
                     for request in requests {
@@ -207,12 +206,24 @@ impl Writer {
         let segment = self.segment.as_mut().expect("a segment was created");
         let (header, descriptor) = segment.append_batch(&requests);
         let directory_length = segment.directory.len();
+        let is_foreground = priority == Priority::Foreground;
+        let is_overwrite =
+            segment.end_offset <= segment.spare_length.max(segment.padding_end_offset);
+        let mut padding = Bytes::new();
         {
             let mut catalog = self.files.catalog.lock();
+            // The batch is still reserved, so the padding takes only space that no write was promised.
+            if is_foreground && !is_overwrite && is_set("pad") {
+                let available_bytes = catalog.get_available_bytes(priority);
+                let batch_range = header.offset..segment.end_offset;
+                padding = create_padding(batch_range, self.segment_bytes, available_bytes);
+                segment.padding_end_offset = segment.end_offset + padding.len() as u64;
+            }
             requests.iter_mut().for_each(|request| request.reservation.release(&mut catalog));
-            let directory_bytes = format::compute_directory_bytes(directory_length as u64);
-            catalog.update_segment(segment.id, segment.end_offset + directory_bytes, true);
+            catalog.update_segment(segment.id, segment.compute_physical_bytes(), true);
         }
+        let is_small = is_foreground && batch_bytes < MIN_PIPELINED_BYTES && is_set("serial");
+        self.in_flight_limit = if is_small || !padding.is_empty() { 1 } else { PIPELINE_DEPTH };
 
         let mut buffers = vec![descriptor];
         let mut replies = Vec::with_capacity(requests.len());
@@ -222,17 +233,7 @@ impl Writer {
             offset += part.payload_bytes;
             buffers.extend(part.payloads);
         }
-        let is_overwrite = segment.end_offset <= segment.file_length;
-        if !is_overwrite
-            && is_set("pad")
-            && priority == Priority::Foreground
-            && batch_bytes <= 64 << 10
-        {
-            let padding_bytes = MAX_PADDING_BYTES.min(header.offset);
-            buffers.push(Bytes::from_static(&ZEROS[..padding_bytes as usize]));
-            segment.padding_offset = segment.end_offset;
-            segment.file_length = segment.end_offset + padding_bytes;
-        }
+        buffers.push(padding);
         let files = self.files.clone();
         let write = async move {
             let result = files
@@ -288,18 +289,24 @@ impl Writer {
 }
 
 impl OpenSegment {
-    fn new(id: SegmentId, file_length: u64) -> Self {
+    fn new(id: SegmentId, spare_length: u64) -> Self {
         Self {
             id,
             creation_time: Instant::now(),
             end_offset: 0,
-            file_length,
-            padding_offset: 0,
+            spare_length,
+            padding_end_offset: 0,
             durable_offset: 0,
             directory: Vec::new(),
             durable_directory_length: 0,
             failure: None,
         }
+    }
+
+    /// The space of the submitted batches, and of the padding or the directory that follows them.
+    fn compute_physical_bytes(&self) -> u64 {
+        let directory_bytes = format::compute_directory_bytes(self.directory.len() as u64);
+        self.padding_end_offset.max(self.end_offset + directory_bytes)
     }
 
     /// Assigns the next offset to a batch, and returns its header, and the encoding of its header

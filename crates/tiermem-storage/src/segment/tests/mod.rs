@@ -2,6 +2,7 @@
 
 mod faults;
 mod operations;
+mod padding;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
