@@ -12,7 +12,6 @@ mod error;
 mod failure;
 pub mod index;
 pub mod log;
-mod pacer;
 pub mod pack;
 mod payload;
 pub mod scheduler;
@@ -20,11 +19,9 @@ mod scrub;
 #[cfg(test)]
 mod scrub_tests;
 pub mod segment;
-pub mod switches;
 mod tasks;
 
 pub use error::{Result, StorageError};
 pub use failure::{catch_violation, is_catching_panics};
-pub use pacer::BatchPacer;
 pub use payload::{DirectoryEntry, Extent, Payload};
 pub use tasks::Tasks;

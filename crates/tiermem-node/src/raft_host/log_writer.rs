@@ -7,7 +7,7 @@ use tiermem_consensus::LogUpdate;
 use tiermem_proto::ShardId;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_storage::log::LogWrite;
-use tiermem_storage::{BatchPacer, Result, StorageError};
+use tiermem_storage::{Result, StorageError};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Input;
@@ -30,14 +30,6 @@ pub(super) struct LogBatch {
 }
 
 impl LogBatch {
-    fn count_entries(&self) -> usize {
-        let count = |(_, write): &(ShardId, LogWrite)| match write {
-            LogWrite::Append(entries) => entries.len(),
-            _ => 0,
-        };
-        self.writes.iter().map(count).sum()
-    }
-
     pub fn add_update(&mut self, shard: ShardId, update: LogUpdate) {
         self.needs_index_flush |= update.needs_index_flush;
         if update.clears_entries {
@@ -72,15 +64,12 @@ pub(super) async fn run_log_writer(
     node: Arc<Node>,
     mut batches: UnboundedReceiver<LogBatch>,
 ) -> Result<()> {
-    let mut pacer = BatchPacer::default();
     while let Some(mut batch) = batches.recv().await {
-        pacer.wait_for_next_batch().await;
         while let Ok(next) = batches.try_recv() {
             batch.writes.extend(next.writes);
             batch.tokens.extend(next.tokens);
             batch.needs_index_flush |= next.needs_index_flush;
         }
-        pacer.record_batch(batch.count_entries());
         if batch.needs_index_flush {
             retry_while_full(|| node.environment.index.flush()).await?;
         }

@@ -38,7 +38,8 @@ pub struct DirectDisk {
 }
 
 impl DirectDisk {
-    /// Opens `directory`, and creates it durably if it is absent. This call blocks.
+    /// Opens `directory`, and creates it durably if it is absent. This call blocks. The disk must
+    /// not be used after the end of the current runtime, which collects its AIO completions.
     pub fn open(directory: &Path) -> Result<Self> {
         let open_directory = || {
             let path = std::path::absolute(directory)?;
@@ -55,9 +56,6 @@ impl DirectDisk {
 
     /// Returns the queue and the open file if a request of `length` bytes can use AIO.
     fn prepare_aio(&self, name: FileName, length: usize) -> Option<(&AioQueue, Arc<File>)> {
-        if !crate::switches::is_set("aio") {
-            return None;
-        }
         let queue = self.queue.as_ref().filter(|_| (1..=MAX_AIO_LENGTH).contains(&length))?;
         Some((queue, self.directory.cache.lock().get_file(name)?))
     }
@@ -120,9 +118,7 @@ impl Disk for DirectDisk {
     }
 
     async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes> {
-        if let Some((queue, file)) = self.prepare_aio(name, length)
-            && !crate::switches::is_set("threadreads")
-        {
+        if let Some((queue, file)) = self.prepare_aio(name, length) {
             let prefix_length = (offset % BLOCK_BYTES) as usize;
             let buffer = AlignedBuffer::allocate_zeroed(prefix_length + length);
             let result = queue.read_blocks(&file, offset - prefix_length as u64, buffer).await;

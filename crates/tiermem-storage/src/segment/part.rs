@@ -17,8 +17,6 @@ pub(super) struct Part {
     pub entries: Vec<u8>,
     pub payloads: Vec<Bytes>,
     pub payload_bytes: u64,
-    /// The runs of payloads with one group, which is about the number of commits.
-    pub group_count: usize,
 }
 
 impl Part {
@@ -63,7 +61,6 @@ pub(super) fn split_into_parts(
         positions.push((part_index, part.payload_bytes));
         format::encode_entry(&mut part.entries, write, previous);
         part.payload_bytes += write.payload.data.len() as u64;
-        part.group_count += usize::from(previous.is_none_or(|other| other.group != write.group));
         part.payloads.push(write.payload.data.clone());
     }
     (parts, positions)

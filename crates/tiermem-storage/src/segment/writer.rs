@@ -25,8 +25,7 @@ use super::padding::create_padding;
 use super::part::Part;
 use crate::disk::{Durability, FileName};
 use crate::scheduler::Priority;
-use crate::switches::is_set;
-use crate::{BatchPacer, Result, StorageError};
+use crate::{Result, StorageError};
 
 /// The batches of one segment that may be in flight.
 const PIPELINE_DEPTH: usize = 2;
@@ -93,7 +92,6 @@ pub(super) struct Writer {
     /// Completes when the last closed segment, and so every earlier one, has its directory.
     last_close: Option<oneshot::Receiver<()>>,
     last_write_time: Instant,
-    pacer: BatchPacer,
 }
 
 impl Writer {
@@ -110,7 +108,6 @@ impl Writer {
             in_flight_limit: 1,
             last_close: None,
             last_write_time: Instant::now(),
-            pacer: BatchPacer::default(),
         };
         files.tasks.spawn(writer.run(receiver));
         sender
@@ -122,14 +119,10 @@ impl Writer {
         tokio::pin!(idle_timer);
         loop {
             let can_submit = self.in_flight.len() < self.in_flight_limit;
-            let receive_batch = async {
-                self.pacer.wait_for_next_batch().await;
-                receiver.recv_many(&mut messages, usize::MAX).await
-            };
             tokio::select! {
                 biased;
                 Some(batch) = self.in_flight.next() => self.complete_batch(batch),
-                count = receive_batch, if can_submit => {
+                count = receiver.recv_many(&mut messages, usize::MAX), if can_submit => {
                     if count == 0 {
                         return;
                     }
@@ -190,7 +183,6 @@ impl Writer {
         if requests.is_empty() {
             return;
         }
-        self.pacer.record_batch(requests.iter().map(|request| request.part.group_count).sum());
         if self.segment.is_none() {
             match self.files.create_segment().await {
                 Ok((id, spare_length)) => self.segment = Some(OpenSegment::new(id, spare_length)),
@@ -212,8 +204,8 @@ impl Writer {
         let mut padding = Bytes::new();
         {
             let mut catalog = self.files.catalog.lock();
-            // The batch is still reserved, so the padding takes only space that no write was promised.
-            if is_foreground && !is_overwrite && is_set("pad") {
+            // The batch is still reserved, so the padding takes only unreserved space.
+            if is_foreground && !is_overwrite {
                 let available_bytes = catalog.get_available_bytes(priority);
                 let batch_range = header.offset..segment.end_offset;
                 padding = create_padding(batch_range, self.segment_bytes, available_bytes);
@@ -222,7 +214,7 @@ impl Writer {
             requests.iter_mut().for_each(|request| request.reservation.release(&mut catalog));
             catalog.update_segment(segment.id, segment.compute_physical_bytes(), true);
         }
-        let is_small = is_foreground && batch_bytes < MIN_PIPELINED_BYTES && is_set("serial");
+        let is_small = is_foreground && batch_bytes < MIN_PIPELINED_BYTES;
         self.in_flight_limit = if is_small || !padding.is_empty() { 1 } else { PIPELINE_DEPTH };
 
         let mut buffers = vec![descriptor];
