@@ -22,8 +22,21 @@ only 15 of 16 connections active. That leaves a connection to evict, and lets th
 that names the limit, instead of a reset.
 
 A node reserves three quarters of its descriptors, and at most 16,384, for files, peers, forwarding and the
-archive. A limit of 65,536 therefore admits 49,152 clients. If the index or the log still finds no descriptor for
-a write, the error is classified like a full disk, which is retried.
+archive. A limit of 65,536 therefore admits 49,152 clients.
 
 An idle HTTP/2 connection without TLS or an open stream takes 34 KiB of resident memory, measured over 3,000
 connections to a debug build. That extrapolates to 1.3 GiB for 40,000 clients, so a node admits at most 65,536.
+
+## When descriptors run out anyway
+
+The first fix classified `EMFILE` like a full disk, which is retried. A test that leaves 0 to 7 descriptors free
+showed that this was wrong twice:
+
+| Operation | Finding | Change |
+|---|---|---|
+| Index read | It opens no file, because each table keeps its descriptor. | None |
+| Index flush | lsm-tree can fail after it has replaced the manifest pointer. The cleanup then deleted a table that this manifest names, and the index no longer opened. | The cleanup first restores the pointer, and deletes nothing if it cannot. |
+| Log rotation and purge | raft-engine discards the error number, so the error was fatal. It also unwraps the `open` of its directory. | Its file system waits until 16 descriptors are free. |
+
+One race remains: the engine panics if other threads take all those descriptors between the creation of a log
+file and the sync of its directory. Only a change of the engine can remove it.

@@ -43,3 +43,14 @@ age. A warning with a fixed lifetime after each eviction is wrong in both direct
 for up to 62 days, or return with the next touch. The leader therefore watches one evicted group, with
 one point read in each pass, and continues its scan only when that group no longer qualifies. A new
 leader samples the first 4,096 groups, so it can miss an earlier eviction that left those alone.
+
+## Check on real processes
+
+`tiermem status` on five nodes, for the release with format 3 and after the change:
+
+| Fault | Before | After |
+|---|---|---|
+| The archive is killed, and a cold read fails | healthy | needs attention: reads and listings of the archive fail, "Connection refused" |
+| The file system of one node is filled | healthy | needs attention: the file system of that node is full; healthy again once space is freed |
+| One file has `recall_window = "3m"`, the others `"3M"` | healthy | needs attention: names the node, the key and both values |
+| Three nodes are killed | not healthy, "groups 0", "no leader" | unavailable, "groups unknown", "no quorum" |

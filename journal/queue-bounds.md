@@ -13,7 +13,23 @@ into one batch, which was encoded before its size was checked.
 
 In the simulation, a follower at 20 Mbit/s under commits of 100 KB had more than 16 MiB of Raft messages
 queued 1.6 s after the start, where the audit ends the run. With the change, the run passes the audit with
-40 MB of entries, and the follower catches up without an election. The run on six machines was not repeated.
+40 MB of entries, and the follower catches up without an election.
+
+## Real processes
+
+Six optimized nodes on one loaded machine served 600 turns/s on 600 groups for 110 s. Proxies capped the peer
+traffic of one node at 20 Mbit/s for 90 s. Each cell is one run. "After" precedes the inbox budget.
+
+| Cap | Highest peak RSS, before | After | Failed turns of 66,000, before | After |
+|---|---|---|---|---|
+| Steady, inbound connections only | 339 MiB | 365 MiB | 0 | 0 |
+| Steady, both directions | 345 MiB | 309 MiB | 3,829 | 8,609 |
+| Both directions, 120 Mbit/s for 1 s in every 6 | 4,052 MiB, with a frame of 3.1 GB | 382 MiB | 0 | 0 |
+
+A steady cap did not reproduce the fault; it takes bursts. No run had a wrong answer.
+
+The second row is an open problem. The logged failures were timeouts of calls to the capped node. The likely
+cause is that it keeps its leaderships, because its heartbeats pass while its payload copies do not.
 
 ## Options for Raft
 
@@ -42,7 +58,8 @@ messages have their own connection. The price, not measured, is a second write i
 | Log writer of a follower | Unbounded | The windows of its leaders |
 | Log writer of a leader | 64 MiB of uncommitted entries for each shard | Unchanged |
 | Responses that wait for a stalled log | One for each heartbeat | Repeated ones are dropped |
-| Inbox of the Raft host | Unbounded | Appends: the windows of the leaders. Proposals and reads: the load limiter. Control messages have no limit of their own. |
+| Inbox of the Raft host | Unbounded | 256 MiB of appends and 32 MiB of other peer messages; the excess is dropped. Proposals and reads: the load limiter. |
+| Unflushed rows of a snapshot download | Unbounded | 32 MiB for each download, which renews its session while it waits for the flush |
 | Segment writer | Its callers | Unchanged; remote callers are inbound requests |
 | Relay of a stream | One part | Unchanged |
 | Pipeline of a client | Abandoned calls accumulated | 256 calls |

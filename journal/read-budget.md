@@ -27,7 +27,18 @@ with a retryable error, because incomplete plans that wait for each other would 
 If the payloads of a read exceed its data by more than 16 MiB, it fetches each payload once, in windows, and
 copies the selected bytes out.
 
-In the scenario, a plan of 360 MB was accepted before and is refused now. Resident memory was not measured.
+In the scenario, a plan of 360 MB was accepted before and is refused now.
+
+Five optimized processes held one group of 10,000 objects with 5 KB of name and metadata each. The leader had
+about 200 MiB before the reads. Its peak RSS:
+
+| Read | Before | After |
+|---|---|---|
+| 206 bytes, 40 ranges | 2,464 MiB, and a timeout after 10 s | 468 MiB, and an error that names the limit |
+| Then 756 bytes, 150 ranges; the client leaves after 1 s | 6,772 MiB 30 s later, when the run ended | 499 MiB; refused within that second |
+
+A read ends with its gRPC call, also through a forwarding node. A call of the pipeline has no cancellation of
+its own: it ends with its stream, and otherwise runs within the limit of a plan.
 
 ## Other calls
 
