@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tiermem_proto::VOTER_COUNT;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Route, Router};
@@ -25,6 +26,11 @@ impl Router {
     /// Starts to connect to one seed, and returns a route over that connection. Returns `None` once
     /// any node has answered. The seed is random, so that no node forwards for all new clients.
     pub fn open_first_route(self: &Arc<Self>) -> Option<Route> {
+        // This many seeds may be all nodes. Probing them together then connects to the leader, which
+        // takes one round trip less than forwarding; see `journal/first-call.md`.
+        if self.seed_count >= VOTER_COUNT {
+            return None;
+        }
         let state = self.state.read();
         if state.clock.is_some() {
             return None;

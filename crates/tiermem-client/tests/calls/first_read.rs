@@ -73,3 +73,12 @@ async fn first_read_from_a_silent_cluster_names_the_seed_and_the_timeout() {
     let expected = format!("timeout of 300ms: {}: no reply", cluster.proxies[0].endpoint);
     assert!(error.message.ends_with(&expected), "message: {error}");
 }
+
+#[tokio::test]
+async fn first_read_is_not_forwarded_if_the_seeds_may_be_all_nodes() {
+    let cluster = start_cluster([]).await;
+    let mut seeds = cluster.private_endpoints.clone();
+    seeds.extend(cluster.proxies.iter().map(|proxy| proxy.endpoint.clone()));
+    check_read(&Client::new(&seeds.join(","), ClientOptions::default()).unwrap()).await.unwrap();
+    assert_eq!(cluster.state.lock().calls, [true]);
+}
