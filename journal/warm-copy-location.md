@@ -30,6 +30,19 @@ failover or a rolling restart moves nothing. It also converts the data of earlie
 The holder is the preferred leader of the map, not the current leader, so uploads during a short
 term do not put copies on a node that is about to stop leading.
 
+## Gain
+
+Medians of month-old reads with TLS and an emulated round trip of 100 ms, in unoptimized builds:
+
+| Size | Before | After |
+|---|---|---|
+| 16 KiB | 312 ms | 156 ms |
+| 256 KiB | 337 ms | 164 ms |
+| 1 MiB | 425 ms | 191 ms |
+
+The later build also confirms reads in three hops, which took a recall from 214 to 158 ms. The location
+of the copy by itself thus saves one round trip, and 1.8 for 1 MiB.
+
 ## Costs
 
 - **One large shard.** The leader is preferred only while it has at least 0.8 times the mean free space of the
