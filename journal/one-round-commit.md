@@ -113,7 +113,7 @@ path runs after the commit, as repair.
 
 Each cell is the number of states, after symmetry reduction, of a complete search in which all four
 properties hold. A dash was not run. The longest took 161 s on one thread of a release build, on a
-shared machine.
+shared machine. The incomplete search found no violation in 720 s on three threads.
 
 | Proposals | Elections | Delayed payloads | Restarts | Power cuts | Losses | Moves | Granted extents | Deferred locations |
 |---|---|---|---|---|---|---|---|---|
@@ -130,7 +130,7 @@ shared machine.
 | 1 | 2 | 0 | 0 | 0 | 0 | 0 | 8,376,376 | 2,233,911 |
 | 2 | 0 | 0 | 1 | 0 | 1 | 0 | 1,314,756 | – |
 | 2 | 0 | 1 | 1 | 0 | 0 | 0 | 2,341,037 | – |
-| 2 | 1 | 0 | 1 | 0 | 0 | 0 | – | 959,939 |
+| 2 | 1 | 0 | 1 | 0 | 0 | 0 | incomplete | 959,939 |
 | 2 | 1 | 1 | 0 | 0 | 0 | 0 | 3,216,229 | 713,818 |
 
 The first version of the model let a leader learn of a commit without a quorum, as followers may. That
