@@ -7,6 +7,7 @@ use tiermem_consensus::ReadNonce;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Result, api};
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner};
+use tiermem_storage::catch_violation;
 
 use super::{Reader, SMALL_READ_BYTES, is_only_in_archive};
 use crate::ShardSnapshot;
@@ -48,8 +49,9 @@ impl Reader {
         }
         let (plan, applied_index) = {
             let snapshot = self.shard.take_snapshot();
-            let mut planner = node.check_index(ReadPlanner::new(&snapshot.rows, group, request))?;
-            let Some(Ok(plan)) = node.check_index(planner.advance())? else { return Ok(None) };
+            let first_step =
+                catch_violation(|| ReadPlanner::new(&snapshot.rows, group, request)?.advance());
+            let Some(Ok(plan)) = node.check_index(first_step)? else { return Ok(None) };
             (plan, snapshot.applied.index)
         };
         let payload_bytes: u64 = plan.slices.iter().map(|s| u64::from(s.payload.size)).sum();
