@@ -339,7 +339,7 @@ impl EventLoop {
             return Ok(());
         }
         let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
-        hosted.answer_reads(output.completed_reads);
+        hosted.answer_reads(&self.node, output.completed_reads);
         match hosted.get_hedge_time() {
             Some(time) => self.hedge_times.insert(id, time),
             None => self.hedge_times.remove(&id),

@@ -340,16 +340,32 @@ impl HostedReplica {
     }
 
     /// Answers the reads `ids`. The commands of the same output must have been applied.
-    pub fn answer_reads(&mut self, ids: Vec<ReadId>) {
+    pub fn answer_reads(&mut self, node: &Node, ids: Vec<ReadId>) {
         let mut snapshot = None;
         for id in ids {
             if let Some(reply) =
                 self.reads.take_reply(id).or_else(|| self.nonce_reads.take_reply(id))
             {
-                let snapshot = snapshot.get_or_insert_with(|| self.shard.take_snapshot());
-                let _ = reply.send(Ok(snapshot.clone()));
+                let snapshot = snapshot.get_or_insert_with(|| self.take_read_snapshot(node));
+                let _ = reply.send(snapshot.clone());
             }
         }
+    }
+
+    /// A node whose map lacks the deletion of a tenant would accept its tokens for the data of the
+    /// next tenant of that name, so it serves no read.
+    fn take_read_snapshot(&self, node: &Node) -> Result<ShardSnapshot, Error> {
+        let snapshot = self.shard.take_snapshot();
+        if self.has_data() {
+            let extension = node.check_index(query::get_shard_extension(&snapshot.rows))?;
+            let (version, fence_version) = (node.get_map().version, extension.tenant_fence_version);
+            if version < fence_version {
+                return Err(Error::unavailable(format!(
+                    "the leader has map version {version}, but its shard requires {fence_version}"
+                )));
+            }
+        }
+        Ok(snapshot)
     }
 
     /// Switches to a downloaded snapshot if it is still of use, and returns the unused layers.
