@@ -166,8 +166,11 @@ impl Node {
         Ok(self.get_map().convert_to_ttl_time(self.clock.get_upper_bound_us()?))
     }
 
+    /// The time up to which groups count as idle. It is the lower bound of a provisional time, so
+    /// that wrong clocks demote no group.
     pub fn get_aging_time(&self) -> AgingTime {
-        self.get_map().clock.convert(self.get_unix_time_us())
+        let time_us = self.clock.get_lower_bound_us().unwrap_or_else(|_| self.get_unix_time_us());
+        self.get_map().clock.convert(time_us)
     }
 
     pub fn draw_random(&self) -> u64 {

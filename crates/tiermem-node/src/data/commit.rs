@@ -123,10 +123,12 @@ pub(super) struct PreparedCommit {
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
         let Self { group, request, scope, digest, header, values, cached } = self;
-        let now = node.get_aging_time();
+        // A write time in the future is repaired later, but one in the past would demote the group.
+        let now_us = node.clock.get_upper_bound_us()?;
+        let now = node.get_map().clock.convert(now_us);
         let import_time = header.imported.map(|imported| match imported {
             Imported::LastAccessTimeUs(time_us) => {
-                now - Duration::from_micros(node.get_unix_time_us().saturating_sub(time_us))
+                now - Duration::from_micros(now_us.saturating_sub(time_us))
             }
             Imported::IdleTimeUs(idle_us) => now - Duration::from_micros(idle_us),
         });

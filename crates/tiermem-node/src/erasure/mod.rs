@@ -54,6 +54,9 @@ struct Progress {
     requested_pass: u64,
     started_pass: u64,
     finished_pass: u64,
+    /// The start of the last complete pass, if the cluster time was provisional then. Such a time is
+    /// not stored, because the pass would count as overdue after the confirmation.
+    provisional_pass_time: Option<Instant>,
     /// What the running pass does or waits for.
     activity: String,
     /// The log of each shard must be truncated through this index.
@@ -103,6 +106,8 @@ pub(crate) async fn run(node: Arc<Node>) {
     if let Ok(None) = load_pass_time(&node) {
         let offset_us = node.draw_random() % (get_interval().as_micros() as u64 / 2).max(1);
         store_pass_time(&node, node.get_unix_time_us().saturating_sub(offset_us));
+        let is_provisional = node.clock.get_confirmed_time_us().is_none();
+        state.progress.lock().provisional_pass_time = is_provisional.then(Instant::now);
     }
     let mut retry_delay = POLL_INTERVAL;
     while let Ok(age) = measure_pass_age(&node) {
@@ -112,13 +117,17 @@ pub(crate) async fn run(node: Arc<Node>) {
                 .await;
             continue;
         };
-        let start_time_us = node.get_unix_time_us();
+        let (start_time, start_time_us) = (Instant::now(), node.clock.get_confirmed_time_us());
         let result = run_pass(&node, is_forced).await;
         state.progress.lock().log_floors.clear();
         match result {
             Ok(()) => {
-                store_pass_time(&node, start_time_us);
-                state.progress.lock().finished_pass = number;
+                if let Some(time_us) = start_time_us {
+                    store_pass_time(&node, time_us);
+                }
+                let mut progress = state.progress.lock();
+                progress.provisional_pass_time = start_time_us.is_none().then_some(start_time);
+                progress.finished_pass = number;
                 retry_delay = POLL_INTERVAL;
             }
             Err(error) => {
@@ -167,6 +176,9 @@ fn store_pass_time(node: &Node, time_us: u64) {
 
 /// The time since the last complete pass began.
 fn measure_pass_age(node: &Node) -> Result<Duration> {
+    if let Some(start_time) = node.erasure.progress.lock().provisional_pass_time {
+        return Ok(start_time.elapsed());
+    }
     Ok(measure_age(node, load_pass_time(node)?.unwrap_or_default()))
 }
 
@@ -201,7 +213,8 @@ pub(crate) fn describe_overdue_erasures(node: &Node) -> Vec<String> {
     }
     let deadline = node.policy.get_config().erasure.deadline;
     let mut activities = Vec::new();
-    if load_pass_time(node).is_ok_and(|time| time.is_some_and(|t| measure_age(node, t) > deadline))
+    if matches!(load_pass_time(node), Ok(Some(_)))
+        && measure_pass_age(node).is_ok_and(|age| age > deadline)
     {
         activities.push(describe_node_activity(node));
     }

@@ -33,7 +33,7 @@ impl Engine {
 
     /// Returns whether it has left nothing due.
     async fn process_due_groups(&self) -> Result<bool> {
-        let pass_time = self.node.get_map().clock.convert(self.node.clock.get_lower_bound_us()?);
+        let pass_time = self.node.get_aging_time();
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
         let mut collected_groups = BTreeSet::new();
         loop {

@@ -8,7 +8,7 @@ use tiermem_verify::simulation::ClusterOptions;
 use tiermem_verify::workload::Store;
 
 use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
-use crate::placement::{NAMESPACE, build_put, explain_group};
+use crate::placement::{NAMESPACE, build_put, create_options, explain_group};
 
 const SECOND_US: i64 = 1_000_000;
 const DAY_US: i64 = 86_400 * SECOND_US;
@@ -238,4 +238,71 @@ fn expiry_waits_for_a_confirmed_time_while_commits_continue() -> Result<()> {
         }
         Ok(())
     })
+}
+
+/// Declares two nodes lost, and restarts the other three with two clocks that are `skew_us` off.
+async fn restart_with_provisional_time(scenario: &Scenario, skew_us: i64) -> Result<()> {
+    let cluster = &scenario.cluster;
+    (3..5).for_each(|index| cluster.destroy(index));
+    let names = (3..5).map(|index| cluster.get_machine(index).name()).collect();
+    let request = api::DeclareLostRequest { names, ..Default::default() };
+    scenario.get_service(0)?.declare_lost(&request).await?;
+    set_skews(scenario, &[0, 1], skew_us);
+    (0..3).for_each(|index| cluster.power_off(index));
+    (0..3).for_each(|index| cluster.power_on(index));
+    sleep_seconds(5).await;
+    ensure!(has_warning(scenario, 2, "cluster_time_unconfirmed")?);
+    Ok(())
+}
+
+/// Corrects the two clocks, and replaces the lost nodes once the time is confirmed.
+async fn confirm_time(scenario: &Scenario) -> Result<()> {
+    set_skews(scenario, &[0, 1], 0);
+    sleep_seconds(15).await;
+    ensure!(!has_warning(scenario, 2, "cluster_time_unconfirmed")?);
+    (0..2).for_each(|_| drop(scenario.cluster.add_machine()));
+    Ok(())
+}
+
+#[test]
+fn group_that_becomes_due_under_a_provisional_time_is_not_archived() -> Result<()> {
+    run_script_with_options(create_options(3600), async |scenario| {
+        write_group(scenario, "a").await?;
+        restart_with_provisional_time(scenario, 90 * DAY_US).await?;
+        sleep_seconds(60).await;
+        let stat = explain_group(scenario, "a").await?.stat.context("the group has no stat")?;
+        ensure!(stat.tier() == api::Tier::Nvme, "{stat:?}");
+        ensure!(stat.idle_time_us < 120 * SECOND_US as u64, "{stat:?}");
+        confirm_time(scenario).await
+    })
+}
+
+#[test]
+fn group_written_under_a_provisional_time_is_not_archived_after_the_confirmation() -> Result<()> {
+    run_script_with_options(create_options(90), async |scenario| {
+        sleep_seconds(120).await;
+        restart_with_provisional_time(scenario, -90 * DAY_US).await?;
+        write_group(scenario, "a").await?;
+        confirm_time(scenario).await?;
+        let stat = explain_group(scenario, "a").await?.stat.context("the group has no stat")?;
+        ensure!(stat.tier() != api::Tier::Archive, "{stat:?}");
+        ensure!(stat.idle_time_us < 60 * SECOND_US as u64, "{stat:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn erasure_is_not_behind_after_a_provisional_time() -> Result<()> {
+    for skew_us in [90 * DAY_US, -90 * DAY_US] {
+        run_script(async |scenario| {
+            restart_with_provisional_time(scenario, skew_us).await?;
+            sleep_seconds(60).await;
+            confirm_time(scenario).await?;
+            for machine in 0..3 {
+                ensure!(!has_warning(scenario, machine, "erasure is behind")?, "skew_us={skew_us}");
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
 }

@@ -16,7 +16,7 @@ use tiermem_shard::{GroupRecord, OverrideAddress, Slot};
 
 use super::{Reader, create_overwritten_error, merge_small_parts, split_windows};
 use crate::data::relay::spawn_relay;
-use crate::data::{Pin, create_absent_group_error, describe_group};
+use crate::data::{Pin, create_absent_group_error};
 use crate::node::Node;
 use crate::raft_host::ShardSnapshot;
 
@@ -64,12 +64,14 @@ pub(crate) async fn export_group(
     let record = node.check_index(query::get_group(&snapshot.rows, &group))?;
     let record = record.ok_or_else(|| create_absent_group_error(&group))?;
     let last_access_time = shard.get_leadership()?.get_last_access_time(&group, &record);
-    let stat = describe_group(node, &group, &record, last_access_time);
+    // No access is later than the upper bound, so the subtraction of `idle_time` loses nothing.
+    let now_us = node.clock.get_upper_bound_us()?;
+    let idle_time = node.get_map().clock.convert(now_us).duration_since(last_access_time);
     let header = api::ExportHeader {
         namespace: request.namespace.clone(),
         group: request.group.clone(),
-        version: stat.version,
-        last_access_time_us: node.get_unix_time_us().saturating_sub(stat.idle_time_us),
+        version: record.version,
+        last_access_time_us: now_us.saturating_sub(idle_time.as_micros() as u64),
         overrides: Some(crate::data::overrides::convert_overrides(record.overrides.own)),
     };
     let reader = Arc::new(Reader { node: node.clone(), shard, group, touch_time: None });
@@ -82,7 +84,8 @@ pub(crate) async fn export_group(
         cursor: Some(String::new()),
         is_finished: false,
     };
-    let is_large = stat.logical_bytes > WINDOW_BYTES || stat.object_count > PAGE_ENTRY_COUNT as u64;
+    let is_large = pager.record.logical_bytes > WINDOW_BYTES
+        || pager.record.object_count > PAGE_ENTRY_COUNT as u64;
     let pin = if is_large { Some(pager.pin_files().await?) } else { None };
     let state = Arc::new((reader, pin, permit));
     let run_step = move |step| {
