@@ -113,6 +113,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         leader_id: view.leader.unwrap_or_default().0,
         term: view.term,
         active: view.standing == Standing::Active,
+        is_halted: shard.get_halt_cause().is_some(),
         applied_index: view.applied.index,
         first_log_index: view.first_log_index,
         voter_ids: convert_ids(membership.voters.union(&membership.outgoing_voters).copied()),

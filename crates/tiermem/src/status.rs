@@ -188,7 +188,7 @@ fn describe_replica(replica: &ReplicaStatus) -> Value {
     describe_fields!(replica;
         shard_id, leader_id, term, active, applied_index, first_log_index, voter_ids, learner_ids,
         active_voter_count, pending_repair_count, group_count, fresh_bytes, warm_bytes, cold_bytes,
-        pack_bytes
+        pack_bytes, is_halted
     )
 }
 

@@ -71,7 +71,11 @@ impl Families {
         let gauges = [
             ("ready", "1 if /health/ready succeeds.", health.is_ready.into()),
             ("raft_replicas", "Voting replicas on the node.", health.replica_count),
-            ("raft_inactive_replicas", "Voters that catch up.", health.inactive_replica_count),
+            (
+                "raft_inactive_replicas",
+                "Voters that catch up or have halted.",
+                health.inactive_replica_count,
+            ),
             ("raft_leaderless_replicas", "Voters with no leader.", health.leaderless_replica_count),
             ("raft_led_shards", "Raft groups that the node leads.", health.led_shard_count),
             ("raft_degraded_shards", "Led groups that lack a voter.", health.degraded_shard_count),

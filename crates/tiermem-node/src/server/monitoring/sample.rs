@@ -44,6 +44,7 @@ pub(super) struct NodeHealth {
     pub nvme_capacity_bytes: u64,
     pub replica_count: u64,
     pub inactive_replica_count: u64,
+    pub halted_replica_count: u64,
     pub leaderless_replica_count: u64,
     pub led_shard_count: u64,
     /// The led shards with fewer than five active voters.
@@ -111,6 +112,7 @@ fn assess_health(status: &NodeStatus, is_ready: bool) -> NodeHealth {
         nvme_capacity_bytes: status.nvme_capacity_bytes,
         replica_count: count_replicas(&is_voter),
         inactive_replica_count: count_replicas(&|replica| is_voter(replica) && !replica.active),
+        halted_replica_count: count_replicas(&|replica| replica.is_halted),
         leaderless_replica_count: count_replicas(&|replica| {
             is_voter(replica) && replica.leader_id == 0
         }),

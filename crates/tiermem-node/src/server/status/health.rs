@@ -19,9 +19,11 @@ const UNAVAILABLE_CODES: [&str; 4] = ["no_cluster", "no_quorum", "no_leader", "v
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Problem {
     NoQuorum,
+    HaltedQuorum,
     NoLeader,
     UnreachableVoter(String),
     LostVoter(String),
+    HaltedVoter(String),
     RecoveringVoter(String),
     TooManyMissingVoters(usize),
     TooFewActiveVoters(usize),
@@ -37,6 +39,11 @@ impl Problem {
                 "no quorum, so reads and commits fail".into(),
                 "restart or reconnect the unreachable nodes".into(),
             ),
+            Self::HaltedQuorum => (
+                "no_quorum",
+                "no quorum without its halted replicas, so reads and commits fail".into(),
+                "see \"Violated invariants\" in docs/operations.md".into(),
+            ),
             Self::NoLeader => ("no_leader", "no leader".into(), String::new()),
             Self::UnreachableVoter(name) => (
                 "node_unreachable",
@@ -50,6 +57,9 @@ impl Problem {
                 format!("node {name} is lost and not yet replaced"),
                 "if no other node is available, add one with `tiermem node run --join`".into(),
             ),
+            Self::HaltedVoter(name) => {
+                ("voter_halted", format!("the replica on node {name} has halted"), String::new())
+            }
             Self::RecoveringVoter(name) => {
                 ("node_catching_up", format!("node {name} is catching up"), String::new())
             }
@@ -179,11 +189,13 @@ fn find_problems(
     let voters = newest.map(|replica| &replica.voter_ids[..]).filter(|voters| !voters.is_empty());
     let voters = voters.unwrap_or(mapped_voters);
 
+    let is_halted = |node_id: &u32| replicas.get(node_id).is_some_and(|replica| replica.is_halted);
     // The count of the leader lags a failure, so each voter must also answer for itself.
     let find_voter_problem = |node_id: &u32| match nodes_by_id.get(node_id) {
         None => Some(Problem::UnreachableVoter(node_id.to_string())),
         Some(node) if node.state == "lost" => Some(Problem::LostVoter(node.name.clone())),
         Some(node) if !node.reachable => Some(Problem::UnreachableVoter(node.name.clone())),
+        Some(node) if is_halted(node_id) => Some(Problem::HaltedVoter(node.name.clone())),
         Some(_) if replicas.get(node_id).is_some_and(|replica| replica.active) => None,
         Some(node) => Some(Problem::RecoveringVoter(node.name.clone())),
     };
@@ -199,9 +211,11 @@ fn find_problems(
     }
 
     let is_reachable = |node_id: &&u32| nodes_by_id.get(node_id).is_some_and(|node| node.reachable);
-    if !voters.is_empty() && 2 * voters.iter().filter(is_reachable).count() <= voters.len() {
+    let running_count = voters.iter().filter(is_reachable).filter(|id| !is_halted(id)).count();
+    if !voters.is_empty() && 2 * running_count <= voters.len() {
         // A leader keeps its role for a while after it has lost its quorum.
-        problems.insert(Problem::NoQuorum);
+        let has_halted_voter = voters.iter().any(is_halted);
+        problems.insert(if has_halted_voter { Problem::HaltedQuorum } else { Problem::NoQuorum });
         return problems;
     }
 

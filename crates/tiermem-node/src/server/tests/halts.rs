@@ -49,7 +49,10 @@ async fn verify_halt_and_recovery(bug: Bug, expected_cause: &str) {
         result = async { deleted.delete().await } => panic!("the deletion returned {result:?}"),
         () = wait_for_status(&client, has_lost_quorum) => {}
     }
-    assert!(!client.get_status().await.unwrap().healthy);
+    let api::ClusterStatus { healthy, problems, .. } = client.get_status().await.unwrap();
+    let has_problem = |text| problems.iter().any(|problem| problem.contains(text));
+    assert!(!healthy && !has_problem("catching up"), "{problems:?}");
+    assert!(has_problem("shard 1: no quorum without its halted replicas"), "{problems:?}");
     client.commit(create_commit(&running, Bytes::from("new data"))).await.unwrap();
 
     let stopped = futures::future::join_all(nodes.into_iter().map(TestNode::stop)).await;

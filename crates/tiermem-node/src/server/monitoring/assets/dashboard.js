@@ -154,6 +154,7 @@ function describeNodeState({ state, is_reachable: isReachable, health }) {
   if (state === "lost" || state === "draining") return [state, "muted"];
   if (!isReachable) return ["unreachable", "bad"];
   if (state === "down") return [state, "bad"];
+  if (health?.halted_replica_count > 0) return ["replica halted", "bad"];
   if (!health?.is_ready) return ["not ready", "bad"];
   if (health.scrub_problem_count > 0) return ["damaged", "bad"];
   return health.inactive_replica_count > 0 ? ["catching up", "bad"] : ["up", "good"];
