@@ -18,7 +18,9 @@ that ended late, "erasure is behind" after a start 3 days in the past, and a ref
 | Expiry, request floor, `SetTimeScale` | Confirmed cluster time; they wait without one |
 | Start of a TTL, limit on issue times | Upper bound of the cluster time |
 | Issue time for clients | Cluster time, with a flag while it is unconfirmed |
-| Touches, aging, imports, exports, erasure and scrub intervals, holder rotation | Cluster time; they start once a quorum has answered |
+| Write times, imports, exports | Upper bound |
+| Touches, aging | Lower bound |
+| Erasure and scrub intervals, holder rotation | Cluster time; they start once a quorum has answered |
 | Origin of the aging clock | Median of the founders |
 | Tokens | They have a creation time for display, and never expire |
 | TLS | Certificates span 1975 to 4096, so a clock reset to 1970 refused them. They are checked at a fixed time |

@@ -15,6 +15,28 @@ unless stated. The findings describe the build that was tested, before any repai
 | An off-by-one stores a wrong end of the garbage queue. | The replicas halted and kept their files. They halted again on a build without the bug. | A fixed build must also tolerate the stored row. |
 | A copy is upgraded and started before its format 3 original is upgraded. | Nothing was lost, but both counted as copies, so `archive forget` was refused and erasure was held. | The original finds only a foreign claim. |
 
+## Repair: provisional time
+
+The first repair selected due groups by the lower bound of the time. Three further scenarios in
+`scenarios/clocks.rs` failed on it, and pass now.
+
+| Scenario | Before | Repair |
+|---|---|---|
+| A group becomes due while two clocks are 90 days ahead | It was evaluated as idle for 90 days, and archived. | The aging clock itself uses the lower bound, which also covers DRAM eviction and `stat`. |
+| A write while two clocks are 90 days behind | It was stamped with the origin of the aging clock, and archived after the confirmation. | Writes use the upper bound. They record a TTL start, so the existing pass lowers them if they are in the future. |
+| The clocks are corrected | The last erasure pass seemed 90 days old. | The start of a pass under a provisional time stays in memory, on the monotonic clock. |
+
+Reads use the lower bound: they record no TTL start, so nothing would notice an access time in the future.
+Suspending erasure was rejected, because a provisional time can outlast the deadline. The start of a shard's wait for
+archive erasure and of a pack scrub still use the median; the confirmation then starts that work early. A wait on the
+leader's monotonic clock would restart at each election, and no wait would rewrite packs after each deletion.
+
+## Repair: halted replicas
+
+A halted replica published the state of a recovering one, so `status` printed "no leader" and five times "catching up",
+which both suggest waiting. `ReplicaStatus.is_halted` now excludes it from the quorum. Recovery from a stored wrong row
+remains open: the log before it may be truncated, and the correct value depends on the bug. The manual says so.
+
 ## Variations that passed
 
 | Fault | Variations |
