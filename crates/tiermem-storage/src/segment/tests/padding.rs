@@ -38,7 +38,10 @@ async fn large_and_background_batches_have_no_padding() {
 #[tokio::test(start_paused = true)]
 async fn padding_never_overwrites_a_later_batch() {
     for seed in 0..20 {
-        let node = &TestNode::start(Arc::new(MemoryDisk::new(seed)), 1, 1024 * MIB).await;
+        let disk = Arc::new(MemoryDisk::new(seed));
+        // The wide range of latencies reorders concurrent writes.
+        disk.set_latency(Duration::ZERO..=Duration::from_millis(50));
+        let node = &TestNode::start(disk, 1, 1024 * MIB).await;
         let run_client = async |client_index: u64| {
             tokio::time::sleep(Duration::from_millis(client_index)).await;
             let mut acknowledged = Vec::new();
