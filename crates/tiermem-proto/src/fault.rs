@@ -57,12 +57,6 @@ impl Bug {
     ];
 }
 
-/// Whether `TIERMEM_SWITCHES` names the experimental switch `name`.
-pub fn is_switched(name: &str) -> bool {
-    static NAMES: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    NAMES.get_or_init(|| std::env::var("TIERMEM_SWITCHES").unwrap_or_default()).contains(name)
-}
-
 impl FromStr for Bug {
     type Err = String;
 

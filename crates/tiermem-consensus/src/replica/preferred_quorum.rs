@@ -13,6 +13,7 @@ use tiermem_proto::{NodeId, VOTER_COUNT};
 use super::Replica;
 use crate::Standing;
 
+const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
 /// An append that has grown to this size is sent without waiting for the tick.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
 
@@ -30,25 +31,16 @@ impl Replica {
         self.preferred_quorum.ranked_peers = ranked_peers;
     }
 
-    /// The voters that form a quorum with this leader, or none if all members are needed.
-    pub fn list_preferred_voters(&self) -> Vec<NodeId> {
-        let membership = &self.applied.membership;
+    /// The other voters that are active and get each entry, the most preferred first. Any two of
+    /// them form a quorum with this leader, so the list is empty while that does not hold.
+    pub fn list_ready_voters(&self) -> Vec<NodeId> {
         let is_steady = self.is_leader()
             && self.standing() == Standing::Active
-            && membership.outgoing_voters.is_empty()
+            && self.applied.membership.outgoing_voters.is_empty()
             && self.raw.raft.lead_transferee.is_none();
-        let candidates = self.preferred_quorum.ranked_peers.iter().copied();
-        let candidates = candidates.filter(|node| is_steady && self.is_replicating_voter(*node));
-        let preferred: Vec<_> = candidates.take(VOTER_COUNT / 2).collect();
-        if preferred.len() == VOTER_COUNT / 2 { preferred } else { Vec::new() }
-    }
-
-    pub(super) fn list_lazy_voters(&self) -> Vec<NodeId> {
-        let preferred = self.list_preferred_voters();
-        let is_lazy = |node: &NodeId| {
-            !preferred.is_empty() && !preferred.contains(node) && self.is_replicating_voter(*node)
-        };
-        self.preferred_quorum.ranked_peers.iter().copied().filter(is_lazy).collect()
+        let peers = self.preferred_quorum.ranked_peers.iter().copied();
+        let ready: Vec<_> = peers.filter(|node| self.is_replicating_voter(*node)).collect();
+        if is_steady && ready.len() >= PREFERRED_COUNT { ready } else { Vec::new() }
     }
 
     /// Whether `node` is an active voter that gets each new entry without a probe.
@@ -90,8 +82,9 @@ impl Replica {
         if messages.is_empty() {
             return;
         }
-        let lazy_voters = self.list_lazy_voters();
-        self.send_deferred_appends(&lazy_voters);
+        let ready_voters = self.list_ready_voters();
+        let lazy_voters = ready_voters.get(PREFERRED_COUNT..).unwrap_or_default();
+        self.send_deferred_appends(lazy_voters);
         for message in messages {
             let to = NodeId(message.to as u32);
             match message.get_msg_type() {

@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::NodeId;
 use tiermem_proto::fault::{Bug, is_planted};
@@ -116,7 +115,7 @@ impl Replica {
         raft.commit_to_current_term().then_some(raft.raft_log.committed)
     }
 
-    /// Starts a round among all members. The driver calls it when a read is late.
+    /// Starts a round for all pending reads. The driver calls it when a read is late.
     pub fn hedge_reads(&mut self) {
         if self.reads.pending.iter().any(|read| read.index.is_some()) {
             self.reads.started_round += 1;
@@ -124,7 +123,8 @@ impl Replica {
         }
     }
 
-    /// Starts the round that reads have requested. Lazy voters get no heartbeat of it.
+    /// Starts the round that reads have requested. It includes the lazy voters, because the
+    /// second of four answers comes much sooner than the second of two.
     pub(super) fn start_read_round(&mut self) {
         let Reads { requested_round, started_round, mut confirmed_round, .. } = self.reads;
         if confirmed_round < started_round {
@@ -138,13 +138,7 @@ impl Replica {
             && self.raw.raft.commit_to_current_term()
         {
             self.reads.started_round += 1;
-            let (first_index, lazy_voters) = (self.raw.raft.msgs.len(), self.list_lazy_voters());
             self.raw.ping();
-            let skipped = self.raw.raft.msgs.extract_if(first_index.., |message| {
-                message.get_msg_type() == MessageType::MsgHeartbeat
-                    && lazy_voters.contains(&NodeId(message.to as u32))
-            });
-            skipped.for_each(drop);
         }
     }
 

@@ -102,9 +102,7 @@ impl Node {
         let period = self.get_unix_time_us() / HOLDER_ROTATION_PERIOD.as_micros() as u64;
         holders[..peer_count]
             .rotate_left(period.checked_rem(peer_count as u64).unwrap_or(0) as usize);
-        if !tiermem_proto::fault::is_switched("no_slow") {
-            self.peer_latencies.move_slow_peers_last(&mut holders[..peer_count]);
-        }
+        self.peer_latencies.move_slow_peers_last(&mut holders[..peer_count]);
     }
 
     /// Writes all of `writes` to `copy_count` holders other than `excluded`, and returns the

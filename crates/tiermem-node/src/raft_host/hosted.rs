@@ -27,6 +27,8 @@ use super::waiters::{Reply, Waiters};
 use crate::migration::Leadership;
 use crate::node::Node;
 
+/// One more than a read needs, so that it does not wait for the slower of two.
+const CONFIRMING_VOTER_COUNT: usize = 3;
 /// Above this many reads in a tick, shared rounds cost less than a confirmation for each read.
 const MAX_NONCE_READS_PER_TICK: usize = 25;
 /// Well above the time after which an empty child downloads its state.
@@ -174,18 +176,11 @@ impl HostedReplica {
         let voters = self.row.applied.membership.voters.iter().copied();
         let mut peers: Vec<_> = voters.filter(|voter| *voter != node.id).collect();
         node.rank_holders(&mut peers);
-        self.replica.set_ranked_peers(peers.clone());
-        *self.shard.confirming_voters.write() = match std::mem::take(&mut self.read_count) {
-            _ if tiermem_proto::fault::is_switched("no_nonce") => Vec::new(),
-            ..=MAX_NONCE_READS_PER_TICK if tiermem_proto::fault::is_switched("three_voters") => {
-                peers[..3].to_vec()
-            }
-            ..=MAX_NONCE_READS_PER_TICK => self.replica.list_preferred_voters(),
-            _ => Vec::new(),
-        };
-        if tiermem_proto::fault::is_switched("no_lazy") {
-            self.replica.set_ranked_peers(Vec::new());
-        }
+        self.replica.set_ranked_peers(peers);
+        let is_busy = std::mem::take(&mut self.read_count) > MAX_NONCE_READS_PER_TICK;
+        let mut voters = self.replica.list_ready_voters();
+        voters.truncate(if is_busy { 0 } else { CONFIRMING_VOTER_COUNT });
+        *self.shard.confirming_voters.write() = voters;
     }
 
     pub fn receive_message(&mut self, node: &Node, from: NodeId, envelope: Envelope) {

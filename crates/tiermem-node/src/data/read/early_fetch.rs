@@ -44,9 +44,6 @@ impl Reader {
     /// Returns `None` if the read is large, needs the archive, or is invalid in the applied state.
     async fn fetch_early(&self, request: &api::ReadRequest) -> Result<Option<EarlyFetch>> {
         let Self { node, group, .. } = self;
-        if tiermem_proto::fault::is_switched("no_early") {
-            return Ok(None);
-        }
         let (plan, applied_index) = {
             let snapshot = self.shard.take_snapshot();
             let first_step =
