@@ -33,8 +33,18 @@ impl NodeService {
         self.environment.tasks.spawn(async move {
             let options = &service.options;
             for seed in options.seed_addresses.iter().chain(&options.stored_addresses).cycle() {
-                let seed = &service.find_calling_member().await.unwrap_or_else(|| seed.clone());
-                match service.join_through(seed).await {
+                let caller = service.find_calling_member().await;
+                // The stored addresses of a copied directory lead to the original cluster.
+                let result = match &caller {
+                    Some(address) => service.join_through(address).await,
+                    None if options.seed_addresses.contains(seed)
+                        || service.is_listed_by(seed).await =>
+                    {
+                        service.join_through(seed).await
+                    }
+                    None => Ok(()),
+                };
+                match result {
                     _ if service.node.get().is_some() => return,
                     Err(error) if error.kind() == ErrorKind::InvalidArgument => {
                         return service.environment.tasks.fail(StorageError::Fatal(error.message));
@@ -124,10 +134,18 @@ impl NodeService {
     /// Another cluster may still send heartbeats to an earlier user of the address.
     async fn find_calling_member(&self) -> Option<String> {
         let address = self.heartbeat_sender.lock().take()?;
-        let map = self.fetch_description(&address).await.ok()?.map?;
-        let record = &map.nodes[&map.find_node(&self.options.info.name)?];
-        let is_lost = matches!(record.state, NodeState::Lost { .. });
-        (record.info == self.options.info && !is_lost).then_some(address)
+        self.is_listed_by(&address).await.then_some(address)
+    }
+
+    /// Whether the map of the node at `address` lists this node at its current address.
+    async fn is_listed_by(&self, address: &str) -> bool {
+        let (info, description) = (&self.options.info, self.fetch_description(address).await);
+        let Some(map) = description.ok().and_then(|description| description.map) else {
+            return false;
+        };
+        map.find_node(&info.name).map(|id| &map.nodes[&id]).is_some_and(|record| {
+            record.info == *info && !matches!(record.state, NodeState::Lost { .. })
+        })
     }
 
     async fn join_through(&self, seed: &str) -> Result<()> {

@@ -248,3 +248,18 @@ fn node_that_has_run_in_a_copy_stops_in_the_original() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn node_of_a_copy_without_metadata_does_not_join_the_original() -> Result<()> {
+    run_script(async |scenario| {
+        let copy = scenario.cluster.create_copy(CopyKind::Readdressed);
+        scenario.cluster.power_off(4);
+        copy.wipe_metadata(4);
+        copy.power_on(4);
+        sleep_seconds(10).await;
+        let service = copy.get_machine(4).get_service().context("the node has stopped")?;
+        ensure!(service.get_map().is_err(), "the node has joined through a stored address");
+        copy.power_off_all();
+        Ok(())
+    })
+}
