@@ -97,11 +97,16 @@ pub(crate) fn observe_node(service: &NodeService) -> api::NodeStatus {
     status.scrub = Some(crate::holder::get_scrub_status(node));
     let is_empty = status.nvme_bytes == 0 && status.replicas.iter().all(|r| r.applied_index == 0);
     let state = node.get_map().nodes.get(&node.id).map_or(NodeState::Up, |record| record.state);
-    status.state = match state {
-        NodeState::Draining if is_empty => "drained",
-        _ => name_state(state),
+    status.state = name_state(state).to_owned();
+    if state == NodeState::Draining && is_empty {
+        status.state = "drained".to_owned();
+        // A message that arrives after the removal of a replica opens an empty one for some seconds.
+        // That replica is no member and has no data, so a drained node does not report it.
+        status.replicas.retain(|replica| {
+            let shard = node.get_shard(ShardId(replica.shard_id));
+            shard.is_some_and(|shard| !matches!(node.check_index(shard.has_tombstone()), Ok(true)))
+        });
     }
-    .to_owned();
     status
 }
 

@@ -12,8 +12,10 @@ use tiermem_storage::index::{Index, Keyspace};
 use tokio::sync::oneshot;
 
 use super::layers::Layers;
+use super::layout::ReplicaRow;
 use super::{Inbox, Input};
 use crate::migration::Leadership;
+use crate::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
 
 /// One applied state of a replica. All of it is committed, but it may be old.
 #[derive(Clone)]
@@ -79,6 +81,13 @@ impl Shard {
     /// The violated invariant because of which the replica has halted, if it has.
     pub fn get_halt_cause(&self) -> Option<&str> {
         self.halt_cause.get().map(String::as_str)
+    }
+
+    /// Whether this node has ever been removed from the members of the shard.
+    pub fn has_tombstone(&self) -> tiermem_storage::Result<bool> {
+        let key = encode_shard_key(REPLICA_PREFIX, self.id);
+        let row: Option<ReplicaRow> = load_row(&*self.index.snapshot(), &key)?;
+        Ok(row.is_some_and(|row| row.tombstone.index > 0))
     }
 
     pub fn get_leader(&self) -> Option<NodeId> {

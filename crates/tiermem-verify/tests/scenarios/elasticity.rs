@@ -101,6 +101,25 @@ fn join_and_drain_move_only_the_necessary_bytes() -> Result<()> {
 }
 
 #[test]
+fn drained_node_reports_no_replica_after_late_messages() -> Result<()> {
+    run_on_many_shards(async |scenario| {
+        wait_for_balance(scenario, scenario.cluster.add_machine().index).await?;
+        scenario.cluster.network.lock().delay_rate = 0.05;
+        let service = scenario.get_service(0)?;
+        let name = scenario.cluster.get_machine(0).name();
+        wait_until("the drain starts", 60, async || service.drain(&name).await.is_ok()).await?;
+        let is_drained = async || service.get_node_status().state == "drained";
+        wait_until("the node is drained", 300, is_drained).await?;
+        for _ in 0..10 {
+            let replicas = service.get_node_status().replicas;
+            ensure!(replicas.is_empty(), "the drained node reports {replicas:?}");
+            sleep_seconds(1).await;
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn balancing_survives_the_loss_of_the_control_leader_and_of_a_target() -> Result<()> {
     run_on_many_shards(async |scenario| {
         let cluster = &scenario.cluster;
