@@ -2,6 +2,7 @@
 //! old one. The data path never waits for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tiermem_control::ClusterMap;
@@ -10,6 +11,9 @@ use tiermem_proto::{Error, NodeId, Result, ShardId};
 use super::heartbeat::send_heartbeat;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::peer::MemberRequest;
+
+/// Exceeds the time for which the transport fails calls after a failed attempt to connect.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Adopts a map with every change that an operator call has reported as done.
 ///
@@ -22,6 +26,16 @@ pub(crate) async fn refresh_map(node: &Arc<Node>) -> Result<()> {
         node.cluster.adopt_map(map);
         return Ok(());
     }
+    if collect_peer_maps(node).await.is_ok() {
+        return Ok(());
+    }
+    // A call to a node that has just started can fail with the error of an earlier connection attempt.
+    tokio::time::sleep(RETRY_DELAY).await;
+    collect_peer_maps(node).await
+}
+
+/// Adopts the newest map of all reachable nodes, and fails unless they include a control majority.
+async fn collect_peer_maps(node: &Arc<Node>) -> Result<()> {
     let map = node.get_map();
     let ask = async |id: &NodeId| send_heartbeat(node, *id, Vec::new()).await.ok().map(|_| *id);
     let answered = join_all(map.nodes.keys().map(ask)).await;
