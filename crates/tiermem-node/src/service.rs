@@ -63,6 +63,11 @@ impl NodeService {
         Ok(self.get_node()?.cluster.get_map_with_lost_nodes())
     }
 
+    /// The number of open replicas, with the empty ones that the status of a drained node omits.
+    pub fn count_replicas(&self) -> usize {
+        self.node.get().map_or(0, |node| node.shards.read().len())
+    }
+
     /// Serves `Memory.Commit`.
     pub async fn commit<'a>(
         &self,

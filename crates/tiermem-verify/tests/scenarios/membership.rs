@@ -366,7 +366,7 @@ fn replica_that_a_stale_message_created_is_dropped() -> Result<()> {
         let image = cluster.capture_image(stale);
         replace_by_drain(scenario, drained).await?;
         let service = scenario.get_service(drained)?;
-        let has_no_replica = async || service.get_node_status().replicas.is_empty();
+        let has_no_replica = async || service.count_replicas() == 0;
 
         cluster.restore_image(stale, &image);
         cluster.partition(&[stale, drained]);
@@ -384,7 +384,7 @@ async fn replace_by_drain(scenario: &Scenario, machine: usize) -> Result<()> {
     sleep_seconds(2).await;
     let service = scenario.get_service(machine)?;
     service.drain(&scenario.cluster.get_machine(machine).name()).await?;
-    let has_no_replica = async || service.get_node_status().replicas.is_empty();
+    let has_no_replica = async || service.count_replicas() == 0;
     wait_until("the node is drained", 60, has_no_replica).await
 }
 
