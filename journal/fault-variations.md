@@ -53,6 +53,34 @@ remains open: the log before it may be truncated, and the correct value depends 
 A stream with the admin role that opens before the deletion of a tenant, and sends its header after the name has been
 created again, writes to the new tenant. The same stream with the old tenant's token is refused.
 
+## Retest of the repairs
+
+A second tester repeated the cases with optimized builds, and then ran legitimate operations against the new
+guards. The results again precede any repair that they caused. Below, an *unowned* cluster is one that has been moved
+or restored without `archive take-ownership`. The procedures of format 3 leave every such cluster in that state.
+
+| Variation | Result | Cause, from reading the code |
+|---|---|---|
+| An unowned cluster restarts. One node is then restored from a backup that precedes the move by 70 claims, or about six hours. | **The four other nodes exited**, also after a restart, and their errors advised an empty directory. Wiping the restored node recovered all data. The same restore passed after 20 claims, without the move, and after `take-ownership`. | Only 65 claims are inherited, so an earlier claim counts as a later one. |
+| A cluster is restored in place, stays unowned and restarts. A drill runs on a newer backup, at new addresses. | **All five nodes of the cluster exited**, with the same advice. | The drill calls its previous addresses, and the history is compared before the sender's address. |
+| After a drill, the original moves and takes ownership. One node is restored from the drill, which the manual forbids. | The node did not exit. 1 of 16 groups was lost, and 2 groups of the drill appeared. | Both histories have generation 1. |
+| The same restore, after a drill of an unowned cluster. | 2 of 16 groups were lost, and 5 groups of the drill appeared. | A copy of a copy keeps its generation. |
+| A copy keeps the `--join` of an unowned original, of which two nodes are down. | `rm` through the copy deleted 8 of 8 groups of the original. | A known copy accepts copied nodes at new addresses. |
+
+These cases passed:
+
+- The earlier findings. One node from a drill exited, at the same or other addresses, and so did two. The copy with the
+  original's `--join` deleted nothing. The bundled service at `archive.endpoint` did not count as durable. The original of
+  a rehearsed upgrade stayed the owner and erased. A provisional time, 90 days ahead or behind, archived nothing.
+- Nodes restored from plain backups, including one of format 3; files rolled back in place; a wiped node; a renamed
+  directory at a new address; a change of all addresses with zero, two, three or five copied directories.
+- `take-ownership` while one node is down; `erase` after an upgrade in place, from SIGTERM and from SIGKILL.
+- `up` on a renamed or copied directory. Erasure in the archive is held until `take-ownership`, and a rename
+  alone raises that warning. Another base port is refused, as in format 3.
+
+If four of five nodes start at new addresses, `status` reports one reachable node and suggests `declare-lost` for the
+three others that run. Format 3 does the same. Starting the fifth node, or declaring it lost, resumes the cluster.
+
 ## Not tried
 
 Block-level snapshots, copies of running nodes, real power cuts, an external S3 service, cold data that
