@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tiermem_control::{ClusterMap, Founder, NodeState};
+use tiermem_control::{ClusterMap, Founder, NodeInfo, NodeState};
 use tiermem_proto::codec::version::get_supported_versions;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result};
 use tiermem_storage::StorageError;
@@ -154,7 +154,7 @@ impl NodeService {
             check_cluster_version(map).map_err(Error::invalid_argument)?;
             self.check_archive_url(&description)?;
         }
-        let Description { map, genesis, .. } = *description;
+        let Description { map, genesis, identity: seed_identity, .. } = *description;
         if let Some(genesis) = genesis.filter(|genesis| genesis.boots.contains(&self.options.boot))
         {
             return self.bootstrap(genesis).await;
@@ -166,6 +166,7 @@ impl NodeService {
                 if let Ok(other) = self.fetch_description(&known.info.peer_address).await
                     && other.identity.info.name == info.name
                     && other.identity.boot != self.options.boot
+                    && !is_copy_of(&map, &seed_identity.info, other.map.as_ref())?
                 {
                     return Err(Error::invalid_argument(format!(
                         "a node named {:?} is already running at {}",
@@ -239,6 +240,26 @@ impl NodeService {
 
 fn check_cluster_version(map: &ClusterMap) -> Result<(), String> {
     get_supported_versions().check_active(map.extension.cluster_version)
+}
+
+/// Whether the node `seed`, which has `seed_map`, runs in a copy of the cluster with `other_map`. It
+/// fails with `Unavailable` while `seed` has a new address that neither map explains yet.
+fn is_copy_of(
+    seed_map: &ClusterMap,
+    seed: &NodeInfo,
+    other_map: Option<&ClusterMap>,
+) -> Result<bool> {
+    let known_seed = other_map.and_then(|map| Some(&map.nodes[&map.find_node(&seed.name)?].info));
+    if known_seed.is_none_or(|known| known.peer_address == seed.peer_address) {
+        return Ok(false);
+    }
+    let is_copy = seed_map.extension.ownership.as_ref().is_some_and(|ownership| ownership.is_copy);
+    is_copy.then_some(true).ok_or_else(|| {
+        Error::unavailable(format!(
+            "the seed {:?} has a new address, and may belong to a copy",
+            seed.name
+        ))
+    })
 }
 
 fn create_membership_error(name: &str, map: &ClusterMap) -> Error {
