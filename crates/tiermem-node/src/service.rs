@@ -107,8 +107,10 @@ impl NodeService {
 
     /// Tells the leader of `shard_id` that this node still follows it. It does not block.
     pub fn confirm_read(&self, shard_id: u32, nonce: ReadNonce) {
-        if let Some(node) = self.node.get() {
-            let _ = node.inbox.send(Input::ConfirmRead(ShardId(shard_id), nonce));
+        if let Some(node) = self.node.get()
+            && let Some(permit) = node.inbox_budget.admit_confirmation()
+        {
+            let _ = node.inbox.send(Input::ConfirmRead(ShardId(shard_id), nonce, permit));
         }
     }
 

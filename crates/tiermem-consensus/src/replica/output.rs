@@ -63,7 +63,7 @@ impl Replica {
     /// Collects the work that the inputs since the last call have caused. Call it again while
     /// [`Replica::has_output`] holds. An error means that the log is damaged.
     pub fn poll(&mut self) -> Result<Output, DecodeError> {
-        self.start_read_round();
+        self.start_requested_round();
         if self.raw.has_ready() {
             self.process_ready()?;
         }

@@ -117,15 +117,17 @@ impl Replica {
 
     /// Starts a round for all pending reads. The driver calls it when a read is late.
     pub fn hedge_reads(&mut self) {
-        if self.reads.pending.iter().any(|read| read.index.is_some()) {
-            self.reads.started_round += 1;
-            self.raw.ping();
-        }
+        self.reads.requested_round = self.reads.started_round + 1;
+        self.start_read_round(u64::MAX);
     }
 
     /// Starts the round that reads have requested. It includes the lazy voters, because the
     /// second of four answers comes much sooner than the second of two.
-    pub(super) fn start_read_round(&mut self) {
+    pub(super) fn start_requested_round(&mut self) {
+        self.start_read_round(MAX_ROUNDS_IN_FLIGHT);
+    }
+
+    fn start_read_round(&mut self, max_rounds_in_flight: u64) {
         let Reads { requested_round, started_round, mut confirmed_round, .. } = self.reads;
         if confirmed_round < started_round {
             let round = self.compute_quorum(started_round, |peer| peer.read_round);
@@ -134,7 +136,8 @@ impl Replica {
         }
         // Before its first commit in this term, a leader may not know the latest configuration.
         if requested_round > started_round
-            && started_round - confirmed_round < MAX_ROUNDS_IN_FLIGHT
+            && started_round - confirmed_round < max_rounds_in_flight
+            && self.is_leader()
             && self.raw.raft.commit_to_current_term()
         {
             self.reads.started_round += 1;

@@ -38,6 +38,7 @@ pub struct Group {
     saved_disks: BTreeMap<NodeId, Disk>,
     restart_count: u8,
     pub cut_nodes: Vec<NodeId>,
+    pub drops_appends: bool,
     pub is_tracing: bool,
     /// The output of the current command.
     pub lines: Vec<String>,
@@ -111,7 +112,8 @@ impl Group {
     }
 
     fn deliver_message(&mut self, from: NodeId, to: NodeId, envelope: Envelope) {
-        let is_lost = self.cut_nodes.contains(&from) != self.cut_nodes.contains(&to);
+        let is_lost = self.cut_nodes.contains(&from) != self.cut_nodes.contains(&to)
+            || (self.drops_appends && envelope.is_append());
         if self.is_tracing {
             let content = match &envelope.body {
                 Body::Raft(message) if message.entries.is_empty() => format!("{:?}", message.kind),

@@ -9,7 +9,9 @@
 //! | `prefer NODE` | Makes the node prefer the voters with the lowest IDs |
 //! | `hedge NODE` | Reports that its proposals and reads are late |
 //! | `tick NODE... [count=N]` | Advances the clock of these nodes, or of all |
-//! | `cut NODE...`, `heal` | Separates these nodes from the others; ends that |
+//! | `cut NODE...` | Separates these nodes from the others |
+//! | `drop_appends` | Loses all appends |
+//! | `heal` | Ends both of these faults |
 //! | `save NODE...` | Copies the disks for a later `restart disk=saved` |
 //! | `restart NODE... [disk=saved\|empty]` | Starts a new boot |
 //! | `status` | Describes all replicas |
@@ -56,7 +58,8 @@ impl Runner for Group {
                     // Without desired voters, a leader neither changes members nor becomes idle.
                     "tick" => self.get_replica(node).tick(&[], &|_| 0),
                     "cut" => self.cut_nodes.push(node),
-                    "heal" => self.cut_nodes.clear(),
+                    "drop_appends" => self.drops_appends = true,
+                    "heal" => (self.cut_nodes, self.drops_appends) = Default::default(),
                     "save" => self.save_disk(node),
                     "restart" => self.restart_node(node, disk)?,
                     "status" => self.print_status(node),

@@ -57,7 +57,13 @@ impl Engine {
             rebuilt_nodes.retain(|node| silent.contains(node));
             if silent != rebuilt_nodes {
                 let may_continue = |view: &View| {
-                    !view.topology.silent.is_empty() && view.get_pressure() < Pressure::High
+                    // Without a durable archive, nothing can free the space of the new copies.
+                    let limit = if view.policy.is_archive_durable() {
+                        Pressure::High
+                    } else {
+                        Pressure::Elevated
+                    };
+                    !view.topology.silent.is_empty() && view.get_pressure() < limit
                 };
                 match self.replace_warm_copies(may_continue, Job::plan_rebuild).await {
                     Ok(true) => rebuilt_nodes = silent,

@@ -33,7 +33,7 @@ pub(crate) enum Input {
     Propose(ShardId, Bytes, Reply<Outcome>),
     Read(ShardId, Option<ReadNonce>, Reply<ShardSnapshot>),
     /// A client has sent a read with this nonce to the leader.
-    ConfirmRead(ShardId, ReadNonce),
+    ConfirmRead(ShardId, ReadNonce, OwnedSemaphorePermit),
     /// The log updates with these tokens are durable.
     Persisted(Vec<(ShardId, (u64, u64))>),
     /// The index files hold these applied indexes.
@@ -224,7 +224,7 @@ impl EventLoop {
                 Some(hosted) => hosted.queue_proposal(data, reply),
                 None => drop(reply.send(Err(Error::not_leader(None)))),
             },
-            Input::ConfirmRead(id, nonce) => {
+            Input::ConfirmRead(id, nonce, _permit) => {
                 if let Some(hosted) = self.get_replica(id) {
                     hosted.replica.confirm_read(nonce);
                 }

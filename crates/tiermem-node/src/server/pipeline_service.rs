@@ -65,7 +65,9 @@ impl Caller {
         let (None, Some(confirmation)) = (&request.call, &request.confirmation) else {
             return false;
         };
-        let nonce = parse_nonce(confirmation);
+        let is_allowed =
+            self.access.admit(&self.service, &self.principal, Metering::Exempt).is_ok();
+        let nonce = parse_nonce(confirmation).filter(|_| is_allowed);
         nonce.map(|nonce| self.service.confirm_read(confirmation.shard_id, nonce)).is_some()
     }
 

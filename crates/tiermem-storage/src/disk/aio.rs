@@ -169,7 +169,8 @@ impl AioQueue {
             return Ok(None);
         }
         let (result, buffer) = completion.await.expect("a submitted request is answered");
-        if result < 0 && result != -i64::from(libc::EAGAIN) {
+        // ext4 with `data=journal` declines `RWF_NOWAIT` with `EOPNOTSUPP`, before it writes.
+        if result < 0 && ![libc::EAGAIN, libc::EOPNOTSUPP].contains(&(-result as i32)) {
             return Err(io::Error::from_raw_os_error(-result as i32));
         }
         Ok((result == buffer.len() as i64).then_some(buffer))
