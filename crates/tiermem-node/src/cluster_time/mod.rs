@@ -15,10 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use estimate::{Estimate, Sample, TOLERANCE_US, update_estimate};
+use parking_lot::RwLock;
 pub(crate) use sampling::run_sampling;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{Error, Result};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Clock;
@@ -48,15 +49,24 @@ pub(crate) struct ClusterClock {
     wall_clock: Arc<dyn Clock>,
     /// The zero of the monotonic clock to which all offsets refer.
     origin: Instant,
-    state: watch::Sender<State>,
+    state: RwLock<State>,
+    /// A `watch` channel wakes its receivers in a random order, with which a seed of the simulation
+    /// would not replay.
+    state_change: Notify,
     sampling_request: Notify,
 }
 
 impl ClusterClock {
     pub fn new(wall_clock: Arc<dyn Clock>) -> Self {
         let origin = Instant::now();
-        let state = watch::Sender::new(State { estimate: None, step_time: origin });
-        Self { wall_clock, origin, state, sampling_request: Notify::new() }
+        let state = RwLock::new(State { estimate: None, step_time: origin });
+        Self {
+            wall_clock,
+            origin,
+            state,
+            state_change: Notify::new(),
+            sampling_request: Notify::new(),
+        }
     }
 
     /// The best available time, for decisions that can be undone. It is the local wall clock
@@ -76,7 +86,7 @@ impl ClusterClock {
     /// The confirmed time, if it has had no step for `STABILITY_PERIOD`.
     pub fn get_stable_time_us(&self) -> Option<u64> {
         let time_us = self.get_confirmed_time_us()?;
-        (self.state.borrow().step_time.elapsed() >= STABILITY_PERIOD).then_some(time_us)
+        (self.state.read().step_time.elapsed() >= STABILITY_PERIOD).then_some(time_us)
     }
 
     /// A time that is not behind the correct one, from which a TTL can safely count. It fails with
@@ -100,7 +110,13 @@ impl ClusterClock {
 
     /// Waits until a quorum has answered.
     pub async fn wait_for_estimate(&self) {
-        let _ = self.state.subscribe().wait_for(|state| state.estimate.is_some()).await;
+        loop {
+            let state_change = self.state_change.notified();
+            if self.get_estimate().is_some() {
+                return;
+            }
+            state_change.await;
+        }
     }
 
     /// Starts a round of samples now.
@@ -114,7 +130,7 @@ impl ClusterClock {
     }
 
     fn get_estimate(&self) -> Option<Estimate> {
-        self.state.borrow().estimate
+        self.state.read().estimate
     }
 
     fn convert_to_time(&self, offset_us: i64) -> u64 {
@@ -142,13 +158,14 @@ impl ClusterClock {
     /// Updates the estimate. An incomplete round can only confirm the first time, so that a node
     /// that starts does not wait for a peer that is down.
     fn record_samples(&self, samples: &[Sample], quorum_size: usize, is_round_complete: bool) {
-        let State { estimate: previous, step_time } = *self.state.borrow();
+        let State { estimate: previous, step_time } = *self.state.read();
         let estimate = update_estimate(previous, samples, quorum_size);
         let [old, new] = [previous, estimate].map(|estimate| estimate?.get_confirmed_offset_us());
         if is_round_complete || (old.is_none() && new.is_some()) {
             let is_step = old.zip(new).is_none_or(|(old, new)| (new - old).abs() > TOLERANCE_US);
             let step_time = if is_step { Instant::now() } else { step_time };
-            self.state.send_replace(State { estimate, step_time });
+            *self.state.write() = State { estimate, step_time };
+            self.state_change.notify_waiters();
         }
     }
 }
