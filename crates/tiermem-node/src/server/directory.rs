@@ -18,6 +18,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use tiermem_proto::durable_fs::{self, sync_directory};
 
@@ -38,6 +39,22 @@ const LOG: &str = "log";
 const QUARANTINE: &str = "quarantine";
 /// Exists while the index and the log are being moved. It then becomes [`QUARANTINE`].
 const NEW_QUARANTINE: &str = "quarantine.new";
+/// A killed process keeps its lock until the kernel has ended its threads and its asynchronous I/O.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Locks `file`, and waits for up to `LOCK_TIMEOUT` while another process has the lock.
+fn acquire_lock(file: &File) -> Result<(), TryLockError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
 
 /// A data directory that this process has locked.
 #[derive(Debug)]
@@ -54,7 +71,7 @@ impl DataDirectory {
         let mut options = File::options();
         let lock =
             options.append(true).create(true).open(path.join(LOCK_FILE)).map_err(map_error)?;
-        lock.try_lock().map_err(|error| match error {
+        acquire_lock(&lock).map_err(|error| match error {
             TryLockError::WouldBlock => ServerError::DirectoryInUse(path.into()),
             TryLockError::Error(cause) => map_error(cause),
         })?;
@@ -278,6 +295,18 @@ mod tests {
         directory.check_archive_url("s3://first").unwrap();
         fs::remove_file(root.path().join(ARCHIVE_URL_FILE)).unwrap();
         directory.check_archive_url("s3://second").unwrap();
+    }
+
+    #[test]
+    fn open_waits_for_the_lock_of_an_exiting_process() {
+        let root = tempfile::tempdir().unwrap();
+        let first = DataDirectory::open(root.path(), "a").unwrap();
+        std::thread::scope(|scope| {
+            let second = scope.spawn(|| DataDirectory::open(root.path(), "a"));
+            std::thread::sleep(LOCK_POLL_INTERVAL);
+            drop(first);
+            second.join().unwrap().unwrap();
+        });
     }
 
     #[test]
