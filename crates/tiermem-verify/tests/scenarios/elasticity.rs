@@ -86,7 +86,10 @@ fn join_and_drain_move_only_the_necessary_bytes() -> Result<()> {
             (count_held_bytes(scenario, joined), count_moved_bytes(scenario));
         println!("join: moved {moved_bytes} of {total_bytes} bytes; the node has {joined_bytes}");
         ensure!(moved_bytes == joined_bytes, "moved {moved_bytes}, arrived {joined_bytes}");
-        ensure!((total_bytes / 10..=total_bytes / 5).contains(&moved_bytes), "moved {moved_bytes}");
+        // Warm copies are on the leader, and follow a leadership only after `balance_interval`.
+        let replicas = scenario.cluster.collect_statuses().into_iter().flat_map(|s| s.replicas);
+        let fresh_bytes = total_bytes - replicas.map(|replica| replica.warm_bytes).sum::<u64>();
+        ensure!((fresh_bytes / 10..=fresh_bytes / 5).contains(&moved_bytes), "moved {moved_bytes}");
 
         let (drained_bytes, service) = (count_held_bytes(scenario, 0), scenario.get_service(0)?);
         service.drain(&scenario.cluster.get_machine(0).name()).await?;
