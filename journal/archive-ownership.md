@@ -90,8 +90,37 @@ were lost, and 3 groups of the drill appeared.
 The restored node processes no message of the original, so it gets no vote and acknowledges nothing. Only a node that
 starts as a copy applies the rule. Otherwise one returning node of a former original could stop a restored cluster.
 
+## History IDs
+
+The comparison of claims missed the most likely sequence: stop, copy, drill, restore a drilled directory, start all. The
+original has then drawn no new claim, and the simulation reported a linearizability violation. A drill that took
+ownership switched the check off.
+
+A copy now draws a history ID when it recognizes itself, and the map keeps the IDs of all earlier histories. Each node
+stores the fingerprint with which it was last a member. The fingerprint is confirmed once a control leader that has
+compared the fingerprints answers a heartbeat, so a node of a copy that crashes earlier still counts as not yet run.
+
+| Rule for a node in an earlier history | Decision |
+|---|---|
+| It is always refused | No. It may have been down during the restore, or come from an older backup. |
+| It follows only if its directory is empty or a not yet run copy | No. Three moved control replicas make a cluster a copy, and all its unmoved nodes would be refused. |
+| Its claim must be among the inherited ones | Replaced by a count of claims. The list had 65 entries, so a backup older than about five hours looked like the original. |
+| With an unchanged directory, it is refused if the newer node's directory has changed, or if the newer map has another fingerprint for it | Chosen. The first shows a directory that was put back, the second that a copy of the node has run. |
+
+Each message carries the inputs of the chosen rule, so both sides refuse. A node also refuses an earlier or equally
+old history that is not in its lineage, and adopts only maps that descend from its own.
+
+At first, every restarted node of a copy exited on a diverged message. A production cluster that had moved without taking
+ownership counts as a copy, so in an independent test one old backup stopped its four healthy nodes, and a drill at other
+addresses stopped all five. Now the address check comes first, and only a node with a changed directory exits, on a message
+from an unchanged one. Such a cluster also accepted the `--join` of its own drill; it now accepts copied files at a new
+address only from an earlier history.
+
 ## What remains
 
+- The map has fingerprints only for control replicas. After a drill at the paths and addresses of the original, another
+  node of the original cannot tell a leftover node from a cluster whose control replicas were restored, and follows it.
+- A drill that is killed before its nodes have stored the new history ID is not recognized.
 - The original does not know of a copy that has never run, and deletes packs that such a copy needs.
 - A block-level snapshot with the paths and addresses of its original is indistinguishable from it if the original is
   stopped and has not replaced its claim since the snapshot. Whichever of the two starts first is the owner.

@@ -10,6 +10,7 @@ mod clocks;
 mod command;
 mod delta;
 mod format_3;
+mod history;
 mod map;
 mod map_extension;
 mod ownership;
@@ -23,11 +24,12 @@ pub use balancer::{Balancer, BalancerOptions, ShardReport};
 pub use clocks::ClockOffsets;
 pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
+pub use history::{HistoryPosition, Lineage, NodeHistory};
 pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };
 pub use map_extension::MapExtension;
-pub use ownership::{ArchiveOwnership, HistoryPosition, OwnershipCommand, detect_copy};
+pub use ownership::{ArchiveOwnership, OwnershipCommand, detect_copy};
 pub use policy::{ClusterPolicy, PolicyCommand};
 pub use splits::SplitRequest;
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{NodeId, VOTER_COUNT};
 
+use crate::Lineage;
+
 /// A delayed PUT can create a replaced claim again, so this many replaced IDs stay known.
 const MAX_REPLACED_CLAIM_COUNT: usize = 64;
 const QUORUM_SIZE: usize = VOTER_COUNT / 2 + 1;
@@ -32,17 +34,8 @@ pub struct ArchiveOwnership {
     pub is_copy: bool,
     /// A hash of the data directory's identity and the peer address of each control replica.
     pub fingerprints: BTreeMap<NodeId, u64>,
-    /// How often this history has continued on the copied directories of an owner.
-    pub generation: u32,
-    /// The claims that the previous generation had drawn when it was copied.
-    pub inherited_claims: Vec<u64>,
-}
-
-/// Identifies the history of the cluster map of a node to its peers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HistoryPosition {
-    generation: u32,
-    claim: Option<u64>,
+    /// The history of this cluster, and those from which it was copied.
+    pub lineage: Lineage,
 }
 
 /// A change of [`ArchiveOwnership`].
@@ -52,8 +45,9 @@ pub enum OwnershipCommand {
     RecordFingerprints {
         /// The new value of [`ArchiveOwnership::fingerprints`].
         fingerprints: BTreeMap<NodeId, u64>,
-        /// The previous fingerprints, and thus the stored claims, are those of another cluster.
-        is_new_copy: bool,
+        /// A random ID, if the previous fingerprints, and thus the stored claims, are those of
+        /// another cluster.
+        new_history_id: Option<u64>,
     },
     /// Makes this ID the current claim.
     ReplaceClaim(u64),
@@ -92,35 +86,19 @@ impl ArchiveOwnership {
         [self.claim, self.published_claim].contains(&Some(id)) || self.replaced_claims.contains(&id)
     }
 
-    /// The position of this history.
-    pub fn get_position(&self) -> HistoryPosition {
-        HistoryPosition { generation: self.generation, claim: self.claim }
-    }
-
-    /// Whether this cluster is a copy, and `other` is its original at a later point than that of
-    /// the copy. A member of the copy that merely lags behind has an inherited claim.
-    pub fn has_diverged_from(&self, other: HistoryPosition) -> bool {
-        self.is_copy
-            && other.generation < self.generation
-            && other.claim.is_some_and(|id| !self.inherited_claims.contains(&id))
-    }
-
     /// Applies `command`.
     pub fn apply(&mut self, command: OwnershipCommand) {
         match command {
-            OwnershipCommand::RecordFingerprints { fingerprints, is_new_copy } => {
+            OwnershipCommand::RecordFingerprints { fingerprints, new_history_id } => {
                 self.fingerprints = fingerprints;
-                if is_new_copy && !self.is_copy {
-                    self.generation += 1;
-                    self.inherited_claims =
-                        self.replaced_claims.iter().copied().chain(self.claim).collect();
-                }
-                if is_new_copy {
+                if let Some(id) = new_history_id {
+                    self.lineage.start_history(id);
                     (self.is_copy, self.claim, self.published_claim) = (true, None, None);
                     self.replaced_claims.clear();
                 }
             }
             OwnershipCommand::ReplaceClaim(id) => {
+                self.lineage.count_claim();
                 self.replaced_claims.extend(self.claim.replace(id));
                 if self.replaced_claims.len() > MAX_REPLACED_CLAIM_COUNT {
                     self.replaced_claims.pop_front();
@@ -186,27 +164,6 @@ mod tests {
         for (case_name, (changed, unchanged, unknown), expected) in cases {
             assert_eq!(detect_copy(changed, unchanged, unknown), expected, "case: {case_name}");
         }
-    }
-
-    #[test]
-    fn copy_diverges_only_from_later_positions_of_its_original() {
-        let mut original = ArchiveOwnership::default();
-        let positions = [1, 2].map(|id| {
-            original.apply(OwnershipCommand::ReplaceClaim(id));
-            original.get_position()
-        });
-        let mut copy = original.clone();
-        original.apply(OwnershipCommand::ReplaceClaim(3));
-        for id in [4, 5] {
-            let fingerprints = BTreeMap::new();
-            copy.apply(OwnershipCommand::RecordFingerprints { fingerprints, is_new_copy: true });
-            copy.apply(OwnershipCommand::ReplaceClaim(id));
-            assert!(!positions.iter().any(|position| copy.has_diverged_from(*position)));
-            assert!(copy.has_diverged_from(original.get_position()));
-            assert!(!original.has_diverged_from(copy.get_position()));
-        }
-        copy.apply(OwnershipCommand::ForgetClaims { claims: Vec::new(), takes_ownership: true });
-        assert!(!copy.has_diverged_from(original.get_position()));
     }
 
     #[test]

@@ -97,6 +97,12 @@ impl Node {
         segments.scheduler().apply_config(&config.scheduler);
         let (inbox, receiver) = tokio::sync::mpsc::unbounded_channel();
         let seed = std::array::from_fn(|index| boot.0[index % boot.0.len()]);
+        let history = cluster::DirectoryHistory::load(
+            &*environment.index.snapshot(),
+            &record,
+            &environment.directory_identity,
+            &info.peer_address,
+        )?;
         let node = Arc::new(Self {
             id,
             boot,
@@ -108,7 +114,7 @@ impl Node {
                 .with_scheduler(segments.scheduler().clone()),
             segments,
             clock: ClusterClock::new(environment.clock.clone()),
-            cluster: ClusterView::new(record, environment.index.clone()),
+            cluster: ClusterView::new(record, history, environment.index.clone()),
             config,
             environment,
             tasks,
@@ -268,7 +274,7 @@ impl Node {
                 address.ok_or_else(|| Error::unavailable(format!("node {to} is unknown")))?;
             let request = PeerRequest(Request::Member {
                 cluster_id: map.cluster_id,
-                from: self.get_sender(),
+                from: self.get_sender(to),
                 to,
                 request,
             });

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `00 'c'` | The identity of the node and the cluster map |
 //! | `00 'e'` | When the last complete erasure pass began |
+//! | `00 'f'` | The fingerprint with which the node was last a member of a running cluster |
 //! | `00 'r' shard` | The keyspaces and the applied position of a replica |
 //! | `00 's' shard` | The progress of the pack scrub |
 //! | `00 'y'` | The lowest ID of the shards that are younger than this index |
@@ -17,6 +18,7 @@ use tiermem_storage::index::IndexRead;
 
 pub(crate) const CLUSTER_KEY: &[u8] = b"\0c";
 pub(crate) const ERASURE_TIME_KEY: &[u8] = b"\0e";
+pub(crate) const FINGERPRINT_KEY: &[u8] = b"\0f";
 pub(crate) const REPLICA_PREFIX: &[u8] = b"\0r";
 pub(crate) const PACK_SCRUB_PREFIX: &[u8] = b"\0s";
 pub(crate) const YOUNGER_SHARD_KEY: &[u8] = b"\0y";

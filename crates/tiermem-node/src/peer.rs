@@ -152,6 +152,8 @@ pub(crate) struct Description {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HeartbeatReply {
+    /// The history of the sender, if it is the control leader and knows whether it runs in a copy.
+    pub decided_history: Option<tiermem_control::HistoryPosition>,
     pub control_leader: Option<NodeId>,
     pub lost: LostNodes,
     /// Present if the map of the caller is older.

@@ -22,14 +22,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ClusterMap, HistoryPosition, NodeInfo};
+use tiermem_control::{ClusterMap, NodeHistory, NodeInfo};
 use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result};
 use tiermem_storage::StorageError;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::heartbeat::send_heartbeat;
-use super::view::get_history_position;
+use super::history::get_ownership;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::peer::{PeerRequest, PeerResponse, Request, Response};
 
@@ -46,16 +46,16 @@ const MAX_SEED_COUNT: usize = 8;
 pub(crate) struct Sender {
     pub id: NodeId,
     address_hash: u64,
-    history: HistoryPosition,
+    history: NodeHistory,
 }
 
 impl Sender {
+    fn has_address(&self, peer_address: &str) -> bool {
+        xxh3_64(peer_address.as_bytes()) == self.address_hash
+    }
+
     pub fn new(id: NodeId, peer_address: &str) -> Self {
-        Self {
-            id,
-            address_hash: xxh3_64(peer_address.as_bytes()),
-            history: HistoryPosition::default(),
-        }
+        Self { id, address_hash: xxh3_64(peer_address.as_bytes()), history: NodeHistory::default() }
     }
 }
 
@@ -68,6 +68,8 @@ pub(crate) struct AddressReport {
     is_for_seed: bool,
     /// The result of [`is_part_of_copy`] for the sender.
     is_from_copy: bool,
+    /// The result of [`is_readdressed_copy`] for the sender.
+    is_from_readdressed_copy: bool,
     /// The peer address of the control leader, if the sender has lately heard from it.
     leader_address: Option<String>,
     /// Each with its remaining lifetime.
@@ -85,6 +87,7 @@ pub(crate) struct AddressBook {
     /// A node at its address in `inherited_map` has sent a message, so both are in one cluster.
     has_unmoved_peer: AtomicBool,
     has_logged_refusal: AtomicBool,
+    has_logged_divergence: AtomicBool,
 }
 
 impl AddressBook {
@@ -101,11 +104,15 @@ impl AddressBook {
     }
 
     /// Whether this node knows `sender` at the address from which it sends.
+    fn is_known_sender(&self, map: &ClusterMap, sender: Sender) -> bool {
+        self.resolve_address(map, sender.id).is_some_and(|known| sender.has_address(&known))
+    }
+
+    /// As [`Self::is_known_sender`], and records a message from an unmoved peer.
     pub fn accept_sender(&self, map: &ClusterMap, sender: Sender) -> bool {
-        let is_sender = |address: &str| xxh3_64(address.as_bytes()) == sender.address_hash;
-        let is_known = self.resolve_address(map, sender.id).is_some_and(|known| is_sender(&known));
+        let is_known = self.is_known_sender(map, sender);
         let inherited = self.inherited_map.get().and_then(|map| map.nodes.get(&sender.id));
-        if is_known && inherited.is_some_and(|node| is_sender(&node.info.peer_address)) {
+        if is_known && inherited.is_some_and(|node| sender.has_address(&node.info.peer_address)) {
             self.has_unmoved_peer.store(true, Ordering::Relaxed);
         }
         is_known
@@ -138,25 +145,41 @@ impl AddressBook {
 }
 
 impl Node {
-    pub fn get_sender(&self) -> Sender {
-        let history = get_history_position(&self.get_map());
+    pub fn get_sender(&self, recipient: NodeId) -> Sender {
+        let history = self.cluster.history.describe_node(&self.get_map(), recipient);
         Sender { history, ..Sender::new(self.id, &self.info.peer_address) }
     }
 
     /// Whether this node may process a message of `sender`.
     pub fn accept_sender(&self, sender: Sender) -> bool {
         let map = self.get_map();
-        // The Raft logs of two histories have different committed entries at the same indexes.
-        if self.cluster.has_diverged_from(&map, sender.history) {
-            self.tasks.fail(StorageError::Fatal(format!(
-                "the data directory of node {:?} has run in a copy of the cluster, but node {} \
-                 belongs to the original; to rejoin the original, start this node with an empty \
-                 directory, the same name and --join",
-                self.info.name, sender.id
-            )));
+        // A drill calls the previous addresses of its nodes, which must have no effect.
+        if !self.cluster.addresses.is_known_sender(&map, sender) {
             return false;
         }
-        self.cluster.addresses.accept_sender(&map, sender)
+        let (ownership, own) =
+            (get_ownership(&map), self.cluster.history.describe_node(&map, sender.id));
+        // The Raft logs of two histories have different committed entries at the same indexes.
+        if !ownership.lineage.has_diverged(own, sender.history) {
+            return self.cluster.addresses.accept_sender(&map, sender);
+        }
+        if !self.cluster.addresses.has_logged_divergence.swap(true, Ordering::Relaxed) {
+            tracing::warn!(peer = %sender.id, "refusing a node of another copy of the cluster");
+        }
+        // Only a restored directory beside an unchanged one stops, so that a single node of
+        // another history cannot stop a running cluster.
+        if own.is_resumed
+            && own.confirmed_fingerprint.is_none()
+            && sender.history.confirmed_fingerprint.is_some()
+        {
+            self.tasks.fail(StorageError::Fatal(format!(
+                "the data directory of node {:?} has run in a copy of the cluster, to which node \
+                 {} does not belong; to join the cluster of that node, move the directory aside, \
+                 and start with an empty one, the same name and --join",
+                self.info.name, sender.id
+            )));
+        }
+        false
     }
 }
 
@@ -173,6 +196,13 @@ fn is_part_of_copy(node: &Node) -> bool {
     }
 }
 
+/// Whether `node` has copied files at a new address, and no operator has confirmed the move.
+fn is_readdressed_copy(node: &Node) -> bool {
+    node.environment.directory_identity.has_copied_files
+        && node.cluster.addresses.has_new_address()
+        && is_part_of_copy(node)
+}
+
 fn create_report(node: &Node) -> AddressReport {
     let (map, now) = (node.get_map(), Instant::now());
     let mut addresses = vec![(node.id, node.info.peer_address.clone(), ADDRESS_LIFETIME)];
@@ -185,9 +215,10 @@ fn create_report(node: &Node) -> AddressReport {
     let leader_address = book.get_responsive_leader().and_then(|id| book.resolve_address(&map, id));
     AddressReport {
         cluster_id: map.cluster_id,
-        sender: node.get_sender(),
+        sender: node.get_sender(node.id),
         is_for_seed: false,
         is_from_copy: is_part_of_copy(node),
+        is_from_readdressed_copy: is_readdressed_copy(node),
         leader_address: leader_address.map(Cow::into_owned),
         addresses,
     }
@@ -218,8 +249,16 @@ pub(crate) async fn answer_address_exchange(
     let (book, map) = (&node.cluster.addresses, node.get_map());
     if !book.accept_sender(&map, report.sender) {
         let is_known_copy = map.extension.ownership.as_deref().is_some_and(|own| own.is_copy);
-        if report.is_from_copy
-            && !(is_known_copy || is_part_of_copy(node))
+        // A cluster that counts as a copy can be the original of a further copy.
+        let (own, peer) = (node.get_sender(report.sender.id).history, report.sender.history);
+        let is_original_of_sender = report.is_from_readdressed_copy
+            && own.confirmed_fingerprint.is_some()
+            && match peer.confirmed_fingerprint {
+                None => peer.position.generation >= own.position.generation,
+                Some(_) => peer.position.generation > own.position.generation,
+            };
+        if (is_original_of_sender
+            || report.is_from_copy && !(is_known_copy || is_part_of_copy(node)))
             && let Some(record) = map.nodes.get(&report.sender.id)
         {
             let NodeInfo { name, endpoint, .. } = &record.info;

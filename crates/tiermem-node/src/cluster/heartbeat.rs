@@ -18,6 +18,7 @@ use tiermem_storage::StorageError;
 use tokio::time::Instant;
 
 use super::control_leader;
+use super::history::get_ownership;
 use crate::node::Node;
 use crate::peer::{HeartbeatReply, MemberRequest};
 use crate::raft_host::Shard;
@@ -51,6 +52,8 @@ pub(crate) fn answer_heartbeat(
 ) -> HeartbeatReply {
     node.failure_detector.record_heartbeat(from, info);
     HeartbeatReply {
+        decided_history: crate::ownership::has_decided_history(node)
+            .then(|| get_ownership(&node.get_map()).lineage.position),
         control_leader: node.get_shard(ShardId::CONTROL).and_then(|shard| shard.get_leader()),
         lost: LostNodes::clone(&node.cluster.get_lost_nodes()),
         delta: node.get_map().extract_delta(map_version),
@@ -68,6 +71,9 @@ pub(super) async fn send_heartbeat(
     let reply: HeartbeatReply = node.call(to, request, HEARTBEAT_TIMEOUT).await?;
     if let Some(map) = reply.delta.and_then(|delta| node.get_map().apply_delta(delta)) {
         node.cluster.adopt_map(map);
+    }
+    if reply.decided_history == Some(get_ownership(&node.get_map()).lineage.position) {
+        node.cluster.history.confirm_fingerprint(&*node.environment.index);
     }
     let known = node.cluster.get_lost_nodes();
     if reply.lost.iter().any(|(id, accepted)| known.get(id) < Some(accepted)) {

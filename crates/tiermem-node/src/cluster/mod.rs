@@ -6,6 +6,7 @@ mod admin;
 mod admission;
 mod control_leader;
 mod heartbeat;
+mod history;
 mod policy;
 mod refresh;
 mod shutdown;
@@ -18,6 +19,7 @@ pub(crate) use addresses::{AddressReport, Sender, answer_address_exchange, creat
 pub(crate) use admin::{declare_lost, drain, set_time_scale, submit, submit_and_broadcast};
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use heartbeat::{answer_heartbeat, start};
+pub(crate) use history::DirectoryHistory;
 pub(crate) use policy::PolicyState;
 pub(crate) use refresh::{read_current_map, refresh_map};
 pub(crate) use tenant_deletion::resume_tenant_deletions;

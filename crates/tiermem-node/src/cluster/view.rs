@@ -6,13 +6,14 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
-use tiermem_control::{ArchiveOwnership, ClusterMap, HistoryPosition, NodeState};
+use tiermem_control::{ClusterMap, NodeState};
 use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::{BootId, NodeId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
 
 use super::addresses::AddressBook;
+use super::history::{DirectoryHistory, get_ownership};
 use crate::node_rows::{CLUSTER_KEY, encode_row};
 
 /// A zero byte and the version of the row. A row of format 3 starts with a node ID, which is not 0.
@@ -59,26 +60,20 @@ impl ClusterRecord {
     }
 }
 
-pub(super) fn get_history_position(map: &ClusterMap) -> HistoryPosition {
-    map.extension.ownership.as_deref().map(ArchiveOwnership::get_position).unwrap_or_default()
-}
-
 pub(crate) struct ClusterView {
     pub cluster_id: BootId,
     pub addresses: AddressBook,
     /// Why a map was not adopted. Storing it would have dropped the fields that this build lacks.
     pub(super) version_refusal: OnceLock<String>,
-    /// The stored map was that of a copy, so the directory may have been restored into the original.
-    has_started_as_copy: bool,
+    pub history: DirectoryHistory,
     record: RwLock<ClusterRecord>,
     index: Arc<dyn Index>,
 }
 
 impl ClusterView {
-    pub fn new(record: ClusterRecord, index: Arc<dyn Index>) -> Self {
-        let ownership = record.map.extension.ownership.as_deref();
+    pub fn new(record: ClusterRecord, history: DirectoryHistory, index: Arc<dyn Index>) -> Self {
         Self {
-            has_started_as_copy: ownership.is_some_and(|ownership| ownership.is_copy),
+            history,
             cluster_id: record.map.cluster_id,
             addresses: AddressBook::default(),
             version_refusal: OnceLock::new(),
@@ -107,18 +102,13 @@ impl ClusterView {
         map
     }
 
-    /// Whether this node, with `map`, has run in a copy of the cluster that is now at `other`.
-    pub fn has_diverged_from(&self, map: &ClusterMap, other: HistoryPosition) -> bool {
-        let ownership = map.extension.ownership.as_deref();
-        self.has_started_as_copy && ownership.is_some_and(|own| own.has_diverged_from(other))
-    }
-
-    /// Replaces the map if `map` is newer and of the same history.
+    /// Replaces the map if `map` is newer, and of the same history or of a copy of it.
     pub fn adopt_map(&self, mut map: ClusterMap) {
         let mut record = self.record.write();
+        let position = get_ownership(&record.map).lineage.position;
         if map.cluster_id == self.cluster_id
             && map.version > record.map.version
-            && !self.has_diverged_from(&record.map, get_history_position(&map))
+            && get_ownership(&map).lineage.find_history(position).is_some()
         {
             if let Err(refusal) = check_readable(map.extension.cluster_version) {
                 return drop(self.version_refusal.set(refusal));
@@ -126,7 +116,12 @@ impl ClusterView {
             map.merge_shards(&record.map);
             record.map = Arc::new(map);
             record.add_lost_nodes([]);
-            self.index.write(vec![record.to_row()]);
+            let mut rows = vec![record.to_row()];
+            // After a crash, the directory must not appear to have been copied from the new history.
+            if get_ownership(&record.map).lineage.position.generation != position.generation {
+                rows.push(self.history.to_row());
+            }
+            self.index.write(rows);
         }
     }
 

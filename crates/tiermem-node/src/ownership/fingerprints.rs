@@ -28,6 +28,13 @@ pub struct DirectoryIdentity {
     pub moved_from: Option<String>,
 }
 
+impl DirectoryIdentity {
+    /// The hash includes `peer_address`, because a block-level copy has the attributes of its source.
+    pub(crate) fn compute_hash(&self, peer_address: &str) -> u64 {
+        xxh3_64(&codec::encode(&(&self.attributes, peer_address)))
+    }
+}
+
 /// The answer to `MemberRequest::GetFingerprint`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Fingerprint {
@@ -36,25 +43,31 @@ pub(crate) struct Fingerprint {
     may_be_copy: bool,
 }
 
-/// The hash includes the peer address, because a block-level copy has the attributes of its source.
 pub(crate) fn compute_fingerprint(node: &Node) -> Fingerprint {
-    let DirectoryIdentity { attributes, may_be_copy, .. } = &node.environment.directory_identity;
+    let identity = &node.environment.directory_identity;
     Fingerprint {
         boot: node.boot,
-        hash: xxh3_64(&codec::encode(&(attributes, &node.info.peer_address))),
-        may_be_copy: *may_be_copy || node.cluster.addresses.has_new_address(),
+        hash: identity.compute_hash(&node.info.peer_address),
+        may_be_copy: identity.may_be_copy || node.cluster.addresses.has_new_address(),
     }
 }
 
+/// Whether `node` is the control leader, and its map shows whether the cluster is a new copy.
+pub(crate) fn has_decided_history(node: &Node) -> bool {
+    node.ownership.has_compared_fingerprints.load(Ordering::Relaxed)
+        && super::is_control_leader(node)
+}
+
 pub(super) async fn run_comparisons(node: Arc<Node>) {
-    let (mut answers, mut flushed_generation) = (BTreeMap::new(), 0);
+    let (mut answers, mut flushed_state) = (BTreeMap::new(), (0, false));
     loop {
         node.activity.sleep_until_tick(TICK_INTERVAL).await;
-        // The stored map must show that the directory has run in a copy, also after a crash.
-        let generation =
-            node.get_map().extension.ownership.as_deref().map_or(0, |own| own.generation);
-        if generation != flushed_generation && node.environment.index.flush().await.is_ok() {
-            flushed_generation = generation;
+        // The index must show in which history the directory has run, also after a crash.
+        let history = &node.cluster.history;
+        let generation = history.describe_node(&node.get_map(), node.id).position.generation;
+        let state = (generation, history.has_written_row());
+        if state != flushed_state && node.environment.index.flush().await.is_ok() {
+            flushed_state = state;
         }
         if super::is_control_leader(&node)
             && let Err(error) = compare_fingerprints(&node, &mut answers).await
@@ -107,7 +120,8 @@ async fn compare_fingerprints(
     fingerprints.retain(|id, _| members.contains_key(id));
     fingerprints.extend(answers.iter().map(|(id, answer)| (*id, answer.hash)));
     if recorded != Some(&fingerprints) {
-        let command = OwnershipCommand::RecordFingerprints { fingerprints, is_new_copy };
+        let new_history_id = is_new_copy.then(|| node.draw_random());
+        let command = OwnershipCommand::RecordFingerprints { fingerprints, new_history_id };
         propose_command(node, command).await?;
     }
     node.ownership.has_compared_fingerprints.store(true, Ordering::Relaxed);

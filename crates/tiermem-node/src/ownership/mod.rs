@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::endpoints::hide_foreign_endpoints;
 pub use self::fingerprints::DirectoryIdentity;
-pub(crate) use self::fingerprints::{Fingerprint, compute_fingerprint};
+pub(crate) use self::fingerprints::{Fingerprint, compute_fingerprint, has_decided_history};
 use self::operator::describe_sharing;
 use crate::node::Node;
 use crate::peer::MemberRequest;

@@ -381,7 +381,7 @@ impl EventLoop {
             if let Some(address) = node.cluster.addresses.resolve_address(&map, to) {
                 let batch = RaftBatch {
                     cluster_id,
-                    from: node.get_sender(),
+                    from: node.get_sender(to),
                     to,
                     available_bytes,
                     messages,

@@ -263,3 +263,109 @@ fn node_of_a_copy_without_metadata_does_not_join_the_original() -> Result<()> {
         Ok(())
     })
 }
+
+/// Stops the original, and runs a drill on a copy, which it stops too.
+async fn run_drill(
+    scenario: &Scenario,
+    kind: CopyKind,
+    takes_ownership: bool,
+) -> Result<Arc<Cluster>> {
+    archive_groups(scenario, 0..3).await?;
+    sleep_seconds(5).await;
+    scenario.cluster.power_off_all();
+    let copy = scenario.cluster.create_copy(kind);
+    start_cluster(&copy).await?;
+    change_copy(scenario, &copy).await?;
+    if takes_ownership {
+        get_control_service(&copy)?.take_archive_ownership().await?;
+    }
+    sleep_seconds(3).await;
+    copy.power_off_all();
+    Ok(copy)
+}
+
+fn check_drilled_nodes_stop(takes_ownership: bool) -> Result<()> {
+    for (kind, restored_count) in [(CopyKind::Files, 1), (CopyKind::Readdressed, 2)] {
+        let result = run_script(async |scenario| {
+            let copy = run_drill(scenario, kind, takes_ownership).await?;
+            for index in 0..restored_count {
+                scenario.cluster.restore_image(index, &copy.capture_image(index));
+            }
+            scenario.cluster.heal();
+            sleep_seconds(10).await;
+            Ok(())
+        });
+        let error = format!("{:#}", result.err().context("the restored nodes kept running")?);
+        let has_stopped = |index| error.contains(&format!("machine {index} stopped"));
+        ensure!((0..restored_count).any(has_stopped), "{kind:?}: {error}");
+        ensure!(error.contains("has run in a copy"), "{kind:?}: {error}");
+    }
+    Ok(())
+}
+
+#[test]
+fn drilled_node_stops_in_an_original_that_has_not_run_since_the_copy() -> Result<()> {
+    check_drilled_nodes_stop(false)
+}
+
+#[test]
+fn drilled_node_stops_in_the_original_after_the_drill_took_ownership() -> Result<()> {
+    check_drilled_nodes_stop(true)
+}
+
+#[test]
+fn unchanged_nodes_and_older_backups_follow_three_restored_nodes() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        archive_groups(scenario, 0..3).await?;
+        sleep_seconds(5).await;
+        cluster.power_off_all();
+        let backup = cluster.capture_image(4);
+        (0..3).for_each(|index| cluster.restore_image(index, &cluster.capture_image(index)));
+        start_cluster(cluster).await?;
+        archive_groups(scenario, 3..4).await?;
+        ensure!(cluster.get_ownership().is_some_and(|ownership| ownership.is_copy));
+        get_control_service(cluster)?.take_archive_ownership().await?;
+        sleep_seconds(5).await;
+        for (index, image) in [(4, backup), (0, cluster.capture_image(0))] {
+            cluster.restore_image(index, &image);
+            start_cluster(cluster).await?;
+        }
+        cluster.wipe(1);
+        start_cluster(cluster).await
+    })
+}
+
+#[test]
+fn drilled_node_stops_in_an_original_that_counts_as_a_copy() -> Result<()> {
+    for has_moved_before_drill in [true, false] {
+        let result = run_script(async |scenario| {
+            let cluster = &scenario.cluster;
+            let copy_directories = || {
+                cluster.power_off_all();
+                for index in 0..5 {
+                    cluster.restore_image(index, &cluster.capture_image(index));
+                }
+            };
+            if has_moved_before_drill {
+                sleep_seconds(5).await;
+                copy_directories();
+                start_cluster(cluster).await?;
+            }
+            let copy = run_drill(scenario, CopyKind::Files, false).await?;
+            if !has_moved_before_drill {
+                copy_directories();
+            }
+            start_cluster(cluster).await?;
+            sleep_seconds(5).await;
+            cluster.restore_image(0, &copy.capture_image(0));
+            cluster.power_on(0);
+            sleep_seconds(10).await;
+            Ok(())
+        });
+        let error = format!("{:#}", result.err().context("the restored node kept running")?);
+        let expected = ["machine 0 stopped", "has run in a copy"];
+        ensure!(expected.iter().all(|part| error.contains(part)), "{error}");
+    }
+    Ok(())
+}
