@@ -243,23 +243,24 @@ fn check_cluster_version(map: &ClusterMap) -> Result<(), String> {
 }
 
 /// Whether the node `seed`, which has `seed_map`, runs in a copy of the cluster with `other_map`. It
-/// fails with `Unavailable` while `seed` has a new address that neither map explains yet.
+/// fails with `Unavailable` while that is unknown: the other node has no map yet, or `seed` has a new
+/// address that neither map explains.
 fn is_copy_of(
     seed_map: &ClusterMap,
     seed: &NodeInfo,
     other_map: Option<&ClusterMap>,
 ) -> Result<bool> {
-    let known_seed = other_map.and_then(|map| Some(&map.nodes[&map.find_node(&seed.name)?].info));
-    if known_seed.is_none_or(|known| known.peer_address == seed.peer_address) {
+    let has_seed = |map: &ClusterMap| {
+        map.find_node(&seed.name)
+            .is_none_or(|id| map.nodes[&id].info.peer_address == seed.peer_address)
+    };
+    if other_map.is_some_and(has_seed) {
         return Ok(false);
     }
     let is_copy = seed_map.extension.ownership.as_ref().is_some_and(|ownership| ownership.is_copy);
-    is_copy.then_some(true).ok_or_else(|| {
-        Error::unavailable(format!(
-            "the seed {:?} has a new address, and may belong to a copy",
-            seed.name
-        ))
-    })
+    is_copy
+        .then_some(true)
+        .ok_or_else(|| Error::unavailable(format!("the seed {:?} may belong to a copy", seed.name)))
 }
 
 fn create_membership_error(name: &str, map: &ClusterMap) -> Error {
