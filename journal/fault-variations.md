@@ -81,6 +81,31 @@ These cases passed:
 If four of five nodes start at new addresses, `status` reports one reachable node and suggests `declare-lost` for the
 three others that run. Format 3 does the same. Starting the fifth node, or declaring it lost, resumes the cluster.
 
+## Retest of the history IDs
+
+A third tester, who wrote none of the repairs, repeated the cases on an optimized build with history IDs. No run
+lost data of the original or returned a wrong answer. One new variation of legitimate operations failed:
+
+| Variation | Result | Cause, from reading the code |
+|---|---|---|
+| One of six nodes is down while the other five move to new disks and take ownership. They move again, and the sixth starts with them. | In 2 of 2 runs, **all five exited**, also after a restart, and their errors advised an empty directory. Starting the sixth node last recovered the cluster. If only one node moved again, it exited once. The case passed without the second move, and on the build before history IDs. | An unchanged directory of an earlier history counts as the original of each changed one, and one message from it causes the exit. |
+
+These cases passed, once each:
+
+- One or two nodes restored from a drill exited, and the original kept its data. One node did so too after a drill at the
+  same addresses, and when the original had moved before or after the drill.
+- A copy with the `--join` of its original deleted nothing, whether or not the original was unowned.
+- A backup that precedes a move by 70 claims, and a drill on a newer backup, stopped no node.
+- The original of a rehearsed upgrade stayed the owner and erased. The copy could not read 2 of 16 groups; the
+  changelog warns that format 3 deletes the packs of a copy.
+- Up to three nodes restored from plain backups, one also after a move and from format 3; a rollback in place; a wiped node;
+  a moved disk; a change of all addresses with zero, two, three or five copied directories.
+- `take-ownership` directly after the start, and while a node is down; `erase` after an upgrade in place, from SIGTERM and
+  from SIGKILL. A cluster that format 3 had restored holds erasure after the upgrade, and advises `take-ownership`.
+
+Two results are unchanged. A restart of all nodes finds no quorum while a drilled node keeps exiting, until that node is
+wiped. With four of five nodes at new addresses, `status` still suggests `declare-lost` for three running nodes.
+
 ## Not tried
 
 Block-level snapshots, copies of running nodes, real power cuts, an external S3 service, cold data that

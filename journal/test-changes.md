@@ -116,6 +116,19 @@ insertions into existing tests, and all changes to the existing files of the sim
 | `shed_commits_have_no_effect_and_spare_another_tenant` creates its tenant; the directory test refuses formats 2 and 5; handshakes have version ranges; two dashboard texts; the format 3 generator became that of format 4 | The interfaces changed. | Yes. The format 3 fixture is still verified. | None. |
 | The nemesis has slow links, cloned clusters and larger clock errors | | Stricter. A seed now gives another run. | None. |
 
+## Sixth review: commits a09fcfd to 68980c6, and b1d09a3
+
+The reader wrote none of these changes. Only the first test was run, in its old form; the other verdicts rest on the diffs.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| `join_and_drain_move_only_the_necessary_bytes` bounds the join by the fresh bytes | Yes. Warm copies now follow a leadership later. With seed offsets 0 to 6, the join moved 20,000 to 30,500 bytes, and two runs failed the old lower bound. | The lower bound is looser, 19,200 instead of 22,400 bytes, and the upper one tighter, 38,400 instead of 44,800. Both remain the same fractions of what can move, and the exact equalities are unchanged. `warm_copies_follow_the_leaderships_of_a_joined_node` covers the rest. The margin at 20,000 is 4%, so another seed may fail. |
+| `replica_that_a_stale_message_created_is_dropped` and `replace_by_drain` call `count_replicas` | The product changed: the status of a drained node omits empty replicas with a tombstone. | Yes. They count all open replicas, as before, with the same timeouts. |
+| `replica_is_removed_after_all_its_peers_were_replaced` keeps its final check of the status | No. | Slightly weaker, through the same product change. A replica with data still fails it, but an empty one with a tombstone that stays open no longer does. It should call `count_replicas`. |
+| `has_diverged_returns_expected_decision` replaces `copy_diverges_only_from_later_positions_of_its_original` | Yes. Its interface is gone, and its last assertion required a defect: that `take-ownership` disables the check. | For the decision, nearly: it has 11 cases, but none in which an older node accepts a newer one. It also bypasses `ArchiveOwnership::apply`, so no unit test checks that `ReplaceClaim` counts a claim. Four new scenarios cover the commands, and one of them that acceptance. |
+| `shed_commits_have_no_effect_and_spare_another_tenant` creates its second tenant | Yes. A commit of an unknown tenant is now refused. | Yes. The burst of 2,000 commits and all assertions are unchanged. |
+| The consensus scripts have `drop_appends`; the fixture of format 4 is regenerated | No. Format 4 is unreleased. | Yes. The fault is off by default, no existing script changed, and the fixture of format 3 is the released one. |
+
 ## Still open
 
 Space relief counts garbage that is about to be collected, so after a burst it demotes more than it
