@@ -14,7 +14,7 @@
 //! - A node whose directory has run in a copy stops at the first message of the original.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -22,6 +22,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{ClusterMap, NodeHistory, NodeInfo};
 use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result};
 use tiermem_storage::StorageError;
@@ -88,6 +89,8 @@ pub(crate) struct AddressBook {
     has_unmoved_peer: AtomicBool,
     has_logged_refusal: AtomicBool,
     has_logged_divergence: AtomicBool,
+    /// The senders that belong to another history and have an unchanged directory.
+    diverged_peers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl AddressBook {
@@ -166,17 +169,17 @@ impl Node {
         if !self.cluster.addresses.has_logged_divergence.swap(true, Ordering::Relaxed) {
             tracing::warn!(peer = %sender.id, "refusing a node of another copy of the cluster");
         }
-        // Only a restored directory beside an unchanged one stops, so that a single node of
-        // another history cannot stop a running cluster.
-        if own.is_resumed
-            && own.confirmed_fingerprint.is_none()
-            && sender.history.confirmed_fingerprint.is_some()
+        // Only a restored directory stops, and only beside three unchanged ones: one or two may be
+        // members that were down while the cluster moved.
+        let mut peers = self.cluster.addresses.diverged_peers.lock();
+        peers.extend(sender.history.confirmed_fingerprint.map(|_| sender.id));
+        if own.is_resumed && own.confirmed_fingerprint.is_none() && peers.len() > MAX_MISSING_VOTERS
         {
             self.tasks.fail(StorageError::Fatal(format!(
-                "the data directory of node {:?} has run in a copy of the cluster, to which node \
-                 {} does not belong; to join the cluster of that node, move the directory aside, \
+                "the data directory of node {:?} has run in a copy of the cluster, to which the \
+                 nodes {peers:?} do not belong; to join their cluster, move the directory aside, \
                  and start with an empty one, the same name and --join",
-                self.info.name, sender.id
+                self.info.name
             )));
         }
         false

@@ -447,7 +447,7 @@ fn replica_is_removed_after_all_its_peers_were_replaced() -> Result<()> {
         cluster.power_on(0);
         sleep_seconds(1).await;
         let service = scenario.get_service(0)?;
-        let has_no_replica = async || service.get_node_status().replicas.is_empty();
+        let has_no_replica = async || service.count_replicas() == 0;
         wait_until("the old replicas are removed", 30, has_no_replica).await
     })
 }
