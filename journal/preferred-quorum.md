@@ -39,6 +39,31 @@ The commit path is the same in rows 3 to 5, so 4.7 to 6.5 is the noise of that c
 saves. [turn-throughput.md](turn-throughput.md) had found the same for rounds. I expected hedges to repair it, but a hedge at
 the 95th percentile does nothing for the median. So nonces go to three voters, and rounds to all four.
 
+## All steps together
+
+Commit ed0a106 also has [the disk path](disk-path.md) and [the warm copy on the leader](warm-copy-location.md). Three separate
+clusters ran it and 0840034 once each, the second cluster in the other order. Both builds were driven by the new client.
+docs/scaling.md has the command. The cells are the wave periods of the three clusters.
+
+| Figure | 0840034 | ed0a106 |
+|---|---|---|
+| Recall p50 over TCP | 2.3, 2.8, 2.4 | 1.6, 1.9, 1.7 |
+| Recall p99 over TCP; in ms | 1.7, 3.3, 2.0; 26, 54, 28 | 1.2, 1.6, 1.6; 19, 28, 26 |
+| Commit p50 over TCP | 3.9, 6.3, 4.5 | 3.4, 5.1, 4.5 |
+| 16 KiB month-old p99, ms | 26, 59, 32 | 15, 24, 26 |
+| 256 KiB | 33, 81, 37 | 25, 33, 29 |
+| 1 MiB | 62, 133, 85 | 40, 161, 63 |
+| 1 MiB p50 over TCP | 2.0, 2.0, 1.9 | 1.1, 1.1, 1.1 |
+| New client p99, ms | 124, 123, 114 | 105, 82, 111 |
+| Wave p99 ratio | 1.78, 1.85, 1.19 | 1.40, 1.35, 1.28 |
+| Demotion, MB/s of the cluster | 552, 213, 551 | 416, 421, 245 |
+
+Fifty more VMs started during the second run of each cluster, and may have shared its hosts. In every cluster the second run had the
+slower wave, whichever build it was, so these runs say nothing about the demotion rate. Steal was 1 to 54% of the busy time.
+
+A commit still has three round trips and two syncs in sequence, so it cannot reach 2.7 times TCP. A new client with five seeds
+still needs [seven round trips](first-call.md). The TCP exchange of 1 MiB alone had a p99 of 30 to 60 ms.
+
 ## One machine
 
 Two 8-vCPU VMs for each load, shared with the generator; `turn --groups 3000 --duration 12`, three alternating runs on each.
@@ -66,12 +91,14 @@ A turn at 300 turns/s made about 200 context switches. One durable write makes 1
   `commit_and_read_that_began_before_a_split_succeed` caught it.
 - Moving the code that answers reads dropped a check of the map version that had just been added, and the early plan lacked
   the guard against panics. Existing tests caught both, but only after the commit had landed.
+- A review found that a hedge before the first commit of a term started no round, so a read could wait for 10 s, and that
+  confirmations from clients had no bound.
 
 ## Checks
 
 The golden scripts `preferred_quorum` and `read_nonce` show each rule. The planted bugs `ignored-read-nonce` and
 `unchecked-early-fetch` each have a scenario that catches them. Simulated clients send nonces to random machines for half of
-their reads.
+their reads. Random seeds catch the second bug in 16 of 200 runs, and the first in none.
 
 ## Open
 
