@@ -134,3 +134,10 @@ The reader wrote none of these changes. Only the first test was run, in its old 
 Space relief counts garbage that is about to be collected, so after a burst it demotes more than it
 must, and some groups return once (14 of 64 in `planted-bugs.md`). The test bounds that, but the
 product does not avoid it.
+
+## The retry in the fixture of format 4
+
+`verify_retry` sent other content under a stored request ID and expected the first result. That is the fault that request
+digests fix, so it failed once the fixture had digests. For format 4 it now expects the error, and then sends the true retry. Format 3
+is checked as before. The generator also set TTLs of one and 30 days under a stopped aging clock. TTLs now pass in real time,
+so that fixture would have failed a day later. Neither change has had a second reader.

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tiermem_client::api::{GetOverridesRequest, Overrides, target};
+use tiermem_client::api::{GetOverridesRequest, NameRange, Overrides, target};
 use tiermem_client::{
-    Client, CommitBuilder, Group, Kind, Put, Target, Tier, format_request_id, parse_request_id,
+    Client, CommitBuilder, ErrorKind, Group, Kind, Put, Target, Tier, format_request_id,
+    parse_request_id,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +48,26 @@ pub struct ExpectedGroup {
     pub storage: Option<StorageState>,
     /// The request ID of the latest commit, if a retry is to be tested.
     request_id: Option<String>,
+    /// The content and the `if_version` of that commit. Format 3 stored no digest of them.
+    request: Option<(RetriedCommit, u64)>,
+}
+
+/// A commit that a test sends again with its request ID.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RetriedCommit {
+    Delete { name: String, idle_time: Duration },
+    DeletePrefix(String),
+}
+
+impl RetriedCommit {
+    fn build_commit(self, group: &Group) -> CommitBuilder {
+        match self {
+            Self::Delete { name, idle_time } => group.commit().delete(name).idle_time(idle_time),
+            Self::DeletePrefix(prefix) => {
+                group.commit().delete_range(NameRange { prefix, ..NameRange::default() })
+            }
+        }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -161,17 +182,23 @@ impl ExpectedGroup {
     }
 
     /// Sends `commit` with a request ID that [`Self::verify_retry`] repeats.
-    pub async fn commit_with_id(&mut self, client: &Client, commit: CommitBuilder) {
+    pub async fn commit_with_id(&mut self, client: &Client, group: &Group, commit: RetriedCommit) {
         let request_id = client.create_request_id().await.unwrap();
-        self.commit(commit.request_id(request_id)).await;
+        self.request = Some((commit.clone(), self.version));
+        self.commit(commit.build_commit(group).request_id(request_id)).await;
         self.request_id = Some(format_request_id(request_id));
     }
 
     /// A commit with a stored request ID returns the stored result, and changes nothing.
     pub async fn verify_retry(&self, group: &Group) {
         let Some(request_id) = &self.request_id else { return };
-        let commit = group.commit().put("duplicate", "");
-        let result = commit.request_id(parse_request_id(request_id).unwrap()).await.unwrap();
+        let id = parse_request_id(request_id).unwrap();
+        let mut result = group.commit().put("duplicate", "").request_id(id).await;
+        if let Some((commit, version)) = self.request.clone() {
+            assert_eq!(result.unwrap_err().kind(), ErrorKind::InvalidArgument);
+            result = commit.build_commit(group).if_version(version).request_id(id).await;
+        }
+        let result = result.unwrap();
         assert_eq!(result.version, self.version, "the result of request {request_id}");
     }
 

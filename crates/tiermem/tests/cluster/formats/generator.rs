@@ -6,11 +6,13 @@ use std::time::Duration;
 use tiermem_client::api::{
     CreateTokenRequest, PutTenantRequest, SetOverridesRequest, SplitShardRequest,
 };
-use tiermem_client::{Client, CommitBuilder, Group, Kind, NameRange, Tier};
+use tiermem_client::{Client, CommitBuilder, Group, Kind, Tier};
 use tiermem_security::Credentials;
 
 use super::addresses::Addresses;
-use super::expected::{Expected, ExpectedGroup, ExpectedOverrides, ExpectedTenant, StorageState};
+use super::expected::{
+    Expected, ExpectedGroup, ExpectedOverrides, ExpectedTenant, RetriedCommit, StorageState,
+};
 use super::{
     CREDENTIALS_DIRECTORY, EXPECTED_FILE, create_token_client, get_fixture_path, run_tar,
     start_cluster, verify_cluster,
@@ -19,6 +21,8 @@ use crate::support::files::find_files;
 use crate::support::{TestCluster, wait_until};
 
 const DAY: Duration = Duration::from_secs(86_400);
+/// A TTL passes in real time, and a fixture must stay valid for every later release.
+const CENTURY: Duration = DAY.saturating_mul(36_500);
 const MAX_FIXTURE_BYTES: u64 = 2_000_000;
 const TENANT_NAME: &str = "acme";
 /// The collector removes about 1,000 objects with each Raft entry.
@@ -64,8 +68,8 @@ async fn write_storage_states(client: &Client, namespace: &str, tenant: &mut Exp
         // This value has two payloads.
         expected.put(&group, "large", Kind::Blob, generate_text(name, (1 << 20) + 5000)).await;
         expected.put(&group, "deleted", Kind::State, generate_text(name, 5000)).await;
-        let commit = group.commit().delete("deleted").idle_time(idle_time);
-        expected.commit_with_id(client, commit).await;
+        let commit = RetriedCommit::Delete { name: "deleted".into(), idle_time };
+        expected.commit_with_id(client, &group, commit).await;
         expected.objects.remove("deleted");
         let routes: [&[Tier]; 3] = [&[], &[Tier::Archive, Tier::Nvme], &[Tier::Archive]];
         for tier in routes[state_index] {
@@ -91,13 +95,15 @@ async fn write_overrides(client: &Client, tenant: &mut ExpectedTenant) {
     };
     let expected = tenant.get_group(&group);
     write_objects(&group, expected).await;
-    let overrides = ExpectedOverrides { ttl: Some(DAY), ..ExpectedOverrides::pin_to(Tier::Nvme) };
+    let overrides =
+        ExpectedOverrides { ttl: Some(CENTURY), ..ExpectedOverrides::pin_to(Tier::Nvme) };
     expected.overrides = set_overrides([Some(group.name()), None], overrides).await;
     for (name, tier) in [("state", Tier::Dram), ("files/größe.bin", Tier::Archive)] {
         expected.objects.get_mut(name).unwrap().overrides =
             set_overrides([Some(group.name()), Some(name)], ExpectedOverrides::pin_to(tier)).await;
     }
-    let overrides = ExpectedOverrides { latency_us: Some(50_000), pin: None, ttl: Some(DAY * 30) };
+    let overrides =
+        ExpectedOverrides { latency_us: Some(50_000), pin: None, ttl: Some(CENTURY * 2) };
     tenant.namespaces.get_mut(group.namespace()).unwrap().overrides =
         set_overrides([None, None], overrides).await;
 }
@@ -168,8 +174,9 @@ async fn stop_during_range_deletion(cluster: &mut TestCluster, tenant: &mut Expe
     let put = |commit: CommitBuilder, index| commit.put(format!("draft/{index}"), "");
     expected.commit((0..DELETED_OBJECT_COUNT).fold(group.commit(), put)).await;
     write_objects(&group, expected).await;
-    let range = NameRange { prefix: "draft/".into(), ..NameRange::default() };
-    expected.commit_with_id(&cluster.client, group.commit().delete_range(range)).await;
+    expected
+        .commit_with_id(&cluster.client, &group, RetriedCommit::DeletePrefix("draft/".into()))
+        .await;
     let object_count = group.stat().await.unwrap().object_count;
     for index in 0..KILLED_NODE_COUNT {
         cluster.node_mut(index).pause().unwrap();
