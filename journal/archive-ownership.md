@@ -125,3 +125,9 @@ address only from an earlier history.
 - A block-level snapshot with the paths and addresses of its original is indistinguishable from it if the original is
   stopped and has not replaced its claim since the snapshot. Whichever of the two starts first is the owner.
 - A snapshot of running processes repeats their boot IDs, which no part of the system tolerates.
+
+## A held erasure and health
+
+A held erasure first made the cluster unhealthy once its deadline had passed. `tiermem up` on a moved directory would then
+never have finished its start, and both format fixtures, which are copies, would have failed one day after their creation.
+Running those tests under libfaketime at +400 days showed it. The hold is now only the warning `archive_shared`.

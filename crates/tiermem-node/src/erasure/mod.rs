@@ -218,7 +218,12 @@ pub(crate) fn describe_overdue_erasures(node: &Node) -> Vec<String> {
     {
         activities.push(describe_node_activity(node));
     }
-    for shard in list_data_shards(node).iter().filter(|shard| shard.get_leadership().is_ok()) {
+    // The warning `archive_shared` reports a held erasure. Only an operator ends it, so it must not
+    // block `tiermem up` or a rolling restart, which wait until the cluster is healthy.
+    let is_held = crate::ownership::is_archive_shared(node);
+    for shard in
+        list_data_shards(node).iter().filter(|shard| !is_held && shard.get_leadership().is_ok())
+    {
         let record = get_erasure(&shard.take_snapshot().rows).unwrap_or_default();
         if record.archive_wait_start_us.is_some_and(|time| measure_age(node, time) > deadline) {
             activities.push(describe_archive_activity(node, shard.id));
