@@ -370,3 +370,67 @@ child then needs a poll in which none of those relatives uploads. That errs on t
 | A moved replica | One that arrives after the pass with an old snapshot can keep a count that is too low. The other members keep the right one, and the call waits for every node. |
 
 The scenarios on one machine were not repeated, and the fourth check's list of what was not checked still applies.
+
+## Sixth check: the new data path and cluster time
+
+The reader wrote none of the code. The server was a release build of 147d0cb, which has lazy voters, reads confirmed
+by client nonces, asynchronous segment writes, cluster time, request digests and archive claims. **No run had a wrong answer
+or a lost write, and every shard recovered without an operator.** `status` can overstate an outage; see the findings.
+
+### Method
+
+Eleven virtual machines ran with TLS and `failure_timeout = "15s"`: seven nodes of 3 cores, the archive on 2 cores, the writing
+clients on 8, and two readers of 2 cores each. The partitions between nodes put the two readers on different sides. Their calls join the
+linearization with intervals widened by 0.1 s at each end, because their clocks differ from that of the writers.
+
+The clients were those of `python/checks` without the second tenant, `tiermem-verify record`, and a driver that is not kept. It added
+new clients with one seed, idle clients with old routes, values that are never overwritten, reused request IDs, and groups with a TTL.
+
+| Run | Faults |
+|---|---|
+| Seed 1, 325 s | Power loss, which drops unsynced writes, of one node, of two, and of all with the archive. Two paused nodes. Cuts of 2 against 5 and 3 against 4, and three one-way cuts. A link of 300 ms, 20 Mbit/s and 2% loss, overlapping with a disk of 40 operations/s and a power loss. Two clocks 400 days ahead, with a power loss of all; then one of them 400 days behind, with a cut. Two destroyed machines. |
+| Seed 2, 165 s | Two power losses of all, with two disks rolled back after the second. Two wiped disks. Twelve splits during those faults. A power loss of the archive for 10 s. All filesystems full for 14 s. Two nodes cut off until they were replaced. |
+
+Each run was made once, and none was discarded. Both had also run on an earlier build, with 527,003 calls and no violation.
+
+### Promises
+
+| Promise and evidence | Seed 1 | Seed 2 | Verdict |
+|---|---|---|---|
+| P1: acknowledged commits; groups in the final read | 157,155; 2,596 | 74,889; 5,743 | Holds |
+| P2 and P3; conditions, listings, holds: calls; those of the two readers | 367,003; 72,420 | 200,917; 37,993 | Holds |
+| P2 for the first read of a new client: answered reads | 13,658 | 8,778 | Holds |
+| P4: explicit moves, besides automatic migrations; those to the archive | 2,334; 703 | 1,166; 323 | Holds |
+| P5: commits refused with `TIER_FULL`, none with an effect | 0 | 12,273 | Holds |
+| P6: rolled-back and wiped disks, judged by the answers only | 0 | 4 | Holds |
+| The same by `record`: answered commits; reads | 45,375; 43,131 | 21,989; 22,873 | Holds |
+| Failover without a client error: failed commits and reads of `record`, with a timeout of 10 s | 0 | Only `TIER_FULL`, and one cold read while the archive was down | Holds |
+| A retry applies once: resolved by request ID; repeated | 664; 2,805 | 293; 1,303 | Holds |
+| Other content with a used request ID is refused and has no effect | 1,732 | 775 | Holds |
+| A refusal has no effect: conflicts; unavailable | 2,580; 146 | 1,293; 11 | Holds |
+| No TTL ends early, and no expired group returns: groups that expired; that had to survive | 734; 253 | 349; 105 | Holds |
+| No TTL ends late: groups read over 2 s after their TTL | 5, all due during a power loss of all, and at most 4.2 s late | 0 | Holds |
+| Restarts and rollbacks leave no foreign claim: claims at the end | Its own | Its own | Holds |
+| Healthy without an operator: after a restart of all; after the destruction | 3 s; 18 s | 4 s | Holds |
+| The checker can fail: tampered records rejected | 17 of 17 | 17 of 17 | |
+
+The tampered records are the 14 mutations, a stale answer to a separate reader, an early expiry and a returned group. No server logged an error.
+
+### Findings
+
+**`status` can report an outage of all shards while they serve.** With two of seven nodes cut off from their peers, but not from the command,
+it alternated between "degraded" and "no quorum, so reads and commits fail" for every shard. The probable cause is that a cut-off node
+answers with its own view. `record` had no failed call in those periods. This is not fixed.
+
+**Three overlapping faults cost 95% of the commit rate.** With the slow link alone, `record` kept its 150 commits/s. It made 17 to 53 once a disk was
+capped too, and 6 to 9 while a third node was down. None failed, and the rate returned when the link did. The capped disk alone, afterwards, cost nothing visible.
+
+**Warnings about the archive outlasted its outage by 33 s.**
+
+### Not checked
+
+- Torn blocks and the loss of unsynced direct writes: these machines keep `O_DIRECT` writes across a power loss, so a missing fsync after one may go unnoticed.
+- A read of a separate reader that is stale by less than 0.1 s. The calls on the machine of the writers have no such margin.
+- The byte limits of queues: at about 1,400 calls/s, nothing was overloaded on purpose.
+- A copy of a cluster with a second claim, wrong clocks at `init` or on clients, and the upgrade from format 3.
+- Tenants, quotas, erasure, export, drains, corruption, failed fsyncs, the adapters and a real S3 service. The scenarios on one machine were not repeated.
