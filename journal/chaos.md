@@ -136,3 +136,8 @@ joins, 659 completed drains and 963 power losses of the control leader.
 
 At commit 7e6097b, seeds 9451, 9452, 9461 and 9462 each passed 60 minutes, two on each 8-vCPU VM: 261 rounds, 95 splits, 11 joins, 9 drains
 and 179 kills of the control leader. The longest recovery took 47 s. Simulation seeds 2,000,000 to 2,099,999 passed at the same commit.
+
+At commit 147d0cb, two runs of 16 minutes passed, each in its own network namespace: 36 rounds, with a longest recovery of 29 s.
+The first run of seed 21 had failed in round 15, when a restarted node reported "address already in use". The test suite was running
+on the same loopback interface, so a port collision is the probable cause; I did not identify the process that held the port.
+The same seed passed in isolation. 100,000 simulation seeds passed at commit 824c7c9.
