@@ -141,3 +141,7 @@ At commit 147d0cb, two runs of 16 minutes passed, each in its own network namesp
 The first run of seed 21 had failed in round 15, when a restarted node reported "address already in use". The test suite was running
 on the same loopback interface, so a port collision is the probable cause; I did not identify the process that held the port.
 The same seed passed in isolation. 100,000 simulation seeds passed at commit 824c7c9.
+
+Lazy voters did not visibly slow failover. At 147d0cb, the longest of 117 samples over five kinds of fault was 743 ms. At 7e6097b, 125 trials had
+a p99 of 605 to 659 ms, and three of 916 samples took 1.0 to 1.1 s. In a PID namespace without its own `/proc`, the pause trials hang:
+`freeze_node` waits on `/proc/PID/task` of an unrelated process. A network namespace alone is enough isolation.
