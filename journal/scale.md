@@ -258,3 +258,8 @@ In a 10 s sample of each machine, before compaction:
 
 So a recall waits for cores, on each of the machines that it visits, and neither for the disk nor for lost packets. Our part is the number of wakeups: a turn costs 75 slices of the runtime and 24 disk
 requests, because at this rate nothing is batched. I did not change that. A read could ask two followers instead of four, and appends to the other two could wait for the next tick.
+
+## Status in the run on 300 machines
+
+In two bursts of load, `status` reported 16 and 33 running nodes as unreachable. It now waits for up to 5 s in a large cluster.
+The run has not been repeated with that change, or with the limit on concurrent uploads.

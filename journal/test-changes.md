@@ -141,3 +141,7 @@ product does not avoid it.
 digests fix, so it failed once the fixture had digests. For format 4 it now expects the error, and then sends the true retry. Format 3
 is checked as before. The generator also set TTLs of one and 30 days under a stopped aging clock. TTLs now pass in real time,
 so that fixture would have failed a day later. Neither change has had a second reader.
+
+## The lower bound of the join
+
+With the looser bound, `join_and_drain_move_only_the_necessary_bytes` still fails at seed offset 15. That is open.
