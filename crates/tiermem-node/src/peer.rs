@@ -29,6 +29,19 @@ pub struct PeerRequest(pub(crate) Request);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerResponse(pub(crate) Response);
 
+/// The class of traffic that one connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Small messages and calls: heartbeats, votes, acknowledgements and the cluster map.
+    Control,
+    /// Raft appends.
+    Raft,
+    /// Calls for which a client waits.
+    Foreground,
+    /// Migrations, repairs and snapshots.
+    Background,
+}
+
 impl PeerRequest {
     /// Whether the call moves bulk data for which no client waits.
     pub fn is_background(&self) -> bool {

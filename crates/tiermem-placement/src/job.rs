@@ -107,6 +107,10 @@ pub struct Job {
     pub(crate) hold_time: Option<AgingTime>,
 }
 
+fn has_warm_copies(record: &GroupRecord) -> bool {
+    record.placement.tier == DurableTier::Nvme && record.usage.warm_bytes != 0
+}
+
 impl Job {
     /// A job over the whole group that keeps its tier and uploads nothing.
     pub(crate) fn new(group: &GroupKey, record: &GroupRecord, purpose: Purpose) -> Self {
@@ -216,7 +220,7 @@ impl Job {
         record: &GroupRecord,
         topology: &Topology,
     ) -> Result<Option<Self>> {
-        if record.placement.tier != DurableTier::Nvme || record.usage.warm_bytes == 0 {
+        if !has_warm_copies(record) {
             return Ok(None);
         }
         let job = Self::new(group, record, Purpose::Promotion);
@@ -231,7 +235,7 @@ impl Job {
         record: &GroupRecord,
         topology: &Topology,
     ) -> Result<Option<Self>> {
-        if record.placement.tier != DurableTier::Nvme || record.usage.warm_bytes == 0 {
+        if !has_warm_copies(record) {
             return Ok(None);
         }
         let job = Self { relocates: true, ..Self::new(group, record, Purpose::SegmentCompaction) };

@@ -23,8 +23,8 @@ impl Replica {
     /// Converts [`WINDOW_BYTES`] to the message count that raft-rs enforces. It must run before
     /// raft-rs handles acknowledgements, and after the log has grown.
     pub(super) fn resize_windows(&mut self) {
-        for (node, peer) in &self.peers {
-            let acknowledged_index = peer.acknowledged.get().map_or(0, |(_, index)| index);
+        for node in self.peers.keys() {
+            let acknowledged_index = self.get_acknowledged_index(*node);
             let is_lagging =
                 self.raw.store().measure_bytes_after(acknowledged_index) > WINDOW_BYTES;
             if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0.into()) {

@@ -4,9 +4,9 @@ use async_trait::async_trait;
 use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{Error, Result};
 
-use super::transport::{Handler, Lane, Protocol, Transport};
+use super::transport::{Handler, Protocol, Transport};
 use crate::data::split_by_size;
-use crate::peer::{MemberRequest, PeerRequest, PeerResponse, RaftBatch, Request};
+use crate::peer::{Lane, MemberRequest, PeerRequest, PeerResponse, RaftBatch, Request};
 use crate::{Network, NodeService};
 
 /// The appends of one frame. A larger append has its own frame.
@@ -46,15 +46,27 @@ impl RaftBatch {
         parts.map(move |messages| Self { messages, ..self.clone() })
     }
 
-    /// Whether any message is an append.
-    pub fn has_appends(&self) -> bool {
-        self.messages.iter().any(|(_, envelope)| envelope.is_append())
+    /// The lane of a frame from [`Self::split_into_frames`].
+    pub fn select_lane(&self) -> Lane {
+        let has_appends = self.messages.iter().any(|(_, envelope)| envelope.is_append());
+        if has_appends { Lane::Raft } else { Lane::Control }
     }
 }
 
 impl PeerRequest {
+    /// The lane of the request and its response.
+    pub fn select_lane(&self) -> Lane {
+        if self.is_control() {
+            Lane::Control
+        } else if self.is_background() {
+            Lane::Background
+        } else {
+            Lane::Foreground
+        }
+    }
+
     /// Whether the request and its response are small, so that it shares the lane of heartbeats.
-    pub fn is_control(&self) -> bool {
+    fn is_control(&self) -> bool {
         use MemberRequest::{CallOwner, Propose, ReadPayloads, WritePayloads};
         let Request::Member { request, .. } = &self.0 else { return true };
         let has_client_data = matches!(
@@ -69,19 +81,13 @@ impl PeerRequest {
 impl Network for Transport<PeerProtocol> {
     fn send_raft(&self, address: &str, batch: RaftBatch) {
         for batch in batch.split_into_frames() {
-            let lane = if batch.has_appends() { Lane::Raft } else { Lane::Control };
+            let lane = batch.select_lane();
             self.send(address, lane, &batch);
         }
     }
 
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
-        let lane = if request.is_control() {
-            Lane::Control
-        } else if request.is_background() {
-            Lane::Background
-        } else {
-            Lane::Foreground
-        };
+        let lane = request.select_lane();
         let response = Transport::call(self, address, lane, request).await;
         response.map_err(|error| Error::unavailable(error.to_string()))?
     }

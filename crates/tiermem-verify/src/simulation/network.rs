@@ -15,7 +15,7 @@ use tiermem_proto::codec::measure_encoding;
 use tiermem_proto::{Error, Result};
 use tokio::sync::oneshot;
 
-use self::slow_link::{Lane, SlowLink};
+use self::slow_link::SlowLink;
 use super::Cluster;
 use super::machine::Boot;
 
@@ -119,7 +119,7 @@ impl Network for SimulatedNetwork {
         let delays = cluster.draw_delays((Some(self.index), Some(to)));
         for (batch, delay) in std::iter::repeat_n(batch, delays.len()).zip(delays) {
             for batch in batch.split_into_frames() {
-                let lane = if batch.has_appends() { Lane::Raft } else { Lane::Control };
+                let lane = batch.select_lane();
                 let (cluster, id) = (cluster.clone(), (self.index, to, lane));
                 tokio::spawn(async move {
                     cluster.transfer_raft_frame(id, || measure_encoding(&batch)).await;
@@ -138,13 +138,7 @@ impl Network for SimulatedNetwork {
         if [self.index, to].iter().any(|index| cluster.network.lock().call_cuts.contains(index)) {
             return Err(refused());
         }
-        let lane = if request.is_control() {
-            Lane::Control
-        } else if request.is_background() {
-            Lane::Background
-        } else {
-            Lane::Foreground
-        };
+        let lane = request.select_lane();
         cluster.transfer_frame((self.index, to, lane), || measure_encoding(&request)).await;
         let handler =
             |service: Arc<NodeService>| async move { service.handle_peer_request(request).await };

@@ -16,6 +16,13 @@ use crate::fixture::{Scenario, run_script, sleep_seconds, wait_until};
 /// Longer than every delay of a pack deletion and of the first sweep for orphans.
 const COLLECTION_SECONDS: u64 = 35;
 
+fn verify_restored_node_stopped(result: Result<()>) -> Result<()> {
+    let error = format!("{:#}", result.err().context("the restored node kept running")?);
+    let expected = ["machine 0 stopped", "has run in a copy"];
+    ensure!(expected.iter().all(|part| error.contains(part)), "{error}");
+    Ok(())
+}
+
 async fn archive_groups(scenario: &Scenario, groups: std::ops::Range<usize>) -> Result<()> {
     for group in groups {
         scenario.write_turn(group).await?;
@@ -242,9 +249,7 @@ fn node_that_has_run_in_a_copy_stops_in_the_original() -> Result<()> {
             sleep_seconds(10).await;
             Ok(())
         });
-        let error = format!("{:#}", result.err().context("the restored node kept running")?);
-        let expected = ["machine 0 stopped", "has run in a copy"];
-        ensure!(expected.iter().all(|part| error.contains(part)), "{kind:?}: {error}");
+        verify_restored_node_stopped(result).with_context(|| format!("{kind:?}"))?;
     }
     Ok(())
 }
@@ -363,9 +368,7 @@ fn drilled_node_stops_in_an_original_that_counts_as_a_copy() -> Result<()> {
             sleep_seconds(10).await;
             Ok(())
         });
-        let error = format!("{:#}", result.err().context("the restored node kept running")?);
-        let expected = ["machine 0 stopped", "has run in a copy"];
-        ensure!(expected.iter().all(|part| error.contains(part)), "{error}");
+        verify_restored_node_stopped(result)?;
     }
     Ok(())
 }

@@ -20,6 +20,7 @@ mod tests;
 #[cfg(test)]
 mod version_tests;
 
+use crate::peer::Lane;
 pub(super) use inbound::serve_peers;
 pub(super) use outbound::Transport;
 use serde::Serialize;
@@ -54,19 +55,6 @@ pub(super) trait Handler<P: Protocol>: Send + Sync + 'static {
 
     /// Handles a request. It runs to completion even if the caller has gone.
     fn handle_request(&self, request: P::Request) -> impl Future<Output = P::Response> + Send;
-}
-
-/// The class of traffic that one connection carries.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Lane {
-    /// Small messages and calls: heartbeats, votes, acknowledgements and the cluster map.
-    Control,
-    /// Raft appends.
-    Raft,
-    /// Calls for which a client waits.
-    Foreground,
-    /// Migrations, repairs and snapshots.
-    Background,
 }
 
 /// A call without a response. The peer may have handled the request.

@@ -8,21 +8,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tiermem_node::peer::Lane;
 use tokio::time::Instant;
 
 use crate::simulation::Cluster;
 
 /// The Raft messages of one group that may wait for one connection.
 const MAX_QUEUED_BYTES_PER_SHARD: usize = 8 << 20;
-
-/// Each class of traffic between two machines has its own connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Lane {
-    Control,
-    Raft,
-    Foreground,
-    Background,
-}
 
 /// The sending machine, the receiving machine and the lane.
 pub(super) type ConnectionId = (usize, usize, Lane);
