@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use tonic::{Response, Status};
 
 use crate::api::admin_client::AdminClient;
 use crate::api::{
@@ -11,7 +12,7 @@ use crate::api::{
     SetTimeScaleRequest, SetTimeScaleResponse, SplitShardRequest, SplitShardResponse,
     UpdatePolicyRequest,
 };
-use crate::channel::ChannelFactory;
+use crate::channel::{Channel, ChannelFactory};
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, ClientCredentials, Result};
@@ -20,12 +21,30 @@ use crate::{Client, ClientCredentials, Result};
 const MEMBER_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
+    /// Runs the unary method `call` of the `Admin` service, with a copy of `request` in each attempt.
+    pub(crate) async fn call_admin<Message: Clone, T, F>(
+        &self,
+        target: Target<'_>,
+        semantics: Semantics,
+        request: Message,
+        call: impl Fn(AdminClient<Channel>, Message) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let state = RetryState::new(semantics, None);
+        self.call_unary(target, state, |attempt| call(attempt.create_admin_stub(), request.clone()))
+            .await
+    }
+
     /// Creates a cluster from running nodes. One of this client's endpoints coordinates.
     pub async fn init(&self, request: InitRequest) -> Result<InitResponse> {
-        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
-        self.call_unary(Target::Seed, state, |attempt| async move {
-            attempt.create_admin_stub().init(request.clone()).await
-        })
+        self.call_admin(
+            Target::Seed,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.init(request).await },
+        )
         .await
     }
 
@@ -61,19 +80,23 @@ impl Client {
     }
 
     async fn fetch_status_from_any_node(&self) -> Result<ClusterStatus> {
-        let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            attempt.create_admin_stub().get_status(GetStatusRequest {}).await
-        })
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Read,
+            GetStatusRequest {},
+            |mut stub, request| async move { stub.get_status(request).await },
+        )
         .await
     }
 
     /// Returns the status of one of this client's endpoints. It also works before [`Self::init`].
     pub async fn get_node_status(&self) -> Result<NodeStatus> {
-        let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(Target::Seed, state, |attempt| async move {
-            attempt.create_admin_stub().get_node_status(GetStatusRequest {}).await
-        })
+        self.call_admin(
+            Target::Seed,
+            Semantics::Read,
+            GetStatusRequest {},
+            |mut stub, request| async move { stub.get_node_status(request).await },
+        )
         .await
     }
 
@@ -82,55 +105,67 @@ impl Client {
         &self,
         request: SetTimeScaleRequest,
     ) -> Result<SetTimeScaleResponse> {
-        let state = RetryState::new(Semantics::Idempotent, None);
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            attempt.create_admin_stub().set_time_scale(request).await
-        })
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.set_time_scale(request).await },
+        )
         .await
     }
 
     /// Returns the configuration values that all nodes follow.
     pub async fn get_policy(&self) -> Result<Policy> {
-        let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            attempt.create_admin_stub().get_policy(GetPolicyRequest {}).await
-        })
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Read,
+            GetPolicyRequest {},
+            |mut stub, request| async move { stub.get_policy(request).await },
+        )
         .await
     }
 
     /// Changes the cluster policy without a restart, and returns the result.
     pub async fn update_policy(&self, request: UpdatePolicyRequest) -> Result<Policy> {
-        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            attempt.create_admin_stub().update_policy(request.clone()).await
-        })
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.update_policy(request).await },
+        )
         .await
     }
 
     /// Declares that nodes never return.
     pub async fn declare_lost(&self, request: DeclareLostRequest) -> Result<DeclareLostResponse> {
-        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            attempt.create_admin_stub().declare_lost(request.clone()).await
-        })
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.declare_lost(request).await },
+        )
         .await
     }
 
     /// Splits a shard in two. A retry by `shard_id` after a lost reply may split it again.
     pub async fn split_shard(&self, request: SplitShardRequest) -> Result<SplitShardResponse> {
-        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            attempt.create_admin_stub().split_shard(request.clone()).await
-        })
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.split_shard(request).await },
+        )
         .await
     }
 
     /// Starts to move all replicas and payloads off a node.
     pub async fn drain(&self, request: DrainRequest) -> Result<DrainResponse> {
-        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            attempt.create_admin_stub().drain(request.clone()).await
-        })
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.drain(request).await },
+        )
         .await
     }
 }

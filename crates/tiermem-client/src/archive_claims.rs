@@ -3,36 +3,44 @@
 use crate::api::{
     ArchiveClaim, ForgetArchiveClaimRequest, ListArchiveClaimsRequest, TakeArchiveOwnershipRequest,
 };
-use crate::retry::{RetryState, Semantics};
+use crate::retry::Semantics;
 use crate::shard_map::Target;
 use crate::{Client, Result};
 
 impl Client {
     /// Lists the claim of this cluster, then those of its original and its copies.
     pub async fn list_archive_claims(&self) -> Result<Vec<ArchiveClaim>> {
-        let state = RetryState::new(Semantics::Read, None);
-        let call = self.call_unary(Target::Seed, state, |attempt| async move {
-            attempt.create_admin_stub().list_archive_claims(ListArchiveClaimsRequest {}).await
-        });
-        Ok(call.await?.claims)
+        let request = ListArchiveClaimsRequest {};
+        self.call_admin(Target::Seed, Semantics::Read, request, |mut stub, request| async move {
+            stub.list_archive_claims(request).await
+        })
+        .await
+        .map(|response| response.claims)
     }
 
     /// Declares that the copy with the claim `id` never runs again.
     pub async fn forget_archive_claim(&self, id: &str) -> Result<()> {
-        let state = RetryState::new(Semantics::Idempotent, None);
-        let call = self.call_unary(Target::Seed, state, |attempt| async move {
-            let request = ForgetArchiveClaimRequest { id: id.to_owned() };
-            attempt.create_admin_stub().forget_archive_claim(request).await
-        });
-        call.await.map(drop)
+        let request = ForgetArchiveClaimRequest { id: id.to_owned() };
+        self.call_admin(
+            Target::Seed,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.forget_archive_claim(request).await },
+        )
+        .await
+        .map(drop)
     }
 
     /// Declares that the original of this cluster and all other copies never run again.
     pub async fn take_archive_ownership(&self) -> Result<()> {
-        let state = RetryState::new(Semantics::Idempotent, None);
-        let call = self.call_unary(Target::Seed, state, |attempt| async move {
-            attempt.create_admin_stub().take_archive_ownership(TakeArchiveOwnershipRequest {}).await
-        });
-        call.await.map(drop)
+        let request = TakeArchiveOwnershipRequest {};
+        self.call_admin(
+            Target::Seed,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.take_archive_ownership(request).await },
+        )
+        .await
+        .map(drop)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::api::{EraseRequest, EraseResponse};
 use crate::request_id::generate_nonce;
-use crate::retry::{RetryState, Semantics};
+use crate::retry::Semantics;
 use crate::shard_map::Target;
 use crate::{Client, Result};
 
@@ -20,10 +20,12 @@ impl Client {
     pub async fn erase(&self, mut report_progress: impl FnMut(&[String])) -> Result<EraseResponse> {
         let request = EraseRequest { token: (generate_nonce() as u64).max(1) };
         loop {
-            let state = RetryState::new(Semantics::Read, None);
-            let poll = self.call_unary(Target::AnyNode, state, |attempt| async move {
-                attempt.create_admin_stub().erase(request).await
-            });
+            let poll = self.call_admin(
+                Target::AnyNode,
+                Semantics::Read,
+                request,
+                |mut stub, request| async move { stub.erase(request).await },
+            );
             let response: EraseResponse = poll.await?;
             if response.pending.is_empty() {
                 return Ok(response);
