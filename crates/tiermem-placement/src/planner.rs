@@ -206,7 +206,8 @@ pub fn plan_additions(
     let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();
     let missing_count =
         goal.count_required_copies(is_backed || upload, copies.len()).saturating_sub(intact_count);
-    if missing_count == 0 || (needs_restore && !goal.restore) {
+    // The write-back makes the local copies of an inline payload.
+    if missing_count == 0 || payload.is_inline() || (needs_restore && !goal.restore) {
         return Additions { upload, ..Additions::default() };
     }
     let mut holders: Vec<NodeId> = topology.eligible.iter().copied().collect();

@@ -33,6 +33,14 @@ pub enum Bug {
     VoteAfterRestart,
     /// A retry is applied again.
     NoDeduplication,
+    /// The locations of a write-back are applied without the checks of boots and segment fences.
+    UnfencedWriteBack,
+    /// The bytes of an inline payload stay in the index after its deletion.
+    LeakedInlineRow,
+    /// A migration relocates an inline payload without waiting for its write-back.
+    MigratedInlinePayload,
+    /// A read looks inline payloads up in the current state, instead of in its snapshot.
+    UnpinnedInlineRead,
     /// The deletion of a group subtracts too much from a counter.
     MiscountedDeletion,
     /// The deletion of a group panics.
@@ -43,7 +51,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 10] = [
+    pub const ALL: [(Self, &str); 14] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -54,6 +62,10 @@ impl Bug {
         (Self::DramKeyedByName, "dram-keyed-by-name"),
         (Self::VoteAfterRestart, "vote-after-restart"),
         (Self::NoDeduplication, "no-deduplication"),
+        (Self::UnfencedWriteBack, "unfenced-write-back"),
+        (Self::LeakedInlineRow, "leaked-inline-row"),
+        (Self::MigratedInlinePayload, "migrated-inline-payload"),
+        (Self::UnpinnedInlineRead, "unpinned-inline-read"),
     ];
 }
 

@@ -154,6 +154,8 @@ pub enum Command {
     /// Raises the cluster version at which the later entries are applied. A build that does not
     /// support it fails with `Fatal`.
     ActivateVersion(tiermem_proto::codec::version::ClusterVersion),
+    /// Replaces the bytes of inline payloads with the locations to which they were written back.
+    LocatePayloads(Vec<crate::PayloadLocations>),
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.
@@ -189,7 +191,7 @@ pub struct RequestKey {
     pub nonce: [u8; 16],
 }
 
-/// A payload that has been written and fsynced.
+/// A payload that has been written and fsynced, or whose bytes are in its commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewPayload {
     /// Its immutable ID.
@@ -198,7 +200,7 @@ pub struct NewPayload {
     pub size: u32,
     /// The CRC-32C of its bytes.
     pub checksum: u32,
-    /// Three segments on distinct nodes.
+    /// Three segments on distinct nodes, or none if `CommitExtension::inline_data` has the bytes.
     pub locations: Vec<Location>,
 }
 

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiermem_proto::fault::{Bug, is_planted};
+use bytes::Bytes;
 use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, validate_bound};
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Location, SegmentId};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, codec};
 use tiermem_storage::Result;
 
-use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders};
+use crate::copies::{LOCAL_COPY_COUNT, has_local_copy_count};
 use crate::keys::{self, Key};
 use crate::range_deletion::INLINE_DELETION_BUDGET;
 use crate::request::Execution;
@@ -93,6 +93,7 @@ impl Writer<'_> {
             stale_segments: BTreeSet::new(),
             has_deleted_objects: false,
             has_tags: commit.extension.has_tags,
+            inline_data: commit.extension.0.inline_data.into_iter(),
         };
         for operation in operations {
             match editor.apply_operation(operation)? {
@@ -193,6 +194,8 @@ struct GroupEditor<'w, 'a> {
     stale_segments: BTreeSet<SegmentId>,
     has_deleted_objects: bool,
     has_tags: bool,
+    /// The bytes of the inline payloads in the remaining operations.
+    inline_data: std::vec::IntoIter<Bytes>,
 }
 
 impl GroupEditor<'_, '_> {
@@ -272,6 +275,9 @@ impl GroupEditor<'_, '_> {
             Some(_) if if_absent => {
                 self.receipt.skipped_puts.push(put_index);
                 self.writer.dropped_payloads.extend(payloads.iter().map(|payload| payload.id));
+                for _ in payloads.iter().filter(|payload| payload.locations.is_empty()) {
+                    self.inline_data.next();
+                }
                 return Ok(Ok(()));
             }
             Some(ObjectRow::Trace(_)) => {
@@ -358,6 +364,10 @@ impl GroupEditor<'_, '_> {
             }
             let payload =
                 PayloadRecord { id, size, checksum, kind, write_time: self.time, locations };
+            if payload.is_inline() {
+                let data = self.inline_data.next().expect("validate_commit has found the bytes");
+                self.writer.add_inline_row(self.group, slot, data);
+            }
             self.record.logical_bytes += u64::from(size);
             self.record.usage += payload.usage();
             self.writer.shard.usage += payload.usage();
@@ -378,6 +388,7 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
             validate_bound("object", name)?;
         }
     }
+    let mut inline_data = commit.extension.inline_data.iter();
     for (index, operation) in commit.operations.iter().enumerate() {
         let report = |defect: &str| Err(Error::internal(format!("operation {index} {defect}")));
         match operation {
@@ -391,11 +402,11 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
             Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
             Operation::Put { name, payloads, .. } => {
                 validate_bound("object", name)?;
-                payloads.iter().try_for_each(validate_payload)?;
+                payloads.iter().try_for_each(|new| validate_payload(new, &mut inline_data))?;
             }
             Operation::Append { name, record_sizes, payloads } => {
                 validate_bound("object", name)?;
-                payloads.iter().try_for_each(validate_payload)?;
+                payloads.iter().try_for_each(|new| validate_payload(new, &mut inline_data))?;
                 let record_bytes = rows::sum_sizes(record_sizes);
                 let payload_bytes: u64 =
                     payloads.iter().map(|payload| u64::from(payload.size)).sum();
@@ -410,15 +421,22 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
     Ok(())
 }
 
-fn validate_payload(NewPayload { id, size, locations, .. }: &NewPayload) -> Result<(), Error> {
+fn validate_payload(
+    NewPayload { id, size, checksum, locations }: &NewPayload,
+    inline_data: &mut std::slice::Iter<'_, Bytes>,
+) -> Result<(), Error> {
     if !(1..=MAX_PAYLOAD_BYTES).contains(&(*size as usize)) {
         let message = format!("{id:?} has size {size}, outside 1..={MAX_PAYLOAD_BYTES}");
         return Err(Error::internal(message));
     }
-    if locations.len() != LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
-        || !locations.iter().map(Location::segment).all(|segment| segment.is_some())
-        || !has_distinct_holders(locations)
-    {
+    if locations.is_empty() {
+        let actual = inline_data.next().map(|data| (data.len(), codec::compute_checksum(data)));
+        if actual != Some((*size as usize, *checksum)) {
+            return Err(Error::internal(format!(
+                "{id:?} has no location, size={size} and checksum={checksum}, but its inline data has {actual:?}"
+            )));
+        }
+    } else if !has_local_copy_count(locations) {
         return Err(Error::internal(format!(
             "{id:?} needs {LOCAL_COPY_COUNT} segments on distinct nodes, but has {locations:?}"
         )));

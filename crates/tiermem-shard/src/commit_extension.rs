@@ -15,6 +15,9 @@ pub struct CommitExtension {
     /// The checks before the commit.
     #[serde(rename = "g", skip_serializing_if = "is_default")]
     pub guard: WriteGuard,
+    /// The bytes of each payload without locations, in the order of the operations.
+    #[serde(rename = "i", skip_serializing_if = "is_default")]
+    pub inline_data: Vec<bytes::Bytes>,
 }
 
 /// What apply checks before it executes a write of a client.

@@ -2,6 +2,7 @@
 
 use std::ops::AddAssign;
 
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{FileId, Location, Membership};
 
 use crate::{PayloadRecord, ShardRecord, Usage};
@@ -14,6 +15,13 @@ pub(crate) fn has_distinct_holders(locations: &[Location]) -> bool {
     locations.iter().enumerate().all(|(index, location)| {
         locations[..index].iter().all(|other| other.holder() != location.holder())
     })
+}
+
+/// Whether `locations` are exactly [`LOCAL_COPY_COUNT`] segments on distinct nodes.
+pub(crate) fn has_local_copy_count(locations: &[Location]) -> bool {
+    locations.len() == LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
+        && locations.iter().all(|location| location.segment().is_some())
+        && has_distinct_holders(locations)
 }
 
 /// Counts copies with distinct holders, up to [`LOCAL_COPY_COUNT`], which satisfies the copy rule.

@@ -3,6 +3,7 @@
 //! A fence is stored for each boot of each holder, and only grows. No order of delayed or
 //! duplicated commands and membership changes can therefore reopen a released segment.
 
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, FileId, Location, NodeId, PackId, SegmentId};
 use tiermem_storage::{Result, StorageError};
 
@@ -76,6 +77,12 @@ impl Writer<'_> {
     pub fn remove_payload(&mut self, key: &[u8], payload: &PayloadRecord) -> Result<()> {
         for location in &payload.locations {
             self.remove_reference(location, payload.size)?;
+        }
+        if payload.is_inline() && !is_planted(Bug::LeakedInlineRow) {
+            let key = bytes::Bytes::copy_from_slice(key);
+            let mut reader = keys::KeyReader::new(&key);
+            reader.read_group()?;
+            self.remove_inline_row(reader.read_slot()?, payload.size)?;
         }
         self.shard.usage.decrease(payload.usage())?;
         self.dropped_payloads.push(payload.id);

@@ -23,6 +23,7 @@
 //! | `Tags` | namespace, tag, group name, `created_version` | `true` |
 //! | `TagMarkerCounts` | namespace | the number of groups with the empty tag |
 //! | `TenantFences` | hash of a deleted tenant | `TenantFence` |
+//! | `InlinePayloads` | version, ordinal | the group and the bytes of an inline payload |
 //!
 //! The rows of a group carry its full key, so they are neighbors in each
 //! table. They also carry a version, so the rows of a deleted group never mix with those of its
@@ -66,6 +67,7 @@ pub(crate) enum Table {
     TenantFences = 30,
     Tags = 40,
     TagMarkerCounts = 41,
+    InlinePayloads = 70,
 }
 
 /// A row key or a prefix of one.

@@ -7,7 +7,7 @@
 //! Invariants that [`apply`] enforces:
 //! - Versions and epochs come from one counter and are never reused.
 //! - No change leaves a payload with fewer than three local copies on distinct nodes, unless it
-//!   has an archive copy.
+//!   has an archive copy, or is inline and so part of the rows of every replica.
 //! - A new reference to a segment needs a holder that has rejoined with the segment's boot and has
 //!   not fenced it. A new reference to a pack needs the open attempt that wrote it. A fenced file
 //!   without references is thus released for ever.
@@ -27,6 +27,7 @@ mod file_cache;
 mod files;
 mod future_times;
 mod garbage;
+mod inline_payloads;
 mod keys;
 mod migration;
 mod overrides;
@@ -51,6 +52,9 @@ pub use commit_extension::{CommitExtension, WriteGuard};
 pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use dram_entries::DramEntries;
 pub use files::is_pack_released;
+pub use inline_payloads::{
+    InlinePayload, PayloadLocations, get_inline_payload, scan_inline_payloads,
+};
 pub use range_deletion::RangeDeletion;
 pub use record::*;
 pub use requirement::*;
@@ -189,6 +193,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
                 .map_err(tiermem_storage::StorageError::Fatal)?;
             writer.extension.cluster_version = writer.extension.cluster_version.max(version);
         }
+        Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,
         Command::Split { .. } => {}
         Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,

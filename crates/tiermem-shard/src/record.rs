@@ -73,7 +73,7 @@ pub struct PayloadRecord {
     pub kind: ObjectKind,
     /// The time of its commit, or the imported time.
     pub write_time: AgingTime,
-    /// At most one copy on each node, and at most one in the archive.
+    /// At most one copy on each node, and at most one in the archive. An inline payload has none.
     pub locations: Vec<Location>,
 }
 

@@ -16,4 +16,7 @@ pub struct ShardExtension {
     /// The newest version that the log of this shard has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,
+    /// The total size of the inline payloads.
+    #[serde(rename = "i", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub inline_bytes: u64,
 }

@@ -65,7 +65,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
             });
             audit.live_payload_count += 1;
             audit.degraded_payload_count +=
-                u64::from(measure_redundancy(intact) < LOCAL_COPY_COUNT);
+                u64::from(!payload.is_inline() && measure_redundancy(intact) < LOCAL_COPY_COUNT);
         }
     }
     audit.garbage_payload_count = payload_count - audit.live_payload_count;
@@ -276,14 +276,19 @@ fn verify_references(
 ) -> Result<u64> {
     let (mut payload_count, mut usage) = (0, Usage::default());
     let mut live_bytes = BTreeMap::<FileId, u64>::new();
+    let mut inline_payloads = BTreeMap::new();
     for row in RowRange::of_table(Table::Payloads).scan(index) {
         let (key, value) = row?;
         let mut reader = KeyReader::new(&key);
         let (group, slot) = (reader.read_group()?, reader.read_slot()?);
         let payload: PayloadRecord = codec::decode(&value)?;
+        if payload.is_inline() {
+            inline_payloads.insert(slot, (group.clone(), payload.size, payload.checksum));
+        }
         check(
-            has_distinct_holders(&payload.locations)
-                && measure_redundancy(&payload.locations) == LOCAL_COPY_COUNT,
+            payload.is_inline()
+                || has_distinct_holders(&payload.locations)
+                    && measure_redundancy(&payload.locations) == LOCAL_COPY_COUNT,
             format_args!("{payload:?} of {group:?} breaks the copy rule"),
         )?;
         for location in &payload.locations {
@@ -313,7 +318,23 @@ fn verify_references(
         (shard.usage, shard.pack_bytes, shard.damaged_file_count),
         (usage, pack_bytes, damaged_file_count),
     )?;
+    verify_inline_payloads(index, inline_payloads)?;
     Ok(payload_count)
+}
+
+/// Compares the inline rows with the group, size and checksum of each payload without a location.
+fn verify_inline_payloads(
+    index: &dyn IndexRead,
+    expected: BTreeMap<Slot, (GroupKey, u32, u32)>,
+) -> Result<()> {
+    let expected_bytes = expected.values().map(|(_, size, _)| u64::from(*size)).sum();
+    check_equal("inline_bytes", query::get_shard_extension(index)?.inline_bytes, expected_bytes)?;
+    let mut stored = BTreeMap::new();
+    for payload in crate::scan_inline_payloads(index, Slot::default()) {
+        let crate::InlinePayload { group, slot, data, .. } = payload?;
+        stored.insert(slot, (group, data.len() as u32, codec::compute_checksum(&data)));
+    }
+    check_equal("the table of inline payloads", stored, expected)
 }
 
 /// Checks the cursors of garbage collection, and returns whether the queue has an entry.

@@ -5,6 +5,7 @@ mod files;
 mod fixture;
 mod fuzzing;
 mod garbage;
+mod inline_payloads;
 mod migrations;
 mod model;
 mod overrides;
