@@ -11,8 +11,8 @@ use object_store::{
     PutPayload, path::Path,
 };
 use parking_lot::Mutex;
+use tiermem_admission::{Admission, FlowId, Permit, Resource};
 use tiermem_proto::api::ArchiveTraffic;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use super::health::{ArchiveHealth, ArchiveOperation};
@@ -28,11 +28,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const BASE_PUT_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_PUT_BYTES_PER_SECOND: u64 = 512 << 10;
 const LIST_PAGE_LENGTH: usize = 1000;
-/// Each running request has at least one connection. Without these limits, a slow archive gets
-/// ever more of them, and spends its time on handshakes. See `journal/archive-overload.md`.
-pub(super) const MAX_URGENT_REQUEST_COUNT: usize = 128;
-/// The same for other GETs and for DELETEs.
-pub(super) const MAX_BACKGROUND_REQUEST_COUNT: usize = 64;
 
 /// The result of a GET.
 #[derive(Clone)]
@@ -49,36 +44,26 @@ pub(super) struct ArchiveClient {
     pub traffic: Mutex<ArchiveTraffic>,
     pub upload_limiter: UploadLimiter,
     pub health: ArchiveHealth,
-    urgent_requests: Semaphore,
-    background_requests: Semaphore,
+    pub admission: Admission,
 }
 
 impl ArchiveClient {
-    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, admission: Admission) -> Self {
         let (latency, traffic, upload_limiter, health) = Default::default();
-        let urgent_requests = Semaphore::new(MAX_URGENT_REQUEST_COUNT);
-        let background_requests = Semaphore::new(MAX_BACKGROUND_REQUEST_COUNT);
-        Self {
-            store,
-            latency,
-            traffic,
-            upload_limiter,
-            health,
-            urgent_requests,
-            background_requests,
-        }
+        Self { store, latency, traffic, upload_limiter, health, admission }
     }
 
     /// Waits until a request may start. Its own timeouts begin afterwards.
-    async fn admit_request(&self, is_urgent: bool) -> Result<SemaphorePermit<'_>> {
-        let requests = if is_urgent { &self.urgent_requests } else { &self.background_requests };
-        let permit = tokio::time::timeout(PROGRESS_TIMEOUT, requests.acquire()).await.map_err(|_| {
+    async fn admit_request(&self, is_urgent: bool) -> Result<Permit> {
+        let resource =
+            if is_urgent { Resource::ArchiveRequests } else { Resource::BackgroundArchiveRequests };
+        let permit = self.admission.admit_step(resource, FlowId::NODE, 1);
+        tokio::time::timeout(PROGRESS_TIMEOUT, permit).await.map_err(|_| {
             StorageError::Unavailable(format!(
                 "the archive tier is unavailable: a request has waited {PROGRESS_TIMEOUT:?} for \
                  earlier ones to end"
             ))
-        })?;
-        Ok(permit.expect("the semaphore is never closed"))
+        })
     }
 
     pub fn overlap_on_stall(&self) -> Overlap<'static> {
@@ -98,7 +83,7 @@ impl ArchiveClient {
         let fetched =
             run_attempts(&|| format!("GET {path}"), overlap, &progress, |attempt_index| {
                 self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
-                self.attempt_get(path, range.clone(), &progress)
+                self.attempt_overlapping_get(path, range.clone(), &progress)
             })
             .await;
         let fetched = self.health.record(ArchiveOperation::Read, fetched)?;
@@ -139,15 +124,47 @@ impl ArchiveClient {
         }))
     }
 
+    /// One of several concurrent attempts. If another one is receiving its body when the response
+    /// arrives, this one closes its connection and never ends, so that the bytes are transferred once.
+    async fn attempt_overlapping_get(
+        &self,
+        path: &Path,
+        range: GetRange,
+        progress: &Progress,
+    ) -> Result<FetchedRange, AttemptError> {
+        let start_time = Instant::now();
+        let response = self.send_get(path, range.clone()).await?;
+        let is_recent = |time: Instant| time > start_time && time.elapsed() < MIN_STALL_DELAY / 2;
+        if progress.get_last_time().is_some_and(is_recent) {
+            drop(response);
+            return std::future::pending().await;
+        }
+        self.receive_body(path, range, response, progress).await
+    }
+
     async fn attempt_get(
         &self,
         path: &Path,
         range: GetRange,
         progress: &Progress,
     ) -> Result<FetchedRange, AttemptError> {
+        let response = self.send_get(path, range.clone()).await?;
+        self.receive_body(path, range, response, progress).await
+    }
+
+    async fn send_get(&self, path: &Path, range: GetRange) -> Result<GetResult, AttemptError> {
         self.traffic.lock().get_requests += 1;
-        let options = GetOptions { range: Some(range.clone()), ..GetOptions::default() };
-        let response = self.store.get_opts(path, options).await?;
+        let options = GetOptions { range: Some(range), ..GetOptions::default() };
+        Ok(self.store.get_opts(path, options).await?)
+    }
+
+    async fn receive_body(
+        &self,
+        path: &Path,
+        range: GetRange,
+        response: GetResult,
+        progress: &Progress,
+    ) -> Result<FetchedRange, AttemptError> {
         progress.record();
         let size = response.meta.size;
         let Range { start, end } = match range {

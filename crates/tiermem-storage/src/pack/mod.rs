@@ -31,9 +31,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{Attribute, GetRange, ObjectStore, PutMode, PutOptions};
+use tiermem_admission::{Admission, FlowId, Resource};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
-use tokio::sync::Semaphore;
 
 pub use self::claims::{Claim, format_claim_id, parse_claim_id};
 use self::client::{ArchiveClient, FetchedRange};
@@ -62,9 +62,7 @@ pub(crate) const GET_LIMITS: RangeLimits = RangeLimits {
 };
 /// The most concurrent GETs of one read.
 const MAX_PARALLEL_RANGES: usize = 16;
-/// The bytes that background GETs may have in flight, so that they leave bandwidth to recalls.
-const BACKGROUND_BYTES: usize = 16 << 20;
-/// The least that a background GET counts toward that limit, which bounds the connections.
+/// The least cost of a background GET, which bounds the number of those that wait for a connection.
 const MIN_BACKGROUND_GET_BYTES: u64 = 128 << 10;
 /// The first GET of `read_directory`. It holds the directory of about 8,000 payloads.
 const DIRECTORY_PREFETCH_BYTES: u64 = 256 << 10;
@@ -78,7 +76,6 @@ pub struct PackStore {
     client: Arc<ArchiveClient>,
     cluster_id: BootId,
     single_flight: SingleFlight,
-    background_bytes: Semaphore,
     put_options: PutOptions,
 }
 
@@ -88,11 +85,19 @@ impl PackStore {
     /// `store` reports that it is full with HTTP status 507, or with an error whose source is
     /// [`StorageError::Full`].
     pub fn new(store: Arc<dyn ObjectStore>, cluster_id: BootId) -> Self {
+        Self::with_admission(store, cluster_id, Admission::default())
+    }
+
+    /// As [`Self::new`], with the admission control of a node.
+    pub fn with_admission(
+        store: Arc<dyn ObjectStore>,
+        cluster_id: BootId,
+        admission: Admission,
+    ) -> Self {
         Self {
-            client: Arc::new(ArchiveClient::new(store)),
+            client: Arc::new(ArchiveClient::new(store, admission)),
             cluster_id,
             single_flight: SingleFlight::default(),
-            background_bytes: Semaphore::new(BACKGROUND_BYTES),
             put_options: PutOptions {
                 mode: PutMode::Create,
                 attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),
@@ -205,8 +210,8 @@ impl PackStore {
         } else {
             let weight = (range.end - range.start)
                 .clamp(MIN_BACKGROUND_GET_BYTES, GET_LIMITS.max_range_bytes);
-            let permit = self.background_bytes.acquire_many(weight as u32).await;
-            Some(permit.expect("the semaphore is never closed"))
+            let resource = Resource::BackgroundArchiveReads;
+            Some(self.client.admission.admit_step(resource, FlowId::NODE, weight).await)
         };
         let (client, cluster_id) = (self.client.clone(), self.cluster_id);
         let get_range = GetRange::Bounded(range.clone());

@@ -125,7 +125,7 @@ impl Progress {
         self.0.lock().map(|(first, _)| first)
     }
 
-    fn get_last_time(&self) -> Option<Instant> {
+    pub fn get_last_time(&self) -> Option<Instant> {
         self.0.lock().map(|(_, last)| last)
     }
 }

@@ -79,15 +79,14 @@ async fn slow_archive_gets_a_bounded_number_of_requests() {
     };
     let count_gets = async {
         sleep(LATENCY / 2).await;
-        client.traffic.lock().get_requests as usize
+        client.traffic.lock().get_requests
     };
     let (urgent, background, running_count) =
         tokio::join!(start_gets(true), start_gets(false), count_gets);
     assert_eq!((urgent.unwrap().len(), background.unwrap().len()), (1000, 1000));
-    assert_eq!(
-        running_count,
-        client::MAX_URGENT_REQUEST_COUNT + client::MAX_BACKGROUND_REQUEST_COUNT
-    );
+    let resources = [Resource::ArchiveRequests, Resource::BackgroundArchiveRequests];
+    let capacities = resources.map(|resource| client.admission.get_status(resource).capacity);
+    assert_eq!(running_count, capacities.iter().sum::<u64>());
 
     fixture.set_get_latency(HANG);
     let start_time = Instant::now();
@@ -266,4 +265,22 @@ async fn slow_archive_answers_and_silent_archive_times_out() {
     for error in [read_result.unwrap_err(), upload_result.unwrap_err()] {
         assert!(matches!(&error, StorageError::Unavailable(text) if text.contains("archive")));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedged_get_transfers_its_bytes_once() {
+    let fixture = Fixture::upload(&[500]).await;
+    fixture.objects.config_mut(|config| config.wait_get_per_byte = Duration::from_millis(1));
+    fixture.set_get_latency(3 * LATENCY);
+    // The hedge starts at 250 ms, and its response arrives while the first body is in transit.
+    let start_time = Instant::now();
+    let (result, ()) = tokio::join!(fixture.read_all(), async {
+        sleep(2 * LATENCY).await;
+        fixture.set_get_latency(2 * LATENCY);
+        sleep(2 * LATENCY).await;
+        fixture.objects.config_mut(|config| config.wait_get_per_byte = Duration::ZERO);
+    });
+    assert_eq!(result.unwrap(), fixture.payloads);
+    assert_eq!(fixture.packs.get_traffic().hedge_requests, 1);
+    assert_eq!(start_time.elapsed(), 8 * LATENCY, "the body of the hedge was read");
 }

@@ -1,0 +1,128 @@
+//! The resources of a node, and the limits of each.
+
+use std::time::Duration;
+
+use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, MAX_READ_PLAN_BYTES};
+
+use crate::queue::Limits;
+
+const MIB: u64 = 1 << 20;
+/// A call takes one slot, and one more for each this many bytes that it moves.
+const SLOT_BYTES: u64 = 128 << 10;
+/// A commit or a read plan above this size is bulk work.
+pub const SMALL_CALL_BYTES: u64 = 256 << 10;
+/// The size of one step of bulk work. A payload has one checksum, so a step cannot be smaller.
+pub const BULK_STEP_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
+
+/// The slots of [`Resource::Calls`] or [`Resource::Forwards`] for a call that moves `bytes`.
+pub fn compute_call_cost(bytes: u64) -> u64 {
+    1 + bytes / SLOT_BYTES
+}
+
+/// What work waits for. Work that holds one resource waits only for a later one in this list, so
+/// the queues cannot deadlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resource {
+    /// The slots of calls that this node passes to a leader. They are separate from [`Self::Calls`],
+    /// because two nodes that forward to each other would otherwise wait for each other.
+    Forwards,
+    /// The slots of small calls, which stand for their CPU time and their share of the log.
+    Calls,
+    /// The bytes that large reads and commits cannot run without.
+    CallMemory,
+    /// The bytes with which streams read ahead or write behind. A stream also runs without them.
+    StreamBuffers,
+    /// The bytes that reads of clients have requested from the archive.
+    ArchiveReads,
+    /// The bytes of the running steps of streams and scans, which stand for their CPU and disk time.
+    Bulk,
+    /// The payload bytes that migrations hold in memory for uploads.
+    UploadMemory,
+    /// The same for promotions, which must not wait for uploads to a slow archive.
+    PromotionMemory,
+    /// The bytes that this node fetches for repairs. A peer call keeps running after its caller has
+    /// given up and retried, so only the recipient can bound them.
+    RepairMemory,
+    /// The bytes that background work has requested from the archive.
+    BackgroundArchiveReads,
+    /// The running GETs of reads and promotions. Each has at least one connection, and a slow archive
+    /// would otherwise spend its time on handshakes. See `journal/archive-overload.md`.
+    ArchiveRequests,
+    /// The same for other GETs and for DELETEs.
+    BackgroundArchiveRequests,
+}
+
+impl Resource {
+    /// All resources, in the order of their discriminants.
+    pub const ALL: [Self; 12] = [
+        Self::Forwards,
+        Self::Calls,
+        Self::CallMemory,
+        Self::StreamBuffers,
+        Self::ArchiveReads,
+        Self::Bulk,
+        Self::UploadMemory,
+        Self::PromotionMemory,
+        Self::RepairMemory,
+        Self::BackgroundArchiveReads,
+        Self::ArchiveRequests,
+        Self::BackgroundArchiveRequests,
+    ];
+
+    /// The value of the label `resource` in the metrics.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Forwards => "forwards",
+            Self::Calls => "calls",
+            Self::CallMemory => "call_memory",
+            Self::StreamBuffers => "stream_buffers",
+            Self::ArchiveReads => "archive_reads",
+            Self::Bulk => "bulk",
+            Self::UploadMemory => "upload_memory",
+            Self::PromotionMemory => "promotion_memory",
+            Self::RepairMemory => "repair_memory",
+            Self::BackgroundArchiveReads => "background_archive_reads",
+            Self::ArchiveRequests => "archive_requests",
+            Self::BackgroundArchiveRequests => "background_archive_requests",
+        }
+    }
+
+    pub(crate) fn get_limits(self) -> Limits {
+        match self {
+            // The capacity is several times the concurrency at which a node reaches its peak rate.
+            Self::Forwards | Self::Calls => Limits {
+                capacity: 512,
+                min_share: 16,
+                hard_limit: 2048,
+                max_queued_cost: 8192,
+                max_delay: Duration::from_secs(1),
+            },
+            // The hard limit leaves room for an admitted read to grow to the largest plan.
+            Self::CallMemory => Limits {
+                capacity: 384 * MIB,
+                min_share: 16 * MIB,
+                hard_limit: 384 * MIB + MAX_READ_PLAN_BYTES,
+                max_queued_cost: 16_384 * MIB,
+                max_delay: Duration::from_secs(3),
+            },
+            Self::StreamBuffers => Limits { hard_limit: 192 * MIB, ..Limits::new(128 * MIB) },
+            // At 200 ms for each GET, the capacity carries 335 MB/s. More would only lengthen each
+            // GET of a saturated archive.
+            Self::ArchiveReads => Limits {
+                capacity: 64 * MIB,
+                min_share: 16 * MIB,
+                hard_limit: 128 * MIB,
+                max_queued_cost: 16_384 * MIB,
+                max_delay: Duration::from_secs(10),
+            },
+            // A stream takes one step in each round of the queue, and a client gives up on a stream
+            // that stalls for 10 s by default.
+            Self::Bulk => Limits { max_delay: Duration::from_secs(3), ..Limits::new(16 * MIB) },
+            Self::UploadMemory => Limits::new(96 * MIB),
+            Self::PromotionMemory => Limits::new(64 * MIB),
+            Self::RepairMemory | Self::BackgroundArchiveReads => Limits::new(16 * MIB),
+            Self::ArchiveRequests => Limits::new(128),
+            Self::BackgroundArchiveRequests => Limits::new(64),
+        }
+    }
+}
