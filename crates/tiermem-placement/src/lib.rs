@@ -9,6 +9,7 @@
 //! - [`planner`] decides which copies of one payload to add and to drop, for every kind of job.
 //! - [`Attempt`] runs a batch of jobs under one epoch.
 //! - [`dram`], [`space`] and [`packs`] select what to promote, to evict and to compact.
+//! - [`reconciler`] decides when a node runs each background task of its shards.
 //!
 //! No promise of the store depends on these decisions: the shard rejects unsafe changes.
 
@@ -25,6 +26,7 @@ mod job;
 pub mod packs;
 pub mod planner;
 mod policy;
+pub mod reconciler;
 pub mod space;
 
 pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};
