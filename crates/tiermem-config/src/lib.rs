@@ -80,11 +80,19 @@ pub struct NvmeConfig {
     /// more disk bandwidth.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
+    /// A commit with at most this much data carries it in its Raft entry, and takes one round
+    /// instead of two. Its data is then written to five logs as well as to three segments.
+    #[serde(serialize_with = "file::serialize_size")]
+    pub max_inline_commit_size: ByteSize,
 }
 
 impl Default for NvmeConfig {
     fn default() -> Self {
-        Self { capacity: ByteSize::gib(20), scrub_interval: 7 * DAY }
+        Self {
+            capacity: ByteSize::gib(20),
+            scrub_interval: 7 * DAY,
+            max_inline_commit_size: ByteSize::kib(256),
+        }
     }
 }
 

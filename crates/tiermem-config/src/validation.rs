@@ -12,6 +12,8 @@ use crate::{ArchiveConfig, Config, ConfigError, DAY};
 const MAX_SIZE: ByteSize = ByteSize::pib(1024);
 const MAX_DURATION: Duration = DAY.saturating_mul(365_250);
 const MAX_NUMBER: f64 = 1e9;
+/// A larger Raft entry would delay the other commits of its shard.
+const MAX_INLINE_COMMIT_SIZE: ByteSize = ByteSize::mib(1);
 
 type Check = Result<(), ConfigError>;
 
@@ -100,6 +102,11 @@ impl Config {
         check_size("dram.capacity", dram.capacity, ByteSize(0))?;
         check_size("nvme.capacity", nvme.capacity, ByteSize::mib(1))?;
         check_duration("nvme.scrub_interval", nvme.scrub_interval, second)?;
+        if nvme.max_inline_commit_size > MAX_INLINE_COMMIT_SIZE {
+            let (value, limit) = (nvme.max_inline_commit_size, MAX_INLINE_COMMIT_SIZE);
+            let requirement = format!("at most {}", format_size(limit));
+            return reject("nvme.max_inline_commit_size", format_size(value), requirement);
+        }
         check_archive(archive)?;
         check_duration("policy.hot_window", policy.hot_window, Duration::ZERO)?;
         check_duration("policy.recall_window", policy.recall_window, Duration::ZERO)?;

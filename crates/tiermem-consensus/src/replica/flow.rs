@@ -20,6 +20,14 @@ pub(super) const MAX_APPEND_COUNT: usize = 256;
 const WINDOW_BYTES: u64 = 2 << 20;
 
 impl Replica {
+    /// The size of the retained entries that the slowest member has not acknowledged to this leader.
+    pub fn measure_max_lag_bytes(&self) -> u64 {
+        let members = self.applied.membership.members.keys();
+        let peers = members.filter(|node| **node != self.options.node);
+        let min_index = peers.map(|node| self.get_acknowledged_index(*node)).min();
+        min_index.map_or(0, |index| self.raw.store().measure_bytes_after(index))
+    }
+
     /// Converts [`WINDOW_BYTES`] to the message count that raft-rs enforces. It must run before
     /// raft-rs handles acknowledgements, and after the log has grown.
     pub(super) fn resize_windows(&mut self) {
