@@ -38,5 +38,14 @@ showed that this was wrong twice:
 | Index flush | lsm-tree can fail after it has replaced the manifest pointer. The cleanup then deleted a table that this manifest names, and the index no longer opened. | The cleanup first restores the pointer, and deletes nothing if it cannot. |
 | Log rotation and purge | raft-engine discards the error number, so the error was fatal. It also unwraps the `open` of its directory. | Its file system waits until 16 descriptors are free. |
 
-One race remains: the engine panics if other threads take all those descriptors between the creation of a log
-file and the sync of its directory. Only a change of the engine can remove it.
+One race remained: the engine panics if other threads take all those descriptors between the creation of a log
+file and the sync of its directory. A test that lowers the limit to 0 as soon as the file appears hit it at once.
+
+| Option | Decision |
+|---|---|
+| Release a reserved descriptor just before that `open` | No. Another thread can take it too. |
+| Give the log's threads their own descriptor table | No. It needs unsafe code, and other threads read the same files. |
+| Repeat the write on the same engine | No. After a panic in a purge, appends would continue in a file that is no longer the last, where recovery refuses a torn write. |
+| Recognize the panic, and open the engine again | Chosen. It is the recovery after a crash of the process, and the rotation precedes the append, so the failed batch is not in the files. |
+
+The same panic during a recovery counted as corruption, which would have set the log aside. It is now `Full` too.

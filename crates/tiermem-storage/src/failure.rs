@@ -31,23 +31,29 @@ pub(crate) fn catch_recovery_panic<T>(operation: impl FnOnce() -> T) -> Result<T
 }
 
 thread_local! {
-    /// Whether this thread is inside [`catch_violation`].
-    static IS_CATCHING_VIOLATION: Cell<bool> = const { Cell::new(false) };
+    /// Whether this thread is inside [`catch_recoverable_panic`].
+    static IS_PANIC_RECOVERABLE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// As [`catch_panic`], for a panic of this thread after which the process may continue.
+pub(crate) fn catch_recoverable_panic<T>(operation: impl FnOnce() -> T) -> Result<T, String> {
+    let was_recoverable = IS_PANIC_RECOVERABLE.replace(true);
+    let result = catch_panic(operation);
+    IS_PANIC_RECOVERABLE.set(was_recoverable);
+    result
 }
 
 /// Runs `operation`, which must not leave shared state half changed, and turns its panic into
 /// `Invariant`.
 pub fn catch_violation<T>(operation: impl FnOnce() -> crate::Result<T>) -> crate::Result<T> {
-    let was_catching = IS_CATCHING_VIOLATION.replace(true);
-    let result = catch_panic(operation);
-    IS_CATCHING_VIOLATION.set(was_catching);
-    result.map_err(|message| StorageError::Invariant(format!("panic: {message}")))?
+    catch_recoverable_panic(operation)
+        .map_err(|message| StorageError::Invariant(format!("panic: {message}")))?
 }
 
-/// Whether a panic becomes an error, because an index or a log is being opened or this thread is
-/// inside [`catch_violation`]. A panic hook that ends the process must let such a panic unwind.
+/// Whether a panic becomes an error, because an index or a log is being opened, or this thread
+/// applies or logs entries. A panic hook that ends the process must let such a panic unwind.
 pub fn is_catching_panics() -> bool {
-    RECOVERY_COUNT.load(Ordering::SeqCst) > 0 || IS_CATCHING_VIOLATION.get()
+    RECOVERY_COUNT.load(Ordering::SeqCst) > 0 || IS_PANIC_RECOVERABLE.get()
 }
 
 /// Classifies an I/O error of `subject`, whose files must all exist and be complete.

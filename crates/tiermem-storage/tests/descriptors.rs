@@ -2,6 +2,9 @@
 //! whole process, so these tests have their own executable and run one at a time.
 
 use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -105,4 +108,62 @@ async fn log_writes_resume_after_a_shortage() {
         let logs = EngineLog::open(&directory).unwrap().load().unwrap();
         assert_eq!(logs[&ShardId(1)].entries, entries[1..]);
     }
+}
+
+/// Leaves no descriptor free from the creation of the file `path` on. The engine then syncs that
+/// file, and opens its directory. Returns whether the file appeared before `is_finished` was set.
+fn exhaust_descriptors_after_creation(path: &Path, is_finished: &AtomicBool) -> bool {
+    while !path.exists() {
+        if is_finished.load(Ordering::Relaxed) {
+            return path.exists();
+        }
+    }
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    setrlimit(Resource::Nofile, limit).unwrap();
+    true
+}
+
+#[tokio::test]
+async fn log_survives_a_shortage_between_a_new_file_and_its_directory_sync() {
+    let _lock = PROCESS_LOCK.lock().await;
+    // An entry of 16 MiB fills a file, so the next append rotates it. Otherwise the purge does.
+    for (first_entry_bytes, extension) in [(16 << 20, "raftlog"), (1, "raftlog"), (1, "rewrite")] {
+        let directory = tempfile::tempdir().unwrap();
+        let log = EngineLog::open(&directory).unwrap();
+        let path = directory.path().join("0000000000000002").with_extension(extension);
+        let is_finished = Arc::new(AtomicBool::new(false));
+        let flag = is_finished.clone();
+        let thread = std::thread::spawn(move || exhaust_descriptors_after_creation(&path, &flag));
+        let entries = [(1, first_entry_bytes), (2, 1), (3, 1)].map(|(index, length)| Entry {
+            index,
+            term: 1,
+            data: vec![7; length].into(),
+            ..Entry::default()
+        });
+        for entry in &entries {
+            let batch = [(ShardId(1), LogWrite::Append(vec![entry.clone()]))];
+            retry_while_full(async || log.write(&batch, true).await).await;
+            if entry.index == 2 && first_entry_bytes == 1 {
+                retry_while_full(async || log.purge().await).await;
+            }
+        }
+        is_finished.store(true, Ordering::Relaxed);
+        assert!(thread.join().unwrap(), "the log has not created a second {extension} file");
+        assert_eq!(log.load().unwrap()[&ShardId(1)].entries, entries);
+        drop(log);
+        let logs = EngineLog::open(&directory).unwrap().load().unwrap();
+        assert_eq!(logs[&ShardId(1)].entries, entries);
+    }
+}
+
+async fn retry_while_full(operation: impl AsyncFn() -> Result<()>) {
+    for _ in 0..1000 {
+        match operation().await {
+            Err(StorageError::Full(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
+            result => return result.unwrap(),
+        }
+    }
+    panic!("the operation still fails with Full");
 }

@@ -1,6 +1,8 @@
 //! The log on disk. One thread writes, and another purges files, so a purge delays only a write
 //! that replaces entries or deletes a group.
 //! After any error other than `Full`, every later write fails with that error.
+//! If the engine panics for lack of file descriptors, the write fails with `Full`, and the next one
+//! recovers the files as after a crash of the process.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -14,11 +16,13 @@ use parking_lot::{Mutex, RwLock};
 use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
 
+use super::engine_descriptors::parse_shortage_panic;
 use super::engine_files::Engine;
 use super::engine_scrub::{FileLengths, is_in_use, verify_file};
 use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs};
 use super::{LogStore, LogWrite, StoredLog};
-use crate::failure::{catch_panic, catch_recovery_panic};
+use crate::blocking::run_blocking;
+use crate::failure::{catch_panic, catch_recoverable_panic, catch_recovery_panic};
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
 
@@ -29,14 +33,23 @@ const FILE_BYTES: u64 = 16 << 20;
 const PURGE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A [`LogStore`] on raft-engine.
-pub struct EngineLog {
-    health: Arc<Health>,
-    file_lengths: Arc<FileLengths>,
-    /// `None` after [`EngineLog::close`].
-    running: RwLock<Option<Running>>,
+pub struct EngineLog(Arc<Supervisor>);
+
+/// Opens, reopens and closes the engine.
+struct Supervisor {
+    directory: String,
+    file_bytes: u64,
+    purge_interval: Duration,
+    /// While no engine is open, all calls fail with the error: `Full` until it is reopened, and
+    /// `Fatal` after [`EngineLog::close`].
+    running: RwLock<Result<Running>>,
+    /// Held while `running` is replaced, which may block.
+    replacement_lock: Mutex<()>,
 }
 
 struct Running {
+    health: Arc<Health>,
+    file_lengths: Arc<FileLengths>,
     engine: Arc<Engine>,
     purge_lock: Arc<Mutex<()>>,
     requests: mpsc::Sender<Request>,
@@ -64,7 +77,10 @@ impl Health {
     /// Runs a read of the files. The engine panics on some inconsistent ones.
     fn run_read<T>(&self, operation: impl FnOnce() -> raft_engine::Result<T>) -> Result<T> {
         catch_recovery_panic(operation)
-            .unwrap_or_else(|message| Err(raft_engine::Error::Corruption(message)))
+            .unwrap_or_else(|message| match parse_shortage_panic(&message) {
+                Some(error) => Err(error.into()),
+                None => Err(raft_engine::Error::Corruption(message)),
+            })
             .map_err(|error| classify_error(&self.directory, error))
     }
 
@@ -73,10 +89,15 @@ impl Health {
         if let Some(error) = self.failure.get() {
             return Err(error.clone());
         }
-        catch_panic(operation)
-            .unwrap_or_else(|message| Err(raft_engine::Error::Other(message.into())))
+        let result = catch_recoverable_panic(operation);
+        let has_panicked = result.is_err();
+        result
+            .unwrap_or_else(|message| match parse_shortage_panic(&message) {
+                Some(error) => Err(error.into()),
+                None => Err(raft_engine::Error::Other(message.into())),
+            })
             .map_err(|error| match classify_error(&self.directory, error) {
-                error @ StorageError::Full(_) => error,
+                error @ StorageError::Full(_) if !has_panicked => error,
                 error => self.failure.get_or_init(|| error).clone(),
             })
     }
@@ -96,6 +117,77 @@ impl EngineLog {
         let directory = directory.to_str().ok_or_else(|| {
             StorageError::Fatal(format!("log directory {directory:?} is not valid UTF-8"))
         })?;
+        Ok(Self(Arc::new(Supervisor {
+            running: RwLock::new(Ok(Running::open(directory, file_bytes, purge_interval)?)),
+            directory: directory.to_owned(),
+            file_bytes,
+            purge_interval,
+            replacement_lock: Mutex::default(),
+        })))
+    }
+
+    /// Completes the queued writes and releases the directory. Later calls fail.
+    pub fn close(&self) {
+        let _guard = self.0.replacement_lock.lock();
+        self.0.close_engine(self.create_closed_error());
+    }
+
+    fn access<T>(&self, operation: impl FnOnce(&Running) -> Result<T>) -> Result<T> {
+        self.0.running.read().as_ref().map_err(Clone::clone).and_then(operation)
+    }
+
+    async fn call_writer(&self, operation: Operation) -> Result<()> {
+        if self.0.get_transient_failure().is_some() {
+            let supervisor = self.0.clone();
+            run_blocking(move || supervisor.reopen_engine()).await?;
+        }
+        let (reply, result) = oneshot::channel();
+        self.access(|running| {
+            let request = Request { operation, reply };
+            running.requests.send(request).map_err(|_| self.create_closed_error())
+        })?;
+        result.await.unwrap_or_else(|_| Err(self.create_closed_error()))
+    }
+
+    fn create_closed_error(&self) -> StorageError {
+        StorageError::Fatal(format!("Raft log {} is closed", self.0.directory))
+    }
+}
+
+impl Supervisor {
+    /// The error because of which the engine must be reopened, if it must.
+    fn get_transient_failure(&self) -> Option<StorageError> {
+        let running = self.running.read();
+        let failure = running.as_ref().map_or_else(Some, |running| running.health.failure.get());
+        failure.filter(|error| matches!(error, StorageError::Full(_))).cloned()
+    }
+
+    fn reopen_engine(&self) -> Result<()> {
+        let _guard = self.replacement_lock.lock();
+        if let Some(failure) = self.get_transient_failure() {
+            self.close_engine(failure);
+            let running = Running::open(&self.directory, self.file_bytes, self.purge_interval);
+            *self.running.write() = running;
+        }
+        Ok(())
+    }
+
+    /// Makes later calls fail with `error`.
+    fn close_engine(&self, error: StorageError) {
+        let Ok(running) = std::mem::replace(&mut *self.running.write(), Err(error)) else { return };
+        drop((running.requests, running.purge_guard));
+        for thread in running.threads {
+            let _ = thread.join();
+        }
+        // The engine syncs its files when it is dropped, and panics if that fails.
+        if let Err(message) = catch_panic(|| drop(running.engine)) {
+            tracing::error!(message, "cannot close the Raft log");
+        }
+    }
+}
+
+impl Running {
+    fn open(directory: &str, file_bytes: u64, purge_interval: Duration) -> Result<Self> {
         let health = Arc::new(Health { directory: directory.to_owned(), failure: OnceLock::new() });
         let file_lengths = Arc::default();
         let engine =
@@ -131,38 +223,7 @@ impl EngineLog {
             }
         })?;
         let threads = [writer_thread, purge_thread];
-        let running = Running { engine, purge_lock, requests, purge_guard, threads };
-        Ok(Self { health, file_lengths, running: RwLock::new(Some(running)) })
-    }
-
-    /// Completes the queued writes and releases the directory. Later calls fail.
-    pub fn close(&self) {
-        let Some(running) = self.running.write().take() else { return };
-        drop((running.requests, running.purge_guard));
-        for thread in running.threads {
-            let _ = thread.join();
-        }
-        // The engine syncs its files when it is dropped, and panics if that fails.
-        if let Err(message) = catch_panic(|| drop(running.engine)) {
-            tracing::error!(message, "cannot close the Raft log");
-        }
-    }
-
-    fn access<T>(&self, operation: impl FnOnce(&Running) -> Result<T>) -> Result<T> {
-        self.running.read().as_ref().map_or_else(|| Err(self.create_closed_error()), operation)
-    }
-
-    async fn call_writer(&self, operation: Operation) -> Result<()> {
-        let (reply, result) = oneshot::channel();
-        self.access(|running| {
-            let request = Request { operation, reply };
-            running.requests.send(request).map_err(|_| self.create_closed_error())
-        })?;
-        result.await.unwrap_or_else(|_| Err(self.create_closed_error()))
-    }
-
-    fn create_closed_error(&self) -> StorageError {
-        StorageError::Fatal(format!("Raft log {} is closed", self.health.directory))
+        Ok(Self { health, file_lengths, engine, purge_lock, requests, purge_guard, threads })
     }
 }
 
@@ -187,7 +248,7 @@ impl LogStore for EngineLog {
         self.access(|running| {
             // A purge could delete a file between the lookup of an entry and its read.
             let _guard = running.purge_lock.lock();
-            self.health.run_read(|| read_logs(&running.engine))
+            running.health.run_read(|| read_logs(&running.engine))
         })
     }
 
@@ -197,8 +258,8 @@ impl LogStore for EngineLog {
 
     async fn scrub(&self, scheduler: &Scheduler) -> Result<u64> {
         let mut total_bytes = 0;
-        for file @ (id, length) in self.file_lengths.list_files() {
-            let result = verify_file(Path::new(&self.health.directory), file, scheduler).await;
+        for file @ (id, length) in self.access(|running| Ok(running.file_lengths.list_files()))? {
+            let result = verify_file(Path::new(&self.0.directory), file, scheduler).await;
             if self.access(|running| Ok(is_in_use(&running.engine, id)))? {
                 result?;
                 total_bytes += length;
@@ -212,7 +273,7 @@ impl LogStore for EngineLog {
     }
 
     fn disk_bytes(&self) -> u64 {
-        let files = std::fs::read_dir(&self.health.directory).into_iter().flatten().flatten();
+        let files = std::fs::read_dir(&self.0.directory).into_iter().flatten().flatten();
         files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
     }
 }
