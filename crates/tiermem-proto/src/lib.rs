@@ -1,5 +1,6 @@
 //! Wire types, identifiers, limits and errors that all tiermem crates share.
 
+mod backup_ids;
 pub mod boundary;
 pub mod codec;
 pub mod digest;
@@ -22,6 +23,7 @@ pub mod api {
 }
 
 pub use api::{ErrorKind, Kind, Tier};
+pub use backup_ids::BackupObjectKind;
 pub use error::{Error, Result};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};

@@ -156,6 +156,8 @@ pub enum Command {
     ActivateVersion(tiermem_proto::codec::version::ClusterVersion),
     /// Replaces the bytes of inline payloads with the locations to which they were written back.
     LocatePayloads(Vec<crate::PayloadLocations>),
+    /// Records a step of a backup.
+    Backup(crate::backup::BackupStep),
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

@@ -72,6 +72,22 @@ impl FileCache {
         }
     }
 
+    /// Raises `max_version` to `counter` for each pack whose last reference the current command has
+    /// removed, so that only earlier backups pin it. Returns whether there is such a pack.
+    pub fn stamp_emptied_packs(&mut self, counter: u64) -> bool {
+        let mut has_emptied_pack = false;
+        for position in &self.used_positions {
+            let CachedFile { id, finished, current, .. } = &mut self.files[*position];
+            if let (FileId::Pack(_), Some(previous), Some(current)) = (id, finished, current)
+                && previous.live_bytes > 0
+                && current.live_bytes == 0
+            {
+                (current.max_version, has_emptied_pack) = (counter, true);
+            }
+        }
+        has_emptied_pack
+    }
+
     /// Removes the segments without references, and updates the counters that derive from files.
     pub fn finish_command(&mut self, shard: &mut ShardRecord) -> Result<()> {
         let count_damaged = |record: Option<FileRecord>| {

@@ -38,6 +38,18 @@ impl SegmentFence {
     }
 }
 
+impl FileRecord {
+    /// Counts one copy, of `size` bytes, of the payload in `slot`.
+    pub(crate) fn add_reference(&mut self, location: &Location, slot: Slot, size: u32) {
+        self.live_bytes += u64::from(size);
+        self.length = self.length.max(location.offset.saturating_add(size.into()));
+        if self.min_version == 0 || slot.version < self.min_version {
+            self.min_version = slot.version;
+        }
+        self.max_version = self.max_version.max(slot.version);
+    }
+}
+
 impl Writer<'_> {
     fn load_file(&mut self, file: FileId) -> Result<&mut CachedFile> {
         self.files.load(&self.rows, file)
@@ -54,12 +66,7 @@ impl Writer<'_> {
     /// Counts one copy, of `size` bytes, of the payload in `slot`.
     pub fn add_reference(&mut self, location: &Location, slot: Slot, size: u32) -> Result<()> {
         let record = self.load_file(location.file)?.current.get_or_insert_default();
-        record.live_bytes += u64::from(size);
-        record.length = record.length.max(location.offset.saturating_add(size.into()));
-        if record.min_version == 0 || slot.version < record.min_version {
-            record.min_version = slot.version;
-        }
-        record.max_version = record.max_version.max(slot.version);
+        record.add_reference(location, slot, size);
         Ok(())
     }
 

@@ -22,6 +22,7 @@
 //! | `Uploads` | key in `Files` | nothing; the upload is fenced |
 //! | `Tags` | namespace, tag, group name, `created_version` | `true` |
 //! | `TagMarkerCounts` | namespace | the number of groups with the empty tag |
+//! | `Backups` | | `BackupRecord` |
 //! | `TenantFences` | hash of a deleted tenant | `TenantFence` |
 //! | `InlinePayloads` | version, ordinal | the group and the bytes of an inline payload |
 //!
@@ -44,7 +45,9 @@ use crate::{RequestKey, Slot};
 /// Well above three names of `MAX_NAME_BYTES`, and well below the key limit of the index.
 const MAX_GROUP_KEY_BYTES: usize = 16 << 10;
 /// The span of issue times whose results share a row. At most 2^16.
-const REQUEST_BUCKET_US: u64 = 1 << 14;
+pub(crate) const REQUEST_BUCKET_US: u64 = 1 << 14;
+/// The table byte and the integer 1, with which [`encode_file`] starts the key of a pack.
+pub(crate) const PACK_ROW_PREFIX: &[u8] = &[Table::Files as u8, 1, 1];
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Table {
@@ -68,6 +71,7 @@ pub(crate) enum Table {
     Tags = 40,
     TagMarkerCounts = 41,
     InlinePayloads = 70,
+    Backups = 80,
 }
 
 /// A row key or a prefix of one.
@@ -242,7 +246,7 @@ pub(crate) fn select_segments(node: NodeId) -> RowRange {
 
 /// The file rows of all packs.
 pub(crate) fn select_packs() -> RowRange {
-    Key::new(Table::Files).with_integer(1).into_prefix_range()
+    Key(PACK_ROW_PREFIX.into()).into_prefix_range()
 }
 
 pub(crate) fn encode_fence(node: NodeId, boot: BootId) -> Key {

@@ -15,6 +15,7 @@
 //! The private module `keys` describes the row layout.
 
 pub mod accounting;
+pub mod backup;
 mod command;
 mod commit;
 mod commit_extension;
@@ -120,6 +121,7 @@ pub fn apply_batch<'a>(
 }
 
 fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome> {
+    writer.track_backup_state(&command);
     match command {
         Command::Commit(commit) => return writer.commit(commit).map(Outcome::Write),
         Command::DeleteNamespace { request, tenant, namespace, guard } => {
@@ -194,6 +196,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             writer.extension.cluster_version = writer.extension.cluster_version.max(version);
         }
         Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,
+        Command::Backup(step) => return writer.apply_backup_step(step),
         Command::Split { .. } => {}
         Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,

@@ -157,7 +157,8 @@ pub struct FileRecord {
     pub length: u64,
     /// The lowest version of a payload that ever referred to the file.
     pub min_version: u64,
-    /// The highest version of a payload that ever referred to the file.
+    /// The highest version of a payload that ever referred to the file. In a shard with backups, it
+    /// rises to the counter when a pack loses its last reference.
     pub max_version: u64,
     /// The file is missing or corrupt, so its copies must be replaced.
     pub is_damaged: bool,

@@ -13,6 +13,9 @@ pub struct ShardExtension {
     /// No TTL of the shard starts later. `None` until the rows of format 3 have been checked.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub max_ttl_start: Option<tiermem_proto::AgingTime>,
+    /// Whether the shard has changed since its latest backup began.
+    #[serde(rename = "b", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub backup_state: crate::backup::BackupState,
     /// The newest version that the log of this shard has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,

@@ -124,6 +124,7 @@ impl Writer<'_> {
         if half == Half::Upper {
             self.shard.open_attempts.clear();
             self.leave_uploads_to_parent()?;
+            self.leave_backups_to_parent()?;
         }
         self.shard.range = kept.clone();
         self.collector.trimmed_range = Some(kept);

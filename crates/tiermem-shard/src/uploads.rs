@@ -52,7 +52,7 @@ const INVENTORY_TAG: u8 = 0;
 /// The second byte of the key of a [`PackContents`].
 const CONTENTS_TAG: u8 = 1;
 
-fn encode_inventory_flag() -> Key {
+pub(crate) fn encode_inventory_flag() -> Key {
     Key::new(Table::Uploads).with_bytes(&[INVENTORY_TAG])
 }
 

@@ -9,6 +9,7 @@ use tiermem_proto::{AgingTime, GroupKey, Membership, PayloadId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Changes, Savepoint, Transaction};
 
+use crate::backup::BackupState;
 use crate::file_cache::FileCache;
 use crate::garbage::INLINE_ROW_BUDGET;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
@@ -75,6 +76,11 @@ impl<'a> Writer<'a> {
 
     /// Ends the current command.
     pub fn finish_command(&mut self) -> Result<()> {
+        if self.extension.backup_state != BackupState::Never
+            && self.files.stamp_emptied_packs(self.shard.counter)
+        {
+            self.outdate_backup();
+        }
         self.files.finish_command(&mut self.shard)?;
         self.dropped_payloads.clear();
         self.row_budget = INLINE_ROW_BUDGET;

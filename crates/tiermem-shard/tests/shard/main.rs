@@ -1,5 +1,6 @@
 //! Tests of the state machine through its public interface.
 
+mod backups;
 mod commits;
 mod files;
 mod fixture;

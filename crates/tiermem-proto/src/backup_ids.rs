@@ -1,0 +1,41 @@
+//! The IDs of the objects of backups.
+//!
+//! Such an object is stored as a pack. The two highest bits of its ordinal name its kind, and are 0
+//! in the pack of a migration. A restored shard can therefore refer to the payloads in a backup with
+//! an ordinary [`crate::Location`].
+
+use crate::{BootId, Epoch, PackId, ShardId};
+
+const KIND_SHIFT: u32 = 30;
+
+/// What an object of a backup holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupObjectKind {
+    /// Payloads that had no archive copy.
+    Payloads = 1,
+    /// Rows of the index.
+    Rows = 2,
+    /// The last rows, and the description of the backup. It is written last.
+    Manifest = 3,
+}
+
+impl PackId {
+    /// The ID of the object `index` among those of `kind` in the backup `number` of `shard`.
+    pub fn for_backup(
+        shard: ShardId,
+        number: u64,
+        boot: BootId,
+        kind: BackupObjectKind,
+        index: u32,
+    ) -> Self {
+        assert!(index >> KIND_SHIFT == 0, "the object index {index} exceeds {KIND_SHIFT} bits");
+        Self { shard, epoch: Epoch(number), boot, ordinal: (kind as u32) << KIND_SHIFT | index }
+    }
+
+    /// The kind of an object of a backup; `None` for the pack of a migration.
+    pub fn get_backup_kind(self) -> Option<BackupObjectKind> {
+        let kinds =
+            [BackupObjectKind::Payloads, BackupObjectKind::Rows, BackupObjectKind::Manifest];
+        kinds.into_iter().find(|kind| *kind as u32 == self.ordinal >> KIND_SHIFT)
+    }
+}

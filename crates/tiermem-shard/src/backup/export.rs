@@ -1,0 +1,88 @@
+//! Converts the rows of a shard to the rows of its backup.
+//!
+//! Every row is copied as it is, unless it describes the disks of the cluster or the results of
+//! requests. A new table therefore needs a case here only if it refers to nodes or segments.
+
+use bytes::Bytes;
+use tiermem_proto::{BackupObjectKind, FileId, GroupKey, Location, PackId, codec};
+use tiermem_storage::Result;
+use tiermem_storage::index::IndexRead;
+
+use crate::PayloadRecord;
+use crate::keys::{self, KeyReader, REQUEST_BUCKET_US, RowRange, Table};
+use crate::rows::{TimeCursor, get_shard_row};
+
+/// The bounds of the keys of all rows.
+pub const ALL_KEYS: [&[u8]; 2] = [&[], &[0xFF]];
+/// The bounds of the keys of all payload rows.
+pub const PAYLOAD_KEYS: [&[u8]; 2] = [&[Table::Payloads as u8], &[Table::Payloads as u8 + 1]];
+
+pub(super) fn is_in_table(key: &[u8], table: Table) -> bool {
+    key.first() == Some(&(table as u8))
+}
+
+/// The pack in the location of a payload of which the backup has no copy. It never exists.
+pub(super) fn get_absent_pack() -> PackId {
+    let (shard, boot) = Default::default();
+    PackId::for_backup(shard, 0, boot, BackupObjectKind::Payloads, 0)
+}
+
+/// Whether `key` is that of a payload row. Such a key never names another payload later.
+pub fn is_payload_key(key: &[u8]) -> bool {
+    is_in_table(key, Table::Payloads)
+}
+
+/// Whether a backup has the row `key`.
+pub fn is_exported(key: &[u8]) -> bool {
+    if is_in_table(key, Table::Files) {
+        return key.starts_with(keys::PACK_ROW_PREFIX);
+    }
+    let local_tables = [Table::Fences, Table::Requests, Table::Backups];
+    !local_tables.into_iter().any(|table| is_in_table(key, table))
+}
+
+/// Decodes a payload row, unless the payload has an archive copy, or is inline and so a row itself.
+pub fn decode_fresh_payload(
+    key: &Bytes,
+    value: &[u8],
+) -> Result<Option<(GroupKey, PayloadRecord)>> {
+    let payload: PayloadRecord = codec::decode(value)?;
+    if payload.is_inline() || payload.locations.iter().any(|location| location.pack().is_some()) {
+        return Ok(None);
+    }
+    Ok(Some((KeyReader::new(key).read_group()?, payload)))
+}
+
+/// Converts the `value` of the row `key` in `index`. `find_copy` locates the copy that the backup has
+/// of a payload without an archive copy.
+pub fn export_row(
+    index: &dyn IndexRead,
+    key: &[u8],
+    value: Bytes,
+    find_copy: impl FnOnce() -> Option<Location>,
+) -> Result<Bytes> {
+    if is_payload_key(key) {
+        let mut payload: PayloadRecord = codec::decode(&value)?;
+        let is_inline = payload.is_inline();
+        payload.locations.retain(|location| location.pack().is_some());
+        if payload.locations.is_empty() && !is_inline {
+            let absent = || Location { file: FileId::Pack(get_absent_pack()), offset: 0 };
+            payload.locations.push(find_copy().unwrap_or_else(absent));
+        }
+        return Ok(codec::encode(&payload).into());
+    }
+    if is_in_table(key, Table::Shard) {
+        let mut row = get_shard_row(index)?;
+        // A cursor can hold the name of a deleted group.
+        row.collector.due_cursor = TimeCursor::default();
+        row.collector.expiry_cursor = TimeCursor::default();
+        // The backup has no results of requests, so its floor refuses every request that had one.
+        if let Some(result) = RowRange::of_table(Table::Requests).scan_reverse(index).next() {
+            let bucket_start_us: u64 = KeyReader::new(&result?.0).read_integer()?;
+            let floor_us = &mut row.record.request_floor_us;
+            *floor_us = bucket_start_us.saturating_add(REQUEST_BUCKET_US).max(*floor_us);
+        }
+        return Ok(codec::encode(&row).into());
+    }
+    Ok(value)
+}
