@@ -13,10 +13,11 @@ use crate::{Config, ConfigError, DAY};
 pub type PolicyValues = BTreeMap<String, String>;
 
 /// Whole sections and single keys.
-const POLICY_KEY_PREFIXES: [&str; 13] = [
+const POLICY_KEY_PREFIXES: &[&str] = &[
     "policy.",
     "prices.",
     "erasure.",
+    "backup.",
     "split.",
     "archive.durable",
     "damping.nvme_residency",

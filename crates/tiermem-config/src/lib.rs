@@ -1,5 +1,6 @@
 //! The configuration file of tiermem. Every key is optional, and an unknown key is an error.
 
+mod backup;
 mod cluster_policy;
 mod damping;
 mod erasure;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+pub use backup::BackupConfig;
 pub use cluster_policy::PolicyValues;
 pub use damping::DampingConfig;
 pub use erasure::ErasureConfig;
@@ -46,6 +48,8 @@ pub struct Config {
     pub scrub: ScrubConfig,
     /// The removal of deleted data from all files.
     pub erasure: ErasureConfig,
+    /// The copies of the cluster in its archive.
+    pub backup: BackupConfig,
     /// Prices in US dollars.
     pub prices: Prices,
     /// Replication and failure handling.

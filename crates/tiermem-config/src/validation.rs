@@ -95,6 +95,7 @@ impl Config {
             scheduler,
             scrub,
             erasure,
+            backup,
             prices,
             cluster,
         } = self;
@@ -123,6 +124,8 @@ impl Config {
         check_number("split.request_rate", split.request_rate)?;
         check_duration("split.busy_duration", split.busy_duration, second)?;
         check_duration("erasure.deadline", erasure.deadline, 10 * second)?;
+        check_duration("backup.max_age", backup.max_age, second)?;
+        check_duration("backup.retention", backup.retention, Duration::ZERO)?;
         check_number("prices.dram", prices.dram)?;
         check_number("prices.nvme", prices.nvme)?;
         check_number("prices.archive", prices.archive)?;
