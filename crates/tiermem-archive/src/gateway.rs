@@ -103,9 +103,17 @@ impl Gateway {
 
     async fn call_service(&self, mut head: Parts, body: Body) -> Result<HttpResponse, StdError> {
         remove_signature(&mut head)?;
+        let is_claim = head.uri.path().rsplit('/').nth(1) == Some("claims");
         // s3s logs every 404 as an error. The backend logs real failures itself.
         let call = self.service.call(Request::from_parts(head, body));
-        call.with_subscriber(Dispatch::none()).await.map_err(StdError::from)
+        let mut response = call.with_subscriber(Dispatch::none()).await?;
+        if is_claim {
+            // A cluster reads its claim before its first upload, and learns from this entry that the
+            // archive is not durable, whatever URL and credentials it uses.
+            let value = HeaderValue::from_static("bundled");
+            response.headers_mut().insert("x-amz-meta-tiermem-service", value);
+        }
+        Ok(response)
     }
 
     fn count_request(&self, kind: RequestKind, plan: &RequestPlan) {

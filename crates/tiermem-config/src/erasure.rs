@@ -14,6 +14,10 @@ pub struct ErasureConfig {
     /// files. Shorter rewrites the index, segments and packs more often.
     #[serde(with = "humantime_serde")]
     pub deadline: Duration,
+    /// For how long no pack is deleted after a start of all nodes, whose directories may have been
+    /// copied while they were stopped. Longer protects later drills, and delays erasure in the archive.
+    #[serde(with = "humantime_serde")]
+    pub restart_hold: Duration,
 }
 
 impl ErasureConfig {
@@ -21,10 +25,15 @@ impl ErasureConfig {
     pub fn compute_pass_interval(&self) -> Duration {
         self.deadline / 3
     }
+
+    /// `restart_hold`, limited so that an erasure that it delays still meets the deadline.
+    pub fn compute_restart_hold(&self) -> Duration {
+        self.restart_hold.min(self.compute_pass_interval())
+    }
 }
 
 impl Default for ErasureConfig {
     fn default() -> Self {
-        Self { deadline: DAY }
+        Self { deadline: DAY, restart_hold: DAY / 3 }
     }
 }

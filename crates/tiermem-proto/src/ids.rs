@@ -97,6 +97,12 @@ pub struct PackId {
     pub ordinal: u32,
 }
 
+impl PackId {
+    /// A copy of a cluster uses the ordinals from this one on. Format 3 ignores the names of such packs,
+    /// so an original of that format, which knows no claims, does not delete them as orphans.
+    pub const FIRST_COPY_ORDINAL: u32 = 1 << 31;
+}
+
 /// A file that holds durable copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FileId {

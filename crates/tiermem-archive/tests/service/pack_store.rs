@@ -344,3 +344,28 @@ async fn status_404_of_another_http_server_is_not_a_lost_pack() {
         assert!(error.to_string().contains("archive.endpoint"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn claim_identifies_the_bundled_service() {
+    let service = Service::start().await;
+    let other_store = PackStore::new(Arc::new(object_store::memory::InMemory::new()), BOOT);
+    for (packs, expected) in
+        [(connect_packs(&service, "s3://tiermem/a"), true), (other_store, false)]
+    {
+        packs.write_claim(1, Default::default()).await.unwrap();
+        assert_eq!(packs.detect_bundled_service(1).await, Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn pack_of_a_copy_is_listed_and_has_no_name_of_format_3() {
+    let service = Service::start().await;
+    let packs = connect_packs(&service, "s3://tiermem");
+    for (ordinal, expected) in [(7, "-0000000007.pack"), (PackId::FIRST_COPY_ORDINAL, "-copy.pack")]
+    {
+        let pack = TestPack::new(ordinal, 1, 10);
+        let size = pack.upload(&packs).await.unwrap();
+        assert!(packs.list_packs(SHARD).await.unwrap().contains(&(pack.id, size)));
+        assert!(pack::format_pack_path(BOOT, pack.id).as_ref().ends_with(expected));
+    }
+}

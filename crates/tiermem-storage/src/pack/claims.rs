@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{TryFutureExt, TryStreamExt};
-use object_store::{ObjectStoreExt, PutPayload, path::Path};
+use object_store::{Attribute, ObjectStoreExt, PutPayload, path::Path};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec;
 
@@ -98,6 +98,15 @@ impl PackStore {
         };
         let content = body.strip_prefix(&[FORMAT_VERSION]);
         Ok(Some(content.and_then(|content| codec::decode(content).ok()).unwrap_or_default()))
+    }
+
+    /// Whether the bundled service, which keeps one copy of each object, stores the claim `id`. It adds
+    /// a metadata entry to each claim that it returns.
+    pub async fn detect_bundled_service(&self, id: u64) -> Result<bool> {
+        let path = self.format_claim_path(id);
+        let get = || self.client.store.get(&path).map_ok(|response| response.attributes);
+        let attributes = self.run_claim_request(ArchiveOperation::Read, &path, get).await?;
+        Ok(attributes.get(&Attribute::Metadata("tiermem-service".into())).is_some())
     }
 
     /// Deletes the claim `id`. An absent claim is not an error.

@@ -187,7 +187,8 @@ pub(super) fn format_shard_prefix(cluster_id: BootId, shard: ShardId) -> Path {
 pub fn format_pack_path(cluster_id: BootId, pack: PackId) -> Path {
     let PackId { shard, epoch, boot, ordinal } = pack;
     let prefix = format_shard_prefix(cluster_id, shard);
-    format!("{prefix}/{:020}-{boot}-{ordinal:010}.pack", epoch.0).into()
+    let suffix = if ordinal >= PackId::FIRST_COPY_ORDINAL { "-copy" } else { "" };
+    format!("{prefix}/{:020}-{boot}-{ordinal:010}{suffix}.pack", epoch.0).into()
 }
 
 /// The inverse of [`format_pack_path`]; `None` for any other name.
