@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
-use weight::{Distribution, Weight, measure_hash_share};
+use weight::{Distribution, Weight, compute_shares, measure_hash_share};
 
 use crate::{ClusterMap, Command, ShardChange};
 
@@ -90,6 +90,8 @@ struct Observation {
 pub struct Balancer {
     options: BalancerOptions,
     observations: BTreeMap<ShardId, Observation>,
+    /// The NVMe capacity in bytes that each node has reported.
+    capacities: BTreeMap<NodeId, u64>,
     /// The map version, the number of changeable shards and available nodes, and the time of the
     /// last round that found nothing to do.
     idle_round: Option<((u64, usize, usize), Duration)>,
@@ -101,6 +103,7 @@ pub struct Balancer {
 struct Round<'a> {
     map: &'a ClusterMap,
     observations: &'a BTreeMap<ShardId, Observation>,
+    capacities: &'a BTreeMap<NodeId, u64>,
     responsive_nodes: &'a BTreeSet<NodeId>,
     mobilities: BTreeMap<ShardId, Mobility>,
     max_moves_per_node: usize,
@@ -115,7 +118,13 @@ impl Balancer {
     /// Starts without observations, so it changes nothing before reports arrive.
     pub fn new(options: BalancerOptions) -> Self {
         let latest_split = (ShardId::CONTROL, Duration::ZERO);
-        Self { options, observations: BTreeMap::new(), idle_round: None, latest_split }
+        let (observations, capacities) = Default::default();
+        Self { options, observations, capacities, idle_round: None, latest_split }
+    }
+
+    /// Sets the NVMe capacity of `node`, in proportion to which it gets shards and bytes.
+    pub fn record_capacity(&mut self, node: NodeId, capacity_bytes: u64) {
+        self.capacities.insert(node, capacity_bytes);
     }
 
     /// Adds a report that arrived at `now`.
@@ -159,10 +168,14 @@ impl Balancer {
             idle_state == state && now - time < IDLE_PLANNING_INTERVAL
         });
         if !is_idle && !self.is_waiting_for_splits(map, now) {
-            let (observations, max_moves_per_node) =
-                (&self.observations, self.options.max_moves_per_node);
-            let mut round =
-                Round { map, observations, responsive_nodes, mobilities, max_moves_per_node };
+            let mut round = Round {
+                map,
+                observations: &self.observations,
+                capacities: &self.capacities,
+                responsive_nodes,
+                mobilities,
+                max_moves_per_node: self.options.max_moves_per_node,
+            };
             for plan_changes in [replicas::plan_moves, leaders::plan_leaders] {
                 changes.extend(plan_changes(&round));
                 changes.iter().for_each(|(id, _)| _ = round.mobilities.remove(id));
@@ -199,7 +212,8 @@ impl Round<'_> {
                 .map_or((0.0, 0.0), |seen| (seen.report.local_bytes as f64, seen.smoothed_rate));
             (id, Weight([size, bytes * byte_share, rate]), &shard.replicas[..member_count])
         });
-        Distribution::new(&shards.collect::<Vec<_>>(), self.map.list_up_nodes(), WEIGHT_FLOOR)
+        let shares = compute_shares(self.map.list_up_nodes(), self.capacities, member_count);
+        Distribution::new(&shards.collect::<Vec<_>>(), &shares, WEIGHT_FLOOR)
     }
 
     fn weigh_replicas(&self) -> Distribution {

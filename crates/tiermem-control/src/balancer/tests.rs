@@ -290,3 +290,26 @@ fn delta_holds_only_the_changed_entries() {
     assert_eq!(model.map.apply_delta(delta), None);
     assert_eq!(first.apply_delta(model.map.extract_delta(second.version).unwrap()), None);
 }
+
+#[test]
+fn nodes_get_replicas_and_leaderships_in_proportion_to_their_capacity() {
+    // Each case is (nodes, small nodes, shards, replicas of a small node, its leaderships).
+    for case @ (node_count, small_count, shard_count, replicas, leaderships) in
+        [(20, 10, 200, 20, 4), (5, 2, 28, 28, 2)]
+    {
+        let mut model = Model::new(node_count, shard_count, 1);
+        for node in model.map.list_up_nodes() {
+            model.balancer.record_capacity(node, if node.0 <= small_count { 100 } else { 400 });
+        }
+        model.run_until_stable();
+        for (member_count, expected) in [(5, replicas), (1, leaderships)] {
+            let tolerance = (shard_count as usize * member_count / node_count * 15).div_ceil(100);
+            for node in (1..=small_count).map(NodeId) {
+                let shards = model.map.data_shards();
+                let count =
+                    shards.filter(|(_, s)| s.replicas[..member_count].contains(&node)).count();
+                assert!(count.abs_diff(expected) <= tolerance, "{case:?}: node {node} has {count}");
+            }
+        }
+    }
+}

@@ -4,6 +4,9 @@
 //! at most 1 in each dimension. The imbalance of the cluster is the sum of the squares of all
 //! totals. Every change lowers it by a margin, so no sequence of changes forms a cycle while the
 //! weights stay as they are.
+//!
+//! A node with less than the mean capacity starts with the size and the bytes that it cannot take,
+//! and a larger node starts below zero. Equal totals then mean shares in proportion to capacity.
 
 use std::collections::BTreeMap;
 use std::iter::Sum;
@@ -14,6 +17,8 @@ use tiermem_proto::{KeyRange, NodeId, ShardId};
 /// Two nodes that differ by less than this share of the mean are in balance. It exceeds one of the
 /// ten replicas of a node, so the node that has given one away does not take another in return.
 const TOLERANCE: f64 = 0.15;
+/// The resolution of a share, in steps for the mean share.
+const SHARE_STEP_COUNT: f64 = 32.0;
 
 /// The size, the bytes and the request rate of a shard or a node. The size counts shards and their
 /// share of the hash space, so it does not depend on measurements.
@@ -77,6 +82,33 @@ pub(super) fn measure_hash_share(range: &KeyRange) -> f64 {
     end - convert_key(&range.start)
 }
 
+/// The share of each of `nodes` over the mean share. A node without a reported capacity counts as
+/// average. No share exceeds one of the `member_count` members of every shard.
+pub(super) fn compute_shares(
+    nodes: impl Iterator<Item = NodeId>,
+    capacities: &BTreeMap<NodeId, u64>,
+    member_count: usize,
+) -> BTreeMap<NodeId, f64> {
+    let get_capacity = |node| capacities.get(&node).map(|bytes| (*bytes as f64).max(1.0));
+    let reported: Vec<_> = nodes.map(|node| (node, get_capacity(node))).collect();
+    let known: Vec<f64> = reported.iter().filter_map(|(_, capacity)| *capacity).collect();
+    let mean_capacity = known.iter().sum::<f64>().max(1.0) / known.len().max(1) as f64;
+    let mut nodes: Vec<_> =
+        reported.iter().map(|(node, bytes)| (*node, bytes.unwrap_or(mean_capacity))).collect();
+    nodes.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let mut remaining_capacity: f64 = nodes.iter().map(|(_, capacity)| capacity).sum();
+    let mut remaining_share = nodes.len() as f64;
+    let max_share = remaining_share / member_count as f64;
+    let assign_share = |(node, capacity): (NodeId, f64)| {
+        let share = max_share.min(remaining_share * capacity / remaining_capacity);
+        remaining_share -= share;
+        remaining_capacity -= capacity;
+        // Rounding keeps nodes of nearly the same capacity exactly equal.
+        (node, (share * SHARE_STEP_COUNT).round() / SHARE_STEP_COUNT)
+    };
+    nodes.into_iter().map(assign_share).collect()
+}
+
 /// The scaled weights of the data shards, and their sums on each node that is up.
 pub(super) struct Distribution {
     pub shards: BTreeMap<ShardId, Weight>,
@@ -90,15 +122,18 @@ impl Distribution {
     /// `floor` counts for less, so that nobody moves data to balance negligible amounts.
     pub fn new(
         shards: &[(ShardId, Weight, &[NodeId])],
-        nodes: impl Iterator<Item = NodeId>,
+        shares: &BTreeMap<NodeId, f64>,
         floor: Weight,
     ) -> Self {
-        let mut nodes: BTreeMap<_, _> = nodes.map(|node| (node, Weight::default())).collect();
         let copies = shards.iter().flat_map(|(_, weight, nodes)| nodes.iter().map(|_| *weight));
-        let mean = copies.sum::<Weight>().0.map(|total| total / nodes.len().max(1) as f64);
+        let mean = copies.sum::<Weight>().0.map(|total| total / shares.len().max(1) as f64);
         let scale = |weight: [f64; 3]| {
             Weight(std::array::from_fn(|index| weight[index] / mean[index].max(floor.0[index])))
         };
+        let compute_offset = |(node, share): (&NodeId, &f64)| {
+            (*node, scale([mean[0] * (1.0 - share), mean[1] * (1.0 - share), 0.0]))
+        };
+        let mut nodes: BTreeMap<_, _> = shares.iter().map(compute_offset).collect();
         let mut weights = BTreeMap::new();
         for (id, weight, members) in shards {
             weights.insert(*id, scale(weight.0));
