@@ -15,7 +15,9 @@ mod map;
 mod map_extension;
 mod ownership;
 mod policy;
+mod slowness;
 mod splits;
+mod succession;
 mod tenant_deletion;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
@@ -31,5 +33,9 @@ pub use map::{
 pub use map_extension::MapExtension;
 pub use ownership::{ArchiveOwnership, OwnershipCommand, detect_copy};
 pub use policy::{ClusterPolicy, PolicyCommand};
+pub use slowness::{
+    LatencyReport, LatencySignal, SLOWNESS_WINDOW, Slowness, SlownessDetector, WindowContext,
+};
 pub use splits::SplitRequest;
+pub use succession::{BASE_SHARD_LOAD, TransferableShard, plan_transfers};
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

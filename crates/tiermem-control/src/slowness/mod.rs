@@ -1,0 +1,260 @@
+//! Decides whether the local node is slow, relative to a few of its peers.
+//!
+//! Each node scores its own latencies, exchanges the scores with its probe peers, and compares
+//! them. The decision therefore needs no control group, and its cost does not depend on the size of
+//! the cluster. Invariants:
+//!
+//! - A node is slow only while most of the peers that report to it are several times as fast, so a
+//!   cluster that is slow everywhere has no slow node.
+//! - The decision changes only preferences. No guarantee depends on it.
+
+mod score;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use score::LatencyHistory;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::NodeId;
+
+use crate::ClusterMap;
+
+/// The interval at which an active node calls [`SlownessDetector::close_window`].
+pub const SLOWNESS_WINDOW: Duration = Duration::from_millis(500);
+/// A node becomes slow above this multiple of the reference score, plus the margin.
+const SLOW_RATIO: u32 = 3;
+/// A slow node recovers only below this multiple of the reference score, plus the margin.
+const RECOVERY_RATIO: u32 = 2;
+/// The consecutive windows in which a node must exceed the limit. If the whole cluster slows down,
+/// the higher scores of the peers arrive within that time.
+const CONFIRMATION_WINDOW_COUNT: u32 = 3;
+/// A report counts in the window of its arrival and in the next one.
+const REPORT_WINDOW_COUNT: u64 = 2;
+const MIN_REFERENCE_COUNT: usize = 2;
+/// The time for which a slow node must stay below the recovery limit.
+const MIN_RECOVERY_DELAY: Duration = Duration::from_secs(10);
+const MAX_RECOVERY_DELAY: Duration = Duration::from_secs(600);
+/// The recovery delay grows by this factor if the node is slow again within that multiple of it.
+const BACKOFF_FACTOR: u32 = 3;
+/// A node with this multiple of the load of its peers is a hot spot.
+const HOT_SPOT_RATIO: f32 = 2.0;
+/// A lower load, in requests a second, does not explain a high latency.
+const MIN_SATURATING_LOAD: f32 = 1000.0;
+const PROBE_PEER_COUNT: usize = 4;
+/// A longer round trip may include a retransmission timeout of TCP, which is at least 200 ms.
+const MIN_STALL: Duration = Duration::from_millis(150);
+
+/// A kind of operation. Only latencies of the same kind are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LatencySignal {
+    /// An empty probe. It shows delay, packet loss, and a process that gets no CPU.
+    RoundTrip,
+    /// A padded probe. It shows a lack of bandwidth even after the load has left the node.
+    Transfer,
+    /// A foreground write of payloads to a peer.
+    Copy,
+    /// An fsync of the local Raft log.
+    LogSync,
+    /// A foreground read of a local segment.
+    SegmentRead,
+}
+
+impl LatencySignal {
+    /// The name of the operations in a message for operators.
+    pub fn describe_operations(self) -> &'static str {
+        match self {
+            Self::RoundTrip => "network round trips",
+            Self::Transfer => "network transfers",
+            Self::Copy => "payload copies to other nodes",
+            Self::LogSync => "fsyncs of the Raft log",
+            Self::SegmentRead => "disk reads",
+        }
+    }
+}
+
+/// What a node tells its probe peers about itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LatencyReport {
+    scores: BTreeMap<LatencySignal, Duration>,
+    load: f32,
+    /// Whether the node counts itself as slow.
+    pub is_slow: bool,
+}
+
+/// The measurement that made a node slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slowness {
+    /// The kind of the slow operations.
+    pub signal: LatencySignal,
+    /// The score of this node.
+    pub latency: Duration,
+    /// The median score of its peers.
+    pub reference_latency: Duration,
+}
+
+/// The state of the node at the end of a window.
+pub struct WindowContext<'a> {
+    /// The time since any fixed origin.
+    pub now: Duration,
+    /// `cluster.slow_node_margin`
+    pub margin: Duration,
+    /// The requests a second that the node serves as a leader.
+    pub load: f32,
+    /// The node leads a shard in place of a slow node, whose load may have been the cause.
+    pub is_substitute: bool,
+    /// Latencies to and from a slow peer say nothing about this node.
+    pub is_peer_slow: &'a dyn Fn(NodeId) -> bool,
+}
+
+/// The state machine of one node. It does no I/O and reads no clock.
+#[derive(Default)]
+pub struct SlownessDetector {
+    histories: BTreeMap<LatencySignal, LatencyHistory>,
+    window_index: u64,
+    /// The index of the first window whose history lacks the latest stalled round trip.
+    stall_expiry_index: u64,
+    report: LatencyReport,
+    /// With the index of the window in which each arrived.
+    peer_reports: BTreeMap<NodeId, (u64, LatencyReport)>,
+    slowness: Option<Slowness>,
+    exceeded_window_count: u32,
+    /// The latest time at which the node was slow and exceeded the recovery limit.
+    exceeded_time: Duration,
+    /// Zero until the node has been slow once.
+    recovery_delay: Duration,
+}
+
+impl SlownessDetector {
+    /// Adds the latency of one operation with `peer`, or of a local one.
+    pub fn record_latency(
+        &mut self,
+        signal: LatencySignal,
+        peer: Option<NodeId>,
+        latency: Duration,
+    ) {
+        self.histories.entry(signal).or_default().record_latency(peer, latency);
+        if signal == LatencySignal::RoundTrip
+            && latency >= MIN_STALL
+            && !peer.is_some_and(|peer| self.is_reported_slow(peer))
+        {
+            self.stall_expiry_index = self.window_index + score::WINDOW_COUNT as u64;
+        }
+    }
+
+    /// Whether the node should probe all its peers at once instead of in turn. Only many samples
+    /// tell a single stall from the loss of a few percent of the packets.
+    pub fn needs_more_samples(&self) -> bool {
+        self.window_index < self.stall_expiry_index
+    }
+
+    /// Replaces the report of `peer`.
+    pub fn record_report(&mut self, peer: NodeId, report: LatencyReport) {
+        self.peer_reports.insert(peer, (self.window_index, report));
+    }
+
+    /// The report as of the last closed window.
+    pub fn get_report(&self) -> &LatencyReport {
+        &self.report
+    }
+
+    /// Whether a recent report of `peer` says that it is slow.
+    pub fn is_reported_slow(&self, peer: NodeId) -> bool {
+        self.peer_reports.get(&peer).is_some_and(|(_, report)| report.is_slow)
+    }
+
+    /// Ends a window, and returns why the node is slow, if it is.
+    pub fn close_window(&mut self, context: &WindowContext<'_>) -> Option<Slowness> {
+        let is_excluded = |peer| self.is_reported_slow(peer) || (context.is_peer_slow)(peer);
+        let scores = (self.histories.iter())
+            .filter_map(|(signal, history)| Some((*signal, history.compute_score(is_excluded)?)));
+        (self.report.scores, self.report.load) = (scores.collect(), context.load);
+        if self.iterate_references().count() >= MIN_REFERENCE_COUNT {
+            self.compare_scores(context);
+        }
+        if context.now >= self.exceeded_time + self.recovery_delay {
+            self.slowness = None;
+        }
+        self.report.is_slow = self.slowness.is_some();
+        self.window_index += 1;
+        self.histories.values_mut().for_each(LatencyHistory::start_window);
+        let oldest_index = self.window_index.saturating_sub(score::WINDOW_COUNT as u64);
+        self.peer_reports.retain(|_, (index, _)| *index >= oldest_index);
+        self.slowness
+    }
+
+    fn compare_scores(&mut self, context: &WindowContext<'_>) {
+        if self.slowness.is_some() {
+            if let Some(slowness) = self.find_excess(RECOVERY_RATIO, context.margin) {
+                (self.slowness, self.exceeded_time) = (Some(slowness), context.now);
+            }
+            return;
+        }
+        let excess = self.find_excess(SLOW_RATIO, context.margin);
+        let is_exceeded = excess.is_some() && !self.is_overloaded(context);
+        self.exceeded_window_count = if is_exceeded { self.exceeded_window_count + 1 } else { 0 };
+        if self.exceeded_window_count == CONFIRMATION_WINDOW_COUNT {
+            let next_delay = self.recovery_delay * BACKOFF_FACTOR;
+            let is_repeated = context.now < self.exceeded_time + self.recovery_delay + next_delay;
+            let delay = if is_repeated { next_delay } else { Duration::ZERO };
+            self.recovery_delay = delay.clamp(MIN_RECOVERY_DELAY, MAX_RECOVERY_DELAY);
+            (self.slowness, self.exceeded_time) = (excess, context.now);
+            self.exceeded_window_count = 0;
+        }
+    }
+
+    /// Whether the load explains the latency. The load would follow the leaderships of the node, and
+    /// make one successor after the other slow.
+    fn is_overloaded(&self, context: &WindowContext<'_>) -> bool {
+        let reference_load = self.compute_reference(|report| Some(report.load as u64));
+        reference_load.is_some_and(|load| context.load > HOT_SPOT_RATIO * load as f32)
+            && (context.is_substitute || context.load >= MIN_SATURATING_LOAD)
+    }
+
+    /// Finds the signal whose score exceeds `ratio` times its reference plus `margin` by the most.
+    fn find_excess(&self, ratio: u32, margin: Duration) -> Option<Slowness> {
+        let compare_score = |(&signal, &latency): (&LatencySignal, &Duration)| {
+            let reference_latency =
+                self.compute_reference(|report| report.scores.get(&signal).copied())?;
+            let limit = reference_latency.saturating_mul(ratio).saturating_add(margin);
+            (latency > limit).then_some(Slowness { signal, latency, reference_latency })
+        };
+        let excesses = self.report.scores.iter().filter_map(compare_score);
+        excesses.max_by_key(|slowness| slowness.latency - slowness.reference_latency)
+    }
+
+    /// The upper median of a value, so that a majority of the references is at or below it.
+    fn compute_reference<T: Ord + Copy>(
+        &self,
+        get_value: impl Fn(&LatencyReport) -> Option<T>,
+    ) -> Option<T> {
+        let mut values: Vec<T> = self.iterate_references().filter_map(get_value).collect();
+        values.sort_unstable();
+        (values.len() >= MIN_REFERENCE_COUNT).then(|| values[values.len() / 2])
+    }
+
+    fn iterate_references(&self) -> impl Iterator<Item = &LatencyReport> {
+        self.peer_reports.values().filter_map(|(index, report)| {
+            (self.window_index - index < REPORT_WINDOW_COUNT && !report.is_slow).then_some(report)
+        })
+    }
+}
+
+impl ClusterMap {
+    /// The nodes with which `node` compares itself. Among nodes that are up, the relation is
+    /// symmetric. The peers are spread over the registry, because adjacent IDs often share a rack.
+    pub fn list_probe_peers(&self, node: NodeId) -> Vec<NodeId> {
+        let is_included = |other: &NodeId| *other == node || self.is_up(*other);
+        let ring: Vec<NodeId> = self.nodes.keys().copied().filter(is_included).collect();
+        let Ok(index) = ring.binary_search(&node) else { return Vec::new() };
+        let stride = (ring.len() / (PROBE_PEER_COUNT + 1)).max(1);
+        let offsets = (1..=PROBE_PEER_COUNT / 2).map(|step| step * stride % ring.len());
+        let offsets = offsets.flat_map(|offset| [offset, ring.len() - offset]);
+        let mut peers: Vec<_> = offsets.map(|offset| ring[(index + offset) % ring.len()]).collect();
+        peers.sort_unstable();
+        peers.dedup();
+        peers.retain(|peer| *peer != node);
+        peers
+    }
+}

@@ -1,0 +1,73 @@
+//! Reduces the recent latencies of one signal to one score.
+//!
+//! The score is high only if the latency is high in several windows, and with most peers. A single
+//! stall of this node fails the first condition, and one slow peer fails the second. A window counts
+//! with its mean, because packet loss delays few operations and leaves the median unchanged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tiermem_proto::NodeId;
+
+pub(super) const WINDOW_COUNT: usize = 10;
+/// The score is a latency that this many of the windows reach.
+const RECURRENCE_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Default)]
+struct Window {
+    total: Duration,
+    sample_count: u32,
+}
+
+impl Window {
+    fn compute_mean(&self) -> Option<Duration> {
+        self.total.checked_div(self.sample_count)
+    }
+}
+
+/// The windows of each peer, the open one first. Local operations have no peer.
+#[derive(Default)]
+pub(super) struct LatencyHistory(BTreeMap<Option<NodeId>, [Window; WINDOW_COUNT]>);
+
+impl LatencyHistory {
+    pub fn record_latency(&mut self, peer: Option<NodeId>, latency: Duration) {
+        let window = &mut self.0.entry(peer).or_default()[0];
+        window.total = window.total.saturating_add(latency);
+        window.sample_count += 1;
+    }
+
+    pub fn start_window(&mut self) {
+        self.0.retain(|_, windows| {
+            windows.rotate_right(1);
+            windows[0] = Window::default();
+            windows.iter().any(|window| window.sample_count > 0)
+        });
+    }
+
+    /// Returns `None` if too few windows or peers have samples.
+    pub fn compute_score(&self, is_excluded: impl Fn(NodeId) -> bool) -> Option<Duration> {
+        let included = self.0.iter().filter(|(peer, _)| !peer.is_some_and(&is_excluded));
+        let mut rows: Vec<_> =
+            included.map(|(_, windows)| windows.each_ref().map(Window::compute_mean)).collect();
+        if rows.len() < 2 && !self.0.contains_key(&None) {
+            return None;
+        }
+        if rows.len() > 2 {
+            // The slowest peer may be a slow node that does not know it yet.
+            rows.sort_by_key(|row| row.iter().flatten().map(Duration::as_micros).sum::<u128>());
+            rows.pop();
+        }
+        let find_window_maximum = |index: usize| rows.iter().filter_map(|row| row[index]).max();
+        let window_maxima = (0..WINDOW_COUNT).filter_map(find_window_maximum);
+        let peer_maxima = rows.iter().filter_map(|row| row.iter().flatten().copied().max());
+        let recurring_latency = find_nth_highest(window_maxima, RECURRENCE_COUNT)?;
+        Some(recurring_latency.min(find_nth_highest(peer_maxima, rows.len() / 2 + 1)?))
+    }
+}
+
+/// A `rank` of 1 is the maximum.
+fn find_nth_highest(latencies: impl Iterator<Item = Duration>, rank: usize) -> Option<Duration> {
+    let mut latencies: Vec<_> = latencies.collect();
+    latencies.sort_unstable();
+    latencies.into_iter().nth_back(rank - 1)
+}

@@ -1,0 +1,178 @@
+use std::collections::BTreeSet;
+
+use tiermem_proto::BootId;
+
+use super::*;
+use crate::{Founder, NodeInfo};
+
+const MARGIN: Duration = Duration::from_millis(5);
+const PROBES_PER_WINDOW: usize = 10;
+
+/// The state of one machine during one window.
+#[derive(Clone, Copy, Default)]
+struct Condition {
+    delay_ms: u64,
+    sync_ms: u64,
+    /// Every packet with a multiple of this number takes a retransmission timeout.
+    loss_period: Option<u64>,
+    load: f32,
+    is_substitute: bool,
+}
+
+const DELAY: Condition =
+    Condition { delay_ms: 50, sync_ms: 0, loss_period: None, load: 0.0, is_substitute: false };
+const SLOW_DISK: Condition = Condition { delay_ms: 0, sync_ms: 80, ..DELAY };
+const LOSS: Condition = Condition { delay_ms: 0, loss_period: Some(19), ..DELAY };
+
+struct Model {
+    peers: BTreeMap<NodeId, Vec<NodeId>>,
+    detectors: BTreeMap<NodeId, SlownessDetector>,
+    packet_counts: BTreeMap<NodeId, u64>,
+    now: Duration,
+    slow_nodes: BTreeSet<u32>,
+    /// The times at which `slow_nodes` has changed.
+    change_times: Vec<Duration>,
+}
+
+fn create_map(node_count: u32) -> ClusterMap {
+    let create_founder = |number: u32| Founder {
+        info: NodeInfo { name: number.to_string(), ..NodeInfo::default() },
+        boot: BootId::default(),
+    };
+    let founders: Vec<_> = (1..=node_count).map(create_founder).collect();
+    ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap()
+}
+
+impl Model {
+    /// Starts with 10 s without a fault.
+    fn new(node_count: u32) -> Self {
+        let map = create_map(node_count);
+        let mut model = Self {
+            peers: map.list_up_nodes().map(|node| (node, map.list_probe_peers(node))).collect(),
+            detectors: BTreeMap::new(),
+            packet_counts: BTreeMap::new(),
+            now: Duration::ZERO,
+            slow_nodes: BTreeSet::new(),
+            change_times: Vec::new(),
+        };
+        model.run_windows(20, &[]);
+        model
+    }
+
+    fn run_windows(&mut self, window_count: usize, conditions: &[(u32, Condition)]) {
+        let conditions = BTreeMap::from_iter(conditions.iter().copied());
+        for _ in 0..window_count {
+            self.run_window(|node| conditions.get(&node.0).copied().unwrap_or_default());
+        }
+    }
+
+    fn run_window(&mut self, get_condition: impl Fn(NodeId) -> Condition) {
+        let mut send_packet = |node| {
+            let Condition { delay_ms, loss_period, .. } = get_condition(node);
+            let count = self.packet_counts.entry(node).or_default();
+            *count += 1;
+            let is_lost = loss_period.is_some_and(|period| count.is_multiple_of(period));
+            Duration::from_millis(1 + delay_ms + if is_lost { 200 } else { 0 })
+        };
+        for (&node, peers) in &self.peers {
+            let needs_more_samples = self.detectors.entry(node).or_default().needs_more_samples();
+            let probe_count = PROBES_PER_WINDOW * if needs_more_samples { peers.len() } else { 1 };
+            for &peer in peers.iter().cycle().take(probe_count) {
+                let latency = send_packet(node) + send_packet(peer);
+                for (from, to) in [(node, peer), (peer, node)] {
+                    let report = self.detectors.entry(from).or_default().get_report().clone();
+                    let detector = self.detectors.entry(to).or_default();
+                    detector.record_latency(LatencySignal::RoundTrip, Some(from), latency);
+                    detector.record_report(from, report);
+                }
+            }
+        }
+        self.now += SLOWNESS_WINDOW;
+        let mut slow_nodes = BTreeSet::new();
+        for (node, detector) in &mut self.detectors {
+            let Condition { sync_ms, load, is_substitute, .. } = get_condition(*node);
+            let latency = Duration::from_millis(1 + sync_ms);
+            detector.record_latency(LatencySignal::LogSync, None, latency);
+            let (now, is_peer_slow) = (self.now, &|_| false);
+            let context = WindowContext { now, margin: MARGIN, load, is_substitute, is_peer_slow };
+            slow_nodes.extend(detector.close_window(&context).map(|_| node.0));
+        }
+        if slow_nodes != self.slow_nodes {
+            self.change_times.push(self.now);
+            self.slow_nodes = slow_nodes;
+        }
+    }
+}
+
+#[test]
+fn only_relatively_slow_nodes_are_detected_within_four_seconds() {
+    let hot_spot = Condition { load: 5000.0, ..DELAY };
+    let light_load = Condition { load: 100.0, ..DELAY };
+    let substitute = Condition { is_substitute: true, ..light_load };
+    let apply_to = |nodes: &[u32], condition| nodes.iter().map(|node| (*node, condition)).collect();
+    let all_nodes = [1, 2, 3, 4, 5];
+    let rack = Vec::from_iter(100..120);
+    let cases: [(_, _, Vec<_>, &[u32]); 14] = [
+        ("delay", 5, vec![(2, DELAY)], &[2]),
+        ("slow disk", 5, vec![(2, SLOW_DISK)], &[2]),
+        ("packet loss", 5, vec![(2, LOSS)], &[2]),
+        ("below the margin", 5, vec![(2, Condition { delay_ms: 8, ..DELAY })], &[]),
+        ("two of five", 5, apply_to(&[2, 3], DELAY), &[2, 3]),
+        ("three faults", 6, vec![(1, DELAY), (2, SLOW_DISK), (3, DELAY)], &[1, 2, 3]),
+        ("slow network everywhere", 5, apply_to(&all_nodes, DELAY), &[]),
+        ("packet loss everywhere", 5, apply_to(&all_nodes, LOSS), &[]),
+        ("slow disks in the majority", 5, apply_to(&[1, 2, 3], SLOW_DISK), &[]),
+        ("hot spot", 5, vec![(2, hot_spot)], &[]),
+        ("the only node with a light load", 5, vec![(2, light_load)], &[2]),
+        ("load of a slow node", 5, vec![(2, substitute)], &[]),
+        ("one of 300", 300, vec![(7, DELAY)], &[7]),
+        ("one rack of 300", 300, apply_to(&rack, DELAY), &rack),
+    ];
+    for (case_name, node_count, conditions, expected) in cases {
+        let mut model = Model::new(node_count);
+        model.run_windows(8, &conditions);
+        assert_eq!(Vec::from_iter(model.slow_nodes.clone()), expected, "case: {case_name}");
+        model.change_times.clear();
+        model.run_windows(40, &conditions);
+        assert_eq!(model.change_times, [], "case: {case_name}");
+        model.run_windows(28, &[]);
+        assert_eq!(model.slow_nodes, [].into(), "case: {case_name}");
+    }
+}
+
+#[test]
+fn single_stalls_make_no_node_slow_even_beside_a_slow_one() {
+    let stall = Condition { delay_ms: 900, sync_ms: 900, ..DELAY };
+    let mut model = Model::new(5);
+    for _ in 0..10 {
+        model.run_windows(2, &[(1, DELAY), (2, stall)]);
+        model.run_windows(10, &[(1, DELAY)]);
+    }
+    assert_eq!((model.slow_nodes, model.change_times.len()), ([1].into(), 1));
+}
+
+#[test]
+fn node_that_is_slow_only_under_load_returns_ever_more_rarely() {
+    let mut model = Model::new(5);
+    while model.change_times.len() < 12 {
+        let condition = if model.slow_nodes.is_empty() { SLOW_DISK } else { Condition::default() };
+        model.run_windows(1, &[(1, condition)]);
+    }
+    model.run_windows(4000, &[]);
+    model.run_windows(6, &[(1, SLOW_DISK)]);
+    model.run_windows(40, &[]);
+    let durations = model.change_times.chunks(2).map(|times| (times[1] - times[0]).as_secs());
+    assert_eq!(Vec::from_iter(durations), [13, 33, 93, 273, 603, 603, 13]);
+}
+
+#[test]
+fn probe_peers_are_symmetric_and_at_most_four() {
+    for node_count in [5, 6, 9, 11, 299, 300] {
+        let map = create_map(node_count);
+        for node in map.list_up_nodes() {
+            let peers = map.list_probe_peers(node);
+            assert_eq!(peers.len(), PROBE_PEER_COUNT, "node_count={node_count}");
+            assert!(peers.iter().all(|peer| map.list_probe_peers(*peer).contains(&node)));
+        }
+    }
+}
