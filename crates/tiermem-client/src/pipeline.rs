@@ -39,7 +39,7 @@ pub(crate) struct Pipeline {
     stream: Mutex<Option<OpenStream>>,
     window: Window,
     /// By shard, the nodes that this leader has named for the confirmation of reads.
-    voter_ids: Mutex<HashMap<u32, Vec<u32>>>,
+    voter_ids: Mutex<HashMap<u32, Arc<[u32]>>>,
 }
 
 struct OpenStream {
@@ -75,10 +75,14 @@ impl Attempt {
     ) -> Result<Option<ReadResponse>, Failure> {
         let permit = self.wait_for_window(CallKind::Read).await?;
         let shard_id = router.find_shard_id(target).unwrap_or_default();
-        let confirmation = Some(self.request_confirmations(router, shard_id));
+        let voters_by_shard = &self.route.connection.pipeline.voter_ids;
+        let known_ids = voters_by_shard.lock().entry(shard_id).or_default().clone();
+        let confirmation = Some(Self::request_confirmations(router, shard_id, &known_ids));
         let request = PipelineRequest { call_id: 0, call: Some(Call::Read(request)), confirmation };
         let (result, voter_ids) = self.send_pipelined(request, permit).await?;
-        self.route.connection.pipeline.voter_ids.lock().insert(shard_id, voter_ids);
+        if *voter_ids != *known_ids {
+            voters_by_shard.lock().insert(shard_id, voter_ids.into());
+        }
         match result {
             CallResult::Read(response) => Ok(Some(response).filter(|response| !response.streamed)),
             _ => Err(Failure::Rejected(Error::internal("a read had the response of a commit"))),
@@ -87,9 +91,12 @@ impl Attempt {
 
     /// Sends a new nonce to the voters that the leader has named. The result has no nonce unless
     /// all of them have a connection.
-    fn request_confirmations(&self, router: &Arc<Router>, shard_id: u32) -> ReadConfirmation {
-        let voter_ids = self.route.connection.pipeline.voter_ids.lock().get(&shard_id).cloned();
-        let connections = voter_ids.and_then(|ids| router.get_connections(&ids));
+    fn request_confirmations(
+        router: &Arc<Router>,
+        shard_id: u32,
+        voter_ids: &[u32],
+    ) -> ReadConfirmation {
+        let connections = router.get_connections(voter_ids);
         let Some(connections) = connections.filter(|connections| !connections.is_empty()) else {
             return ReadConfirmation { shard_id, ..Default::default() };
         };

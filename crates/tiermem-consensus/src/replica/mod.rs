@@ -6,6 +6,7 @@ mod output;
 mod preferred_quorum;
 mod reads;
 mod receive;
+mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,7 +18,6 @@ pub use output::{CommittedCommand, LogUpdate, Output};
 use protobuf::Message as _;
 use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot};
 use raft::{RawNode, StateRole};
-use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub use reads::{MAX_WAIT_TICKS, ReadId, ReadNonce};
 use tiermem_proto::fault::{Bug, is_planted};
@@ -212,23 +212,6 @@ impl Replica {
             && self.raw.raft.prs().get(node.0.into()).is_some_and(|progress| {
                 progress.matched > 0 && progress.matched + MAX_READY_LAG >= self.applied.index
             })
-    }
-
-    /// Transfers the leadership to a ready voter, if this replica leads and no transfer is running.
-    /// The driver calls it before each tick once its process is about to exit.
-    pub fn resign(&mut self, desired_voters: &[NodeId]) {
-        if !self.is_leader() || self.raw.raft.lead_transferee.is_some() {
-            return;
-        }
-        let voters = &self.applied.membership.voters;
-        let mut ready: Vec<NodeId> =
-            voters.iter().copied().filter(|node| self.is_peer_ready(*node)).collect();
-        // A random choice spreads the shards of the node, and gets past a voter that is stopping.
-        ready.shuffle(&mut self.random);
-        if let Some(node) = ready.iter().min_by_key(|node| !desired_voters.contains(node)) {
-            self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
-            self.raw.transfer_leader(node.0.into());
-        }
     }
 
     /// Replaces the nodes that an operator declared lost.
@@ -432,8 +415,7 @@ impl Replica {
                 }]);
             }
             Some(Step::TransferLeadership(node)) if self.tick_count >= self.next_transfer_tick => {
-                self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
-                self.raw.transfer_leader(node.0.into());
+                self.transfer_leadership(node);
             }
             _ => {}
         }

@@ -38,9 +38,12 @@ impl Replica {
             && self.standing() == Standing::Active
             && self.applied.membership.outgoing_voters.is_empty()
             && self.raw.raft.lead_transferee.is_none();
+        if !is_steady {
+            return Vec::new();
+        }
         let peers = self.preferred_quorum.ranked_peers.iter().copied();
         let ready: Vec<_> = peers.filter(|node| self.is_replicating_voter(*node)).collect();
-        if is_steady && ready.len() >= PREFERRED_COUNT { ready } else { Vec::new() }
+        if ready.len() >= PREFERRED_COUNT { ready } else { Vec::new() }
     }
 
     /// Whether `node` is an active voter that gets each new entry without a probe.
