@@ -26,6 +26,7 @@ pub struct MemoryDisk {
 struct State {
     random: SmallRng,
     latency: RangeInclusive<Duration>,
+    added_latency: Duration,
     capacity_bytes: u64,
     is_out_of_space: bool,
     fails_next_sync: bool,
@@ -106,6 +107,7 @@ impl MemoryDisk {
         let state = State {
             random: SmallRng::seed_from_u64(seed),
             latency: Duration::ZERO..=Duration::from_millis(2),
+            added_latency: Duration::ZERO,
             capacity_bytes: 1 << 40,
             is_out_of_space: false,
             fails_next_sync: false,
@@ -149,6 +151,11 @@ impl MemoryDisk {
     /// Sets the range from which the duration of each operation and each sync is drawn.
     pub fn set_latency(&self, latency: RangeInclusive<Duration>) {
         self.state.lock().latency = latency;
+    }
+
+    /// Makes each operation and each sync take `latency` longer.
+    pub fn set_added_latency(&self, latency: Duration) {
+        self.state.lock().added_latency = latency;
     }
 
     /// Sets the size of the device, which determines its free space.
@@ -208,7 +215,7 @@ impl MemoryDisk {
     async fn simulate_latency(&self) {
         let latency = {
             let state = &mut *self.state.lock();
-            state.random.random_range(state.latency.clone())
+            state.random.random_range(state.latency.clone()) + state.added_latency
         };
         if latency.is_zero() {
             tokio::task::yield_now().await;

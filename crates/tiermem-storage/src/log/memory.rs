@@ -28,6 +28,7 @@ struct State {
     unsynced: Vec<Batch>,
     is_full: bool,
     is_damaged: bool,
+    added_latency: Duration,
     random: SmallRng,
 }
 
@@ -47,6 +48,7 @@ impl MemoryLog {
             unsynced: Vec::new(),
             is_full: false,
             is_damaged: false,
+            added_latency: Duration::ZERO,
             random: SmallRng::seed_from_u64(seed),
         };
         Self { max_sync_latency, state: Mutex::new(state) }
@@ -68,6 +70,11 @@ impl MemoryLog {
         self.state.lock().is_full = is_full;
     }
 
+    /// Makes each sync take `latency` longer.
+    pub fn set_added_latency(&self, latency: Duration) {
+        self.state.lock().added_latency = latency;
+    }
+
     /// Makes every later scrub fail with `Corrupt`.
     pub fn inject_damage(&self) {
         self.state.lock().is_damaged = true;
@@ -78,7 +85,7 @@ impl MemoryLog {
         let (latency, target_count) = {
             let mut state = self.state.lock();
             let latency = state.random.random_range(Duration::ZERO..=self.max_sync_latency);
-            (latency, state.synced_batch_count + state.unsynced.len())
+            (latency + state.added_latency, state.synced_batch_count + state.unsynced.len())
         };
         if !latency.is_zero() {
             tokio::time::sleep(latency).await;

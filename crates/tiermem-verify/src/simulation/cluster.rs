@@ -369,6 +369,7 @@ impl Cluster {
             machine.set_paused(false);
             machine.set_clock_skew(0);
             machine.get_storage().set_full(false);
+            machine.get_storage().set_added_latency(Duration::ZERO);
             machine.get_storage().disk.cancel_sync_failure();
             self.power_on(machine.index);
         }

@@ -109,6 +109,12 @@ impl DiskImage {
         self.log.inject_damage();
     }
 
+    /// Makes each operation of the segment disk and each sync of the log take `latency` longer.
+    pub(super) fn set_added_latency(&self, latency: Duration) {
+        self.disk.set_added_latency(latency);
+        self.log.set_added_latency(latency);
+    }
+
     /// Makes all writes fail with ENOSPC, or succeed again.
     pub fn set_full(&self, is_full: bool) {
         self.disk.set_out_of_space(is_full);

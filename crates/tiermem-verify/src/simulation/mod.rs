@@ -18,6 +18,7 @@ mod nemesis;
 mod network;
 mod overrides;
 mod random_run;
+mod slow_machines;
 mod splits;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub use copies::CopyKind;
 pub use machine::{DiskImage, Machine};
 pub use network::NetworkFaults;
 pub use random_run::{RunSummary, run_seed};
+pub use slow_machines::Slowdown;
 use tiermem_proto::fault;
 
 /// A scenario that takes more simulated time is stuck.

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tiermem_proto::Location;
 
 use super::copies::RestoreDrill;
-use super::{ArchiveFaults, Cluster, DiskImage};
+use super::{ArchiveFaults, Cluster, DiskImage, Slowdown};
 use crate::workload::WorkloadOptions;
 
 const MAX_DAMAGED_COUNT: usize = 2;
@@ -28,6 +28,8 @@ enum Fault {
     UnreliableNetwork,
     /// One machine gets a bandwidth of 4 KB to 2 MB a second.
     SlowLink,
+    /// One machine is slow, often for long enough to give up its leaderships.
+    SlowMachine,
     Wipe,
     WipeMetadata,
     Rollback,
@@ -55,7 +57,7 @@ enum Fault {
     Recover,
 }
 
-const FAULTS: [Fault; 25] = {
+const FAULTS: [Fault; 26] = {
     use Fault::*;
     [
         PowerLoss,
@@ -66,6 +68,7 @@ const FAULTS: [Fault; 25] = {
         OneWayCuts,
         UnreliableNetwork,
         SlowLink,
+        SlowMachine,
         Wipe,
         WipeMetadata,
         Rollback,
@@ -205,6 +208,13 @@ impl Nemesis {
             }
             Fault::SlowLink => {
                 cluster.limit_bandwidth(index, 4000 << self.random.random_range(0..10))
+            }
+            Fault::SlowMachine => {
+                use Slowdown::{Delay, Disk, PacketLoss, Pauses};
+                let latency = Duration::from_millis(self.random.random_range(20..200));
+                let slowdowns = [Delay(latency), Disk(latency), PacketLoss(0.1), Pauses];
+                cluster.slow_down_machine(index, slowdowns[self.random.random_range(0..4)]);
+                self.sleep(4000).await;
             }
             Fault::UnreliableNetwork => {
                 let mut network = cluster.network.lock();

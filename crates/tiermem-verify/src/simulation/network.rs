@@ -16,8 +16,8 @@ use tiermem_proto::{Error, Result};
 use tokio::sync::oneshot;
 
 use self::slow_link::SlowLink;
-use super::Cluster;
 use super::machine::Boot;
+use super::{Cluster, Slowdown};
 
 /// The current faults of the network.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +34,8 @@ pub struct NetworkFaults {
     pub delay_rate: f64,
     /// By machine; see [`Cluster::limit_bandwidth`].
     slow_links: BTreeMap<usize, Arc<SlowLink>>,
+    /// By machine; see [`Cluster::slow_down_machine`].
+    pub(super) slowdowns: BTreeMap<usize, Slowdown>,
 }
 
 /// The two ends of a message. A client is `None`; no cut affects it.
@@ -48,12 +50,14 @@ impl Cluster {
             return Vec::new();
         }
         let copy_count = 1 + usize::from(random.random_bool(faults.duplication_rate));
+        let slowdown = route.0.and_then(|sender| faults.slowdowns.get(&sender));
         let mut draw = |_| {
             let max_ms = match random.random_bool(faults.delay_rate) {
                 true => [50, 500, 8000][random.random_range(0..3)],
                 false => 2,
             };
-            Duration::from_millis(random.random_range(1..=max_ms))
+            let added_delay = slowdown.map(|slowdown| slowdown.draw_send_delay(&mut *random));
+            Duration::from_millis(random.random_range(1..=max_ms)) + added_delay.unwrap_or_default()
         };
         (0..copy_count).map(&mut draw).collect()
     }
