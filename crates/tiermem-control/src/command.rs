@@ -75,6 +75,8 @@ pub enum Command {
     ActivateVersion(tiermem_proto::codec::version::ClusterVersion),
     /// Changes what the cluster knows of the claims on its archive.
     Ownership(crate::OwnershipCommand),
+    /// Replaces the list of the retained backups of the map.
+    RecordBackups(Vec<crate::ControlBackup>),
 }
 
 impl ClusterMap {
@@ -94,6 +96,7 @@ impl ClusterMap {
             Command::Ownership(command) => {
                 self.extension.ownership.get_or_insert_default().apply(command);
             }
+            Command::RecordBackups(backups) => self.extension.backups = backups,
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {
                 for (shard, change) in changes {

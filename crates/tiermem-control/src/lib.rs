@@ -5,6 +5,7 @@
 
 mod access;
 mod assignment;
+mod backup;
 mod balancer;
 mod clocks;
 mod command;
@@ -22,6 +23,7 @@ mod tenant_deletion;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
+pub use backup::{ControlBackup, RestoreOrigin};
 pub use balancer::{Balancer, BalancerOptions, ShardReport};
 pub use clocks::ClockOffsets;
 pub use command::Command;

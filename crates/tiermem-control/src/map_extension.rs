@@ -20,6 +20,12 @@ pub struct MapExtension {
     /// The offsets of the TTL clock and the request clock.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub clock_offsets: crate::ClockOffsets,
+    /// The retained backups of the map, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub backups: Vec<crate::ControlBackup>,
+    /// Present if a restore created the cluster.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore_origin: Option<Box<crate::RestoreOrigin>>,
     /// The newest version that the control log has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{Error, ErrorKind, limits};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{AccessCommand, ClusterMap};
 
@@ -21,6 +22,9 @@ pub struct TenantDeletions {
     latest_version: u64,
     /// For each tenant, `latest_version` at its creation, unless that was 0.
     incarnations: Arc<BTreeMap<String, u64>>,
+    /// By the hash of a name, the map version in which its latest deletion began. A restore repeats
+    /// that deletion in older backups.
+    deletion_versions: Arc<BTreeMap<u64, u64>>,
 }
 
 /// A step of a deletion. Each may be delayed or repeated.
@@ -38,6 +42,11 @@ impl ClusterMap {
     pub fn get_incarnation(&self, tenant: &str) -> Option<u64> {
         let incarnation = self.extension.tenant_deletions.incarnations.get(tenant);
         self.access.tenants.contains_key(tenant).then(|| incarnation.copied().unwrap_or(0))
+    }
+
+    /// The map version in which the latest deletion of a tenant with the name `tenant` began.
+    pub fn find_deletion_version(&self, tenant: &str) -> Option<u64> {
+        self.extension.tenant_deletions.deletion_versions.get(&xxh3_64(tenant.as_bytes())).copied()
     }
 
     pub(crate) fn change_access(&mut self, command: AccessCommand) -> Result<(), Error> {
@@ -71,6 +80,8 @@ impl ClusterMap {
                     let deletions = &mut self.extension.tenant_deletions;
                     deletions.latest_version = self.version + 1;
                     Arc::make_mut(&mut deletions.incarnations).remove(&name);
+                    Arc::make_mut(&mut deletions.deletion_versions)
+                        .insert(xxh3_64(name.as_bytes()), deletions.latest_version);
                     deletions.pending.insert(name, deletions.latest_version);
                 }
             }

@@ -143,6 +143,11 @@ impl Changes {
         changes.filter(|change| change.value.is_some() || !change.is_new)
     }
 
+    /// The keys whose rows change, in no order.
+    pub fn list_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.iter().map(|change| change.key)
+    }
+
     /// Returns the writes in key order, with `prefix` before each key.
     pub fn to_batch(&self, prefix: &[u8]) -> WriteBatch {
         let convert = |Change { key, value, .. }| {

@@ -183,10 +183,18 @@ pub(super) fn format_shard_prefix(cluster_id: BootId, shard: ShardId) -> Path {
     format!("{cluster_id}/shard-{shard}").into()
 }
 
+/// The common prefix of the objects of the backups that `shard` wrote.
+pub(super) fn format_backup_prefix(cluster_id: BootId, shard: ShardId) -> Path {
+    format!("{cluster_id}/backups/shard-{shard}").into()
+}
+
 /// The object name of `pack`.
 pub fn format_pack_path(cluster_id: BootId, pack: PackId) -> Path {
     let PackId { shard, epoch, boot, ordinal } = pack;
-    let prefix = format_shard_prefix(cluster_id, shard);
+    let prefix = match pack.get_backup_kind() {
+        Some(_) => format_backup_prefix(cluster_id, shard),
+        None => format_shard_prefix(cluster_id, shard),
+    };
     let suffix = if ordinal >= PackId::FIRST_COPY_ORDINAL { "-copy" } else { "" };
     format!("{prefix}/{:020}-{boot}-{ordinal:010}{suffix}.pack", epoch.0).into()
 }

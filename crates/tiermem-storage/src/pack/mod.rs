@@ -4,6 +4,7 @@
 //! - Every returned payload has passed its checksum.
 //! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
+mod backups;
 mod claims;
 mod client;
 mod connect;
@@ -30,7 +31,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{Attribute, GetRange, ObjectStore, PutMode, PutOptions};
+use object_store::{Attribute, GetRange, ObjectStore, PutMode, PutOptions, path::Path};
 use tiermem_admission::{Admission, FlowId, Resource};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
@@ -259,7 +260,11 @@ impl PackStore {
     /// Lists the packs that `shard` wrote, with their sizes, in the order of their IDs. Tombstones
     /// and objects with other names are ignored.
     pub async fn list_packs(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
-        let objects = self.client.list(&format_shard_prefix(self.cluster_id, shard)).await?;
+        self.list_packs_below(&format_shard_prefix(self.cluster_id, shard), shard).await
+    }
+
+    async fn list_packs_below(&self, prefix: &Path, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
+        let objects = self.client.list(prefix).await?;
         let mut packs: Vec<_> = objects
             .iter()
             .filter(|object| object.size > 0)

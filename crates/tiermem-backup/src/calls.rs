@@ -1,0 +1,120 @@
+//! The requests for backups that a shard gets from its relatives, from erasure and from operators.
+//!
+//! A request only raises the committed demand of the shard, and its caller repeats it until the work
+//! is done. It thus survives a change of either leader.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{FileId, KeyRange, PackId, Result};
+use tiermem_shard::backup::{BackupRecord, Demand, Threshold, get_backups, has_foreign_rows};
+use tiermem_shard::query;
+use tiermem_storage::index::IndexRead;
+
+use crate::schedule::is_backup_current;
+
+/// A request to the leader of a shard. With `is_forced`, backups expire ahead of their retention.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum BackupCall {
+    /// Back up the present state. A later call must be `BackUpAfter`, because that state changes.
+    BackUpNow,
+    /// Back up a state that began after `counter`.
+    BackUpAfter { counter: u64 },
+    /// Delete all objects of the backups with numbers up to `counter`.
+    EraseThrough { counter: u64, is_forced: bool },
+    /// Delete all objects that may have groups of another shard.
+    EraseShared { is_forced: bool },
+    /// Replace the backups that pin those of `packs` that have no live bytes.
+    UnpinPacks { packs: Vec<PackId>, is_forced: bool },
+}
+
+/// The answer to a [`BackupCall`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupReply {
+    /// Nothing is left to do.
+    Done,
+    /// The work is not complete. It has the counter of the shard.
+    Pending(u64),
+}
+
+/// Reaches the leaders of all shards.
+#[async_trait]
+pub trait ShardCaller: Send + Sync {
+    /// Calls the shard that owns `key`, and also returns the end of the range of its reply.
+    async fn call_backup_owner(
+        &self,
+        key: &Bytes,
+        call: BackupCall,
+    ) -> Result<(BackupReply, Bytes)>;
+
+    /// Calls every shard in `range`, and lists the pending parts with their counters.
+    async fn call_backup_owners(
+        &self,
+        range: &KeyRange,
+        call: BackupCall,
+    ) -> Result<Vec<(KeyRange, u64)>> {
+        let (mut key, mut pending) = (Some(range.start.clone()), Vec::new());
+        while let Some(start) = key {
+            let (reply, end) = self.call_backup_owner(&start, call.clone()).await?;
+            key = Some(end.clone()).filter(|end| !end.is_empty() && range.contains(end));
+            if let BackupReply::Pending(counter) = reply {
+                pending.push((KeyRange { start, end }, counter));
+            }
+        }
+        Ok(pending)
+    }
+}
+
+fn create_demand(threshold: Threshold, is_forced: bool) -> Demand {
+    Demand { newest: threshold, retained: if is_forced { threshold } else { Threshold::default() } }
+}
+
+fn demand_backup_after(counter: u64, is_forced: bool) -> Demand {
+    create_demand(Threshold { number: counter + 1, object_number: 0 }, is_forced)
+}
+
+fn demand_erasure(record: &BackupRecord, counter: u64, is_forced: bool) -> Option<Demand> {
+    let retained = record.backups.iter().map(|backup| backup.number);
+    let stored = record.runs.iter().map(|run| run.first.epoch.0);
+    if retained.chain(stored).chain(record.running_number).any(|number| number <= counter) {
+        return Some(create_demand(Threshold { number: 0, object_number: counter + 1 }, is_forced));
+    }
+    record.sweep_number.map(|_| Demand::default())
+}
+
+/// Answers `call` from a linearizable snapshot. The leader must commit the returned demand.
+pub fn answer_call(
+    rows: &dyn IndexRead,
+    call: &BackupCall,
+) -> tiermem_storage::Result<(BackupReply, Option<Demand>)> {
+    let (record, shard) = (get_backups(rows)?, query::get_shard(rows)?);
+    let demand = match *call {
+        BackupCall::BackUpNow => {
+            (!is_backup_current(rows, &record)?).then(|| demand_backup_after(shard.counter, false))
+        }
+        BackupCall::BackUpAfter { counter } => {
+            let is_done = record.backups.last().is_some_and(|backup| backup.number > counter);
+            (!is_done).then(|| demand_backup_after(counter.min(shard.counter), false))
+        }
+        BackupCall::EraseThrough { counter, is_forced } => {
+            demand_erasure(&record, counter, is_forced)
+        }
+        BackupCall::EraseShared { .. } if has_foreign_rows(rows)? => Some(Demand::default()),
+        BackupCall::EraseShared { is_forced } => shard.lineage.and_then(|lineage| {
+            demand_erasure(&record, lineage.split_counter.max(record.last_shared_number), is_forced)
+        }),
+        BackupCall::UnpinPacks { ref packs, is_forced } => {
+            let mut counter = None;
+            for pack in packs {
+                let file = query::get_file(rows, FileId::Pack(*pack))?;
+                let file =
+                    file.filter(|file| file.live_bytes == 0 && record.pins_pack(*pack, file));
+                counter = counter.max(file.map(|file| file.max_version));
+            }
+            counter.map(|counter| demand_backup_after(counter, is_forced))
+        }
+    };
+    let reply = demand.map_or(BackupReply::Done, |_| BackupReply::Pending(shard.counter));
+    Ok((reply, demand.filter(|demand| record.demand.merge(*demand) != record.demand)))
+}

@@ -1,0 +1,224 @@
+//! The work of the leader of one shard during one term.
+
+mod cleanup;
+mod payloads;
+mod rows;
+mod uploads;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tiermem_proto::{BackupObjectKind, Error, ErrorKind, KeyRange, PackId, Result};
+use tiermem_shard::backup::export::is_payload_key;
+use tiermem_shard::backup::{Backup, BackupRecord, BackupStep, get_backups};
+use tiermem_shard::query;
+use tiermem_storage::index::Keyspace;
+
+use self::payloads::{PayloadCopier, PayloadCopies};
+use self::uploads::Uploader;
+use crate::format::{Manifest, add_block};
+use crate::{Schedule, ShardHost};
+
+/// A restore reads every object of a chain. At the default interval, this is one day of changes.
+const MAX_INCREMENT_COUNT: usize = 144;
+/// The increments of a small shard may exceed its full backup by this much.
+const MIN_INCREMENT_BYTES: u64 = 1 << 20;
+/// The rounds that copy payloads before the snapshot, so that few must be held after it.
+const MAX_EARLY_ROUND_COUNT: usize = 4;
+const MAX_SNAPSHOT_COUNT: usize = 4;
+/// Gives repair time to replace the copies that a round could not read.
+const SNAPSHOT_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The keys of the changed rows; `None` stands for all rows.
+type ChangedKeys = Option<BTreeSet<Bytes>>;
+
+/// A full copy of the rows, and the increments that follow it.
+struct RowChain {
+    objects: Vec<PackId>,
+    range: KeyRange,
+    full_bytes: u64,
+    increment_bytes: u64,
+    increment_count: usize,
+}
+
+impl RowChain {
+    fn can_extend(&self, range: &KeyRange) -> bool {
+        self.range == *range
+            && self.increment_count < MAX_INCREMENT_COUNT
+            && self.increment_bytes < self.full_bytes + MIN_INCREMENT_BYTES
+    }
+}
+
+/// The latest backup of this term, on which the next one builds.
+struct Base {
+    number: u64,
+    chain: RowChain,
+    copies: PayloadCopies,
+}
+
+/// Writes and deletes the backups of a shard. Its state may be lost at any time: the first backup
+/// of a term has all rows, and reuses the payload packs of its predecessor.
+#[derive(Default)]
+pub struct BackupLeader {
+    base: Option<Base>,
+    has_completed_backup: bool,
+}
+
+impl BackupLeader {
+    /// Performs all work that is due. `age` is the result of [`crate::ChangeClock::measure_age`].
+    /// Without such work, it reads one row.
+    pub async fn run_due_work(
+        &mut self,
+        host: &dyn ShardHost,
+        schedule: Schedule,
+        age: Option<Duration>,
+        may_delete: bool,
+    ) -> Result<()> {
+        let (record, mut result) = (read_record(host)?, Ok(()));
+        if let Some(number) = record.running_number {
+            host.propose_step(BackupStep::Abandon(number)).await?;
+        }
+        if schedule.is_backup_due(host.get_identity().0, &record, age) {
+            result = self.back_up_shard(host).await;
+        } else if !schedule.is_enabled {
+            self.base = None;
+        }
+        if may_delete && result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TierFull) {
+            cleanup::free_archive_space(host).await?;
+        }
+        result = result.and(cleanup::expire_backups(host, schedule).await);
+        if may_delete {
+            result = result.and(cleanup::delete_unused_objects(host).await);
+            result = result.and(cleanup::sweep_unknown_objects(host, schedule).await);
+        }
+        result
+    }
+
+    async fn back_up_shard(&mut self, host: &dyn ShardHost) -> Result<()> {
+        let mut uploader = Uploader::begin_backup(host).await?;
+        let result = self.write_backup(host, &mut uploader).await;
+        if result.is_err() {
+            host.propose_step(BackupStep::Abandon(uploader.number)).await?;
+        }
+        result
+    }
+
+    async fn write_backup(
+        &mut self,
+        host: &dyn ShardHost,
+        uploader: &mut Uploader<'_>,
+    ) -> Result<()> {
+        let (record, number) = (read_record(host)?, uploader.number);
+        let previous =
+            record.backups.last().filter(|backup| record.demand.newest.admits_objects(backup));
+        let base =
+            self.base.take().filter(|base| previous.is_some_and(|p| p.number == base.number));
+        let (chain, copies) = base.map(|base| (base.chain, base.copies)).unzip();
+        let mut copier = PayloadCopier::open(host, &record, previous, copies).await?;
+        // The unchanged rows of the chain refer to the earlier copies.
+        let chain = chain.filter(|_| copier.has_previous_positions());
+        let (rows, time_us, keys) = copy_payloads(host, &mut copier, uploader).await?;
+        let copies = copier.finish(uploader).await?;
+
+        let shard = query::get_shard(&rows)?;
+        let chain = chain.filter(|chain| keys.is_some() && chain.can_extend(&shard.range));
+        let keys = keys.filter(|_| chain.is_some());
+        let map_version =
+            host.back_up_map(query::get_shard_extension(&rows)?.tenant_fence_version).await?;
+        let mut written = rows::write_rows(host, uploader, &rows, &keys, &copies).await?;
+        drop(rows);
+        let mut chain = match chain {
+            Some(chain) => RowChain {
+                increment_bytes: chain.increment_bytes + written.bytes,
+                increment_count: chain.increment_count + 1,
+                ..chain
+            },
+            None => RowChain {
+                objects: Vec::new(),
+                range: shard.range.clone(),
+                full_bytes: written.bytes,
+                increment_bytes: 0,
+                increment_count: 0,
+            },
+        };
+        chain.objects.append(&mut written.objects);
+
+        let manifest = Manifest {
+            time_us,
+            counter: shard.counter,
+            range: shard.range.clone(),
+            map_version,
+            row_objects: chain.objects.clone(),
+            pack_sizes: copies.list_used_packs(),
+        };
+        add_block(&mut written.remainder, &manifest);
+        chain.objects.push(uploader.upload(BackupObjectKind::Manifest, written.remainder).await?);
+        let pack_numbers = manifest.pack_sizes.keys().map(|pack| pack.epoch.0);
+        let backup = Backup {
+            number,
+            counter: shard.counter,
+            range: shard.range,
+            time_us,
+            first_row_number: chain.objects[0].epoch.0,
+            first_pack_number: pack_numbers.min().unwrap_or(number + 1),
+        };
+        // After a loss of committed entries, the archive can have backups with higher numbers.
+        let needs_sweep = !self.has_completed_backup;
+        uploader.propose_if_running(BackupStep::Complete { backup, needs_sweep }).await?;
+        (self.base, self.has_completed_backup) = (Some(Base { number, chain, copies }), true);
+        Ok(())
+    }
+}
+
+fn read_record(host: &dyn ShardHost) -> Result<BackupRecord> {
+    Ok(get_backups(&host.take_snapshot())?)
+}
+
+/// As [`ShardHost::take_changes`], with the keys of payload rows only. It adds all keys to `all_keys`.
+async fn take_changes(host: &dyn ShardHost, all_keys: &mut ChangedKeys) -> (Keyspace, ChangedKeys) {
+    let (rows, log) = host.take_changes();
+    let Some(log) = log else {
+        *all_keys = None;
+        return (rows, None);
+    };
+    let mut keys = BTreeSet::new();
+    for page in log.into_pages() {
+        keys.extend(page.iter().filter(|key| is_payload_key(key)).cloned());
+        if let Some(all_keys) = all_keys {
+            all_keys.extend(page);
+        }
+        host.pace_step().await;
+    }
+    (rows, Some(keys))
+}
+
+/// Copies payloads until it has all those of one state. Returns that state with its cluster time, and
+/// the keys that have changed since the previous backup.
+async fn copy_payloads(
+    host: &dyn ShardHost,
+    copier: &mut PayloadCopier<'_>,
+    uploader: &mut Uploader<'_>,
+) -> Result<(Keyspace, u64, ChangedKeys)> {
+    let mut all_keys = Some(BTreeSet::new());
+    for _ in 0..MAX_EARLY_ROUND_COUNT {
+        let keys = take_changes(host, &mut all_keys).await.1;
+        if copier.copy_current_payloads(uploader, keys).await? < payloads::PACK_BYTES {
+            break;
+        }
+    }
+    let mut attempt_count = 0;
+    loop {
+        let time_us = host.get_time_us();
+        let (rows, keys) = take_changes(host, &mut all_keys).await;
+        let Some(error) = copier.copy_snapshot_payloads(uploader, &rows, keys).await? else {
+            return Ok((rows, time_us, all_keys));
+        };
+        attempt_count += 1;
+        if attempt_count == MAX_SNAPSHOT_COUNT {
+            return Err(Error::unavailable(format!("cannot read a payload: {error}")));
+        }
+        drop(rows);
+        tokio::time::sleep(SNAPSHOT_RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,138 @@
+//! Expires backups, and deletes the objects that no retained backup uses.
+
+use futures::future::try_join_all;
+use tiermem_proto::{BackupObjectKind, PackId, Result};
+use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
+use tiermem_shard::query;
+
+use super::read_record;
+use crate::calls::BackupCall;
+use crate::{Schedule, ShardHost};
+
+/// The objects that one authorization covers, and that are deleted concurrently.
+const DELETION_BATCH_LENGTH: usize = 16;
+const PACK_PAGE_LENGTH: usize = 256;
+
+/// Stops retaining the backups that `schedule` has expired.
+pub(super) async fn expire_backups(host: &dyn ShardHost, schedule: Schedule) -> Result<()> {
+    let (record, mut numbers, mut result) = (read_record(host)?, Vec::new(), Ok(()));
+    for backup in schedule.select_expired_backups(&record) {
+        // A backup from before a split or a restore may be the only one of the keys of another shard.
+        if schedule.is_enabled && backup.range != query::get_shard(&host.take_snapshot())?.range {
+            let call = BackupCall::BackUpAfter { counter: backup.counter };
+            let pending = host.call_backup_owners(&backup.range, call).await;
+            if !pending.as_ref().is_ok_and(Vec::is_empty) {
+                result = result.and(pending.map(drop));
+                continue;
+            }
+        }
+        numbers.push(backup.number);
+    }
+    if !numbers.is_empty() {
+        host.propose_step(BackupStep::Expire(numbers)).await?;
+    }
+    result
+}
+
+/// Expires backups early, because the archive has refused a new one.
+///
+/// Only a new backup releases the packs that the newest one pins. If those are deleted data, it expires
+/// too, because the archive would otherwise stay full, and erasure would never end.
+pub(super) async fn free_archive_space(host: &dyn ShardHost) -> Result<()> {
+    let mut record = read_record(host)?;
+    let Some(newest) = record.backups.pop() else { return Ok(()) };
+    let mut is_blocking = !record.demand.newest.admits_objects(&newest);
+    let replaced = record.backups.extract_if(.., |backup| backup.range == newest.range);
+    let mut numbers = Vec::from_iter(replaced.map(|backup| backup.number));
+    record.backups.push(newest);
+    // The next attempt shows whether the space of the replaced backups and the unused objects suffices.
+    let may_free_space = !numbers.is_empty()
+        || (record.list_unused_runs().iter())
+            .any(|run| !record.abandoned_numbers.contains(&run.first.epoch.0));
+    record.abandoned_numbers.clear();
+    let mut after = None;
+    while !may_free_space && !is_blocking {
+        let page = query::list_packs(&host.take_snapshot(), after, PACK_PAGE_LENGTH)?;
+        let Some((last_pack, _)) = page.last() else { break };
+        after = Some(*last_pack);
+        is_blocking =
+            page.iter().any(|(pack, file)| file.live_bytes == 0 && record.pins_pack(*pack, file));
+        host.pace_step().await;
+    }
+    if is_blocking && !may_free_space {
+        let shard = host.get_identity().0;
+        tracing::warn!(%shard, "deleting the last backup of a shard, because the archive is full");
+        numbers.extend(record.backups.iter().map(|backup| backup.number));
+    }
+    if !numbers.is_empty() {
+        host.propose_step(BackupStep::Expire(numbers)).await?;
+    }
+    Ok(())
+}
+
+/// Deletes `objects`. Manifests come first, because a restore relies on the objects that they name.
+async fn delete_objects(
+    host: &dyn ShardHost,
+    record: &BackupRecord,
+    objects: Vec<PackId>,
+) -> Result<()> {
+    let (manifests, others): (Vec<_>, Vec<_>) = (objects.into_iter())
+        .partition(|object| object.get_backup_kind() == Some(BackupObjectKind::Manifest));
+    let delete_object = |object: PackId| async move {
+        match record.open_uploads.contains(&object) || record.fenced_uploads.contains(&object) {
+            true => host.get_packs().replace_with_tombstone(object).await,
+            false => host.get_packs().delete(object).await,
+        }
+    };
+    let objects = [manifests, others].concat();
+    for batch in objects.chunks(DELETION_BATCH_LENGTH) {
+        host.authorize_deletions().await?;
+        let manifest_count = batch
+            .partition_point(|object| object.get_backup_kind() == Some(BackupObjectKind::Manifest));
+        for part in [&batch[..manifest_count], &batch[manifest_count..]] {
+            try_join_all(Vec::from_iter(part.iter().copied().map(delete_object))).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Deletes the objects of expired and abandoned backups.
+pub(super) async fn delete_unused_objects(host: &dyn ShardHost) -> Result<()> {
+    let record = read_record(host)?;
+    let runs = record.list_unused_runs();
+    if !runs.is_empty() {
+        let objects = runs.iter().flat_map(|run| run.list_objects()).collect();
+        delete_objects(host, &record, objects).await?;
+        host.propose_step(BackupStep::ForgetRuns(runs.iter().map(|run| run.first).collect()))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Deletes the backups that another history of the cluster wrote as this shard, once they are replaced.
+pub(super) async fn sweep_unknown_objects(host: &dyn ShardHost, schedule: Schedule) -> Result<()> {
+    let BackupRecord { sweep_number: Some(sweep_number), backups, .. } = read_record(host)? else {
+        return Ok(());
+    };
+    let newest_number = backups.last().map_or(0, |backup| backup.number);
+    if backups.iter().any(|backup| backup.number == RESTORED_BACKUP_NUMBER)
+        || schedule.is_enabled && newest_number < sweep_number
+    {
+        return Ok(());
+    }
+    let mut listed = host.get_packs().list_backup_objects(host.get_identity().0).await?;
+    // This state names each listed object that a leader of this history has uploaded and not deleted.
+    let rows = host.take_linearizable_snapshot().await?;
+    let (record, counter) = (get_backups(&rows)?, query::get_shard(&rows)?.counter);
+    drop(rows);
+    listed.retain(|(object, _)| !record.has_object(*object));
+    // Restored shards refer to payload packs, so those follow the deletion rule of all packs.
+    let (packs, others): (Vec<_>, Vec<_>) = listed.into_iter().partition(|(object, _)| {
+        object.get_backup_kind() == Some(BackupObjectKind::Payloads) && object.epoch.0 <= counter
+    });
+    delete_objects(host, &record, others.into_iter().map(|(object, _)| object).collect()).await?;
+    for page in packs.chunks(PACK_PAGE_LENGTH) {
+        host.propose_step(BackupStep::RegisterPacks(page.to_vec())).await?;
+    }
+    host.propose_step(BackupStep::FinishSweep(sweep_number)).await.map(drop)
+}

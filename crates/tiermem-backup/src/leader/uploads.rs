@@ -1,0 +1,65 @@
+//! Uploads the objects of one backup, so that a PUT that arrives late cannot restore erased data.
+
+use tiermem_proto::{BackupObjectKind, Error, PackId, Result};
+use tiermem_shard::Outcome;
+use tiermem_shard::backup::BackupStep;
+use tiermem_storage::pack::{OpenRequests, PackBuilder};
+
+use super::read_record;
+use crate::ShardHost;
+
+/// A running backup.
+pub(super) struct Uploader<'a> {
+    host: &'a dyn ShardHost,
+    pub number: u64,
+    /// The number of uploaded objects, by the value of their kind.
+    object_counts: [u32; 4],
+}
+
+impl<'a> Uploader<'a> {
+    /// Commits the start of a backup.
+    pub async fn begin_backup(host: &'a dyn ShardHost) -> Result<Self> {
+        host.authorize_upload().await?;
+        // During an outage this fails, so that the retries do not leave one tombstone each.
+        let objects = Vec::from_iter(read_record(host)?.open_uploads);
+        for object in &objects {
+            host.get_packs().fence_upload(*object).await?;
+        }
+        if !objects.is_empty() {
+            host.propose_step(BackupStep::FenceUploads(objects)).await?;
+        }
+        match host.propose_step(BackupStep::Begin).await? {
+            Outcome::Began(epoch) => Ok(Self { host, number: epoch.0, object_counts: [0; 4] }),
+            other => Err(Error::internal(format!("BackupStep::Begin had the outcome {other:?}"))),
+        }
+    }
+
+    /// Commits a step that has no effect unless this backup is running.
+    pub async fn propose_if_running(&self, step: BackupStep) -> Result<()> {
+        match self.host.propose_step(step).await? {
+            Outcome::Began(_) => Ok(()),
+            _ => Err(Error::unavailable(format!("backup {} was abandoned", self.number))),
+        }
+    }
+
+    /// The ID of the next uploaded object of `kind`.
+    pub fn get_next_object(&self, kind: BackupObjectKind) -> PackId {
+        let (shard, boot) = self.host.get_identity();
+        PackId::for_backup(shard, self.number, boot, kind, self.object_counts[kind as usize])
+    }
+
+    /// Uploads `builder` as the next object of `kind`. After an error, the backup must be abandoned.
+    pub async fn upload(&mut self, kind: BackupObjectKind, builder: PackBuilder) -> Result<PackId> {
+        let (packs, object) = (self.host.get_packs(), self.get_next_object(kind));
+        self.object_counts[kind as usize] += 1;
+        let _permit = packs.acquire_upload_permit().await;
+        let size = builder.payload_bytes();
+        self.propose_if_running(BackupStep::BeginUpload { object, size }).await?;
+        let open_requests = OpenRequests::default();
+        let result = packs.upload_counted(object, builder, &open_requests).await;
+        if open_requests.is_empty() {
+            self.host.propose_step(BackupStep::EndUpload(object)).await?;
+        }
+        Ok(result.map(|_| object)?)
+    }
+}

@@ -1,0 +1,25 @@
+//! Backups of a cluster to its archive, and the restore from them.
+//!
+//! The leader of each shard backs up its own rows, and the payloads without an archive copy. The
+//! control leader backs up the cluster map. A group lies in one shard, so shards need no common
+//! point in time. `tiermem_shard::backup` has the committed record, and `journal/backups.md` the
+//! reasons for the design.
+//!
+//! Invariants:
+//! - A manifest is written after every object that it names.
+//! - Before a manifest is written, the archive has a cluster map with the shard boundaries and the
+//!   tenants of its state.
+
+pub mod calls;
+pub mod control;
+mod format;
+mod host;
+mod key_log;
+mod leader;
+pub mod restore;
+mod schedule;
+
+pub use host::ShardHost;
+pub use key_log::KeyLog;
+pub use leader::BackupLeader;
+pub use schedule::{ChangeClock, Schedule};

@@ -1,0 +1,169 @@
+//! Builds a cluster from the backups in an archive.
+//!
+//! One node selects the backups and creates a [`RestorePlan`]. Each node then loads its replicas by
+//! itself, and all start as members once all have loaded.
+
+mod load;
+mod selection;
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_config::Config;
+use tiermem_control::{ArchiveOwnership, ClusterMap, ClusterPolicy, Founder, RestoreOrigin};
+use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::{Claim, PackBuilder, PackStore};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::load::load_replica;
+pub use self::selection::find_source_cluster;
+use self::selection::{Selection, select_backups};
+
+/// The step by which a restore raises versions and epochs. A source would need years to assign this
+/// many after its last backup.
+const COUNTER_STEP: u64 = 1 << 40;
+
+/// The choices of the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreOptions {
+    /// The new cluster runs beside its source.
+    pub is_clone: bool,
+    /// The cluster time after which backups are ignored.
+    pub max_time_us: Option<u64>,
+    /// Missing backups and packs do not stop the restore.
+    pub accepts_data_loss: bool,
+}
+
+/// Everything that determines the first state of a restored cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestorePlan {
+    /// The choices of the operator.
+    pub options: RestoreOptions,
+    /// The time of the restore.
+    pub time_us: u64,
+    /// The manifest from which each data shard is loaded. A shard without one starts empty.
+    pub manifests: BTreeMap<ShardId, PackId>,
+    /// The peer addresses of the nodes of the source.
+    pub source_addresses: Vec<String>,
+    /// The first map. Its version is also the first counter of each shard.
+    pub map: ClusterMap,
+}
+
+/// The nodes of the new cluster.
+pub struct Founders {
+    /// They get the IDs 1, 2, ... in order.
+    pub nodes: Vec<Founder>,
+    /// The policy on which their configuration files agree.
+    pub policy: ClusterPolicy,
+    /// The median of their wall clocks.
+    pub time_us: u64,
+}
+
+impl RestorePlan {
+    /// Identifies the restore in the map of the new cluster.
+    pub fn get_origin(&self) -> RestoreOrigin {
+        *self.map.extension.restore_origin.as_deref().expect("create_plan sets the origin")
+    }
+
+    /// Records the first counter in the archive, so that a later restore starts above it. It must
+    /// succeed before a cluster that is no clone serves a request.
+    pub async fn reserve_counter(&self, packs: &PackStore) -> Result<()> {
+        let (shard, kind) = (ShardId::CONTROL, BackupObjectKind::Rows);
+        let marker = PackId::for_backup(shard, self.map.version, BootId::default(), kind, 0);
+        Ok(packs.upload(marker, PackBuilder::default()).await.map(drop)?)
+    }
+}
+
+/// Converts an error of the archive. A retry cannot overcome a missing or invalid object.
+fn convert_error(error: StorageError) -> Error {
+    match error {
+        StorageError::Unavailable(_) | StorageError::Full(_) => error.into(),
+        _ => Error::invalid_argument(format!("the backup is incomplete or has expired: {error}")),
+    }
+}
+
+/// Combines the policy of the `source` with that of the new `files`. A key that the files leave at its
+/// default keeps the value of the source, as an override.
+fn merge_policies(source: &ClusterPolicy, files: ClusterPolicy) -> ClusterPolicy {
+    let defaults = Config::default().extract_policy();
+    let mut overrides = source.compute_effective_values();
+    overrides.retain(|key, value| {
+        let default = defaults.get(key);
+        default != Some(value) && files.file_values.get(key).or(default) == default
+    });
+    ClusterPolicy { overrides, ..files }
+}
+
+/// The ID of the claim with which a restore on `founders` stops the deletions of its source. A repeated
+/// attempt thus leaves no second claim.
+pub fn compute_claim_id(founders: &[Founder]) -> u64 {
+    xxh3_64(&codec::encode(&Vec::from_iter(founders.iter().map(|founder| &founder.info))))
+}
+
+/// Writes a claim, and selects the backups of the cluster of `packs`. `restore_id` is random.
+pub async fn create_plan(
+    packs: &PackStore,
+    options: RestoreOptions,
+    founders: Founders,
+    restore_id: u64,
+) -> Result<RestorePlan> {
+    let Founders { nodes, policy, time_us } = founders;
+    let claim_id = compute_claim_id(&nodes);
+    let endpoints = nodes.iter().take(tiermem_proto::VOTER_COUNT);
+    let endpoints = endpoints.map(|founder| founder.info.endpoint.clone()).collect();
+    let claim = Claim { is_copy: true, write_time_us: time_us, endpoints, ..Claim::default() };
+    packs.write_claim(claim_id, claim).await?;
+
+    let Selection { state, manifests, backup_time_us, max_counter } =
+        select_backups(packs, options).await?;
+    let source_addresses =
+        state.nodes.values().map(|node| node.info.peer_address.clone()).collect();
+    let mut map = state.assign_to_founders(&nodes, max_counter + COUNTER_STEP)?;
+    let RestoreOptions { is_clone, .. } = options;
+    let mut ownership =
+        ArchiveOwnership { claim: Some(claim_id), is_copy: is_clone, ..Default::default() };
+    if !is_clone {
+        adopt_source_claims(packs, &mut ownership).await?;
+    }
+    map.extension.ownership = Some(Box::new(ownership));
+    map.extension.policy = merge_policies(&map.extension.policy, policy);
+    map.extension.restore_origin =
+        Some(Box::new(RestoreOrigin { restore_id, is_clone, backup_time_us }));
+    Ok(RestorePlan { options, time_us, manifests, source_addresses, map })
+}
+
+/// Makes the claims of the source count as earlier claims of the new cluster, which then replaces them.
+/// The claims of copies and clones stay foreign, so they keep their packs.
+async fn adopt_source_claims(packs: &PackStore, ownership: &mut ArchiveOwnership) -> Result<()> {
+    let ids = packs.list_claims().await?;
+    let claims = try_join_all(Vec::from_iter(ids.iter().map(|id| packs.read_claim(*id)))).await?;
+    for (id, claim) in ids.into_iter().zip(claims) {
+        if let Some(claim) = claim.filter(|claim| !claim.is_copy) {
+            ownership.replaced_claims.push_back(id);
+            ownership.last_foreign_shard = ownership.last_foreign_shard.max(claim.last_shard_id);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restored_policy_keeps_the_values_that_the_new_files_do_not_set() {
+        let parse_policy = |text| ClusterPolicy {
+            file_values: Config::parse(text).unwrap().extract_policy(),
+            ..ClusterPolicy::default()
+        };
+        let mut source = parse_policy("policy = { recall_window = '90d', upload_delay = '1h' }");
+        source.overrides.insert("prices.nvme".into(), "0.5".into());
+        let actual = merge_policies(&source, parse_policy("policy.upload_delay = '2h'"));
+        let expected = parse_policy(
+            "policy = { recall_window = '90d', upload_delay = '2h' }\nprices.nvme = 0.5",
+        );
+        assert_eq!(actual.compute_effective_values(), expected.file_values);
+    }
+}

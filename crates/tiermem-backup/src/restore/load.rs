@@ -1,0 +1,214 @@
+//! Loads one replica from its backup. All replicas of a shard get the same rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tiermem_proto::{BackupObjectKind, Error, KeyRange, Membership, PackId, ShardId};
+use tiermem_shard::backup::export::PAYLOAD_KEYS;
+use tiermem_shard::backup::import::{
+    BackupPackReferences, RestoreParameters, import_row, list_tenants, reset_shard,
+};
+use tiermem_shard::erasure::get_garbage_queue;
+use tiermem_shard::{Command, Half, Outcome, query};
+use tiermem_storage::Result;
+use tiermem_storage::index::{Direction, Index, IndexRead, Keyspace, Transaction, WriteBatch};
+use tiermem_storage::pack::PackStore;
+use tokio::task::yield_now;
+
+use super::{RestorePlan, convert_error};
+use crate::format::{Manifest, decode_block, read_blocks, read_manifest};
+
+const OBJECT_CONCURRENCY: usize = 4;
+/// Bounds the memory of a load, because [`Index::write`] never waits for the disk.
+const MAX_UNFLUSHED_BYTES: usize = 16 << 20;
+const SCAN_PAGE_LENGTH: usize = 4096;
+
+/// The keyspace of the replica.
+struct Replica<'a> {
+    index: &'a dyn Index,
+    prefix: Bytes,
+    unflushed_bytes: usize,
+}
+
+/// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `checks_packs`, it fails
+/// unless the archive has the packs to which they refer. `InvalidArgument` means that `plan` is unusable.
+pub async fn load_replica(
+    packs: &PackStore,
+    index: &dyn Index,
+    prefix: Bytes,
+    plan: &RestorePlan,
+    shard: ShardId,
+    checks_packs: bool,
+) -> tiermem_proto::Result<()> {
+    let mut replica = Replica { index, prefix, unflushed_bytes: 0 };
+    replica.load_shard(packs, plan, shard).await.map_err(convert_error)?;
+    if checks_packs && !plan.options.accepts_data_loss {
+        let missing = list_missing_packs(packs, &replica.take_snapshot()).await?;
+        if let Some(pack) = missing.first() {
+            return Err(Error::invalid_argument(format!(
+                "the archive lacks {} packs of the backup of shard {shard}, such as {pack:?}; \
+                 select a later time, or restore the other data with --accept-data-loss",
+                missing.len()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Lists the packs with live payloads that are absent, and that the source did not know to be damaged.
+async fn list_missing_packs(packs: &PackStore, rows: &Keyspace) -> Result<BTreeSet<PackId>> {
+    let files = query::list_packs(rows, None, usize::MAX)?.into_iter();
+    let needed = files.filter(|(_, file)| file.live_bytes > 0 && !file.is_damaged);
+    let mut missing = BTreeSet::from_iter(needed.map(|(pack, _)| pack));
+    let prefixes = missing.iter().map(|pack| (pack.shard, pack.get_backup_kind().is_some()));
+    for (writer, is_backup) in BTreeSet::from_iter(prefixes) {
+        let listed = match is_backup {
+            true => packs.list_backup_objects(writer).await?,
+            false => packs.list_packs(writer).await?,
+        };
+        for (pack, _) in listed {
+            missing.remove(&pack);
+        }
+    }
+    Ok(missing)
+}
+
+impl Replica<'_> {
+    fn take_snapshot(&self) -> Keyspace {
+        Keyspace::new(self.index.snapshot(), self.prefix.clone())
+    }
+
+    async fn write_rows(&mut self, mut rows: WriteBatch) -> Result<()> {
+        for (key, value) in &mut rows {
+            *key = [&self.prefix[..], key].concat().into();
+            self.unflushed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        }
+        self.index.write(rows);
+        if self.unflushed_bytes >= MAX_UNFLUSHED_BYTES {
+            self.unflushed_bytes = 0;
+            self.index.flush().await?;
+        }
+        yield_now().await;
+        Ok(())
+    }
+
+    async fn update_rows<T>(
+        &mut self,
+        update: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let (result, batch) = {
+            let rows = self.take_snapshot();
+            let mut transaction = Transaction::new(&rows);
+            (update(&mut transaction)?, transaction.into_batch())
+        };
+        self.write_rows(batch).await.map(|()| result)
+    }
+
+    async fn apply_command(&mut self, command: Command) -> Result<Outcome> {
+        self.update_rows(|rows| tiermem_shard::apply(rows, &Membership::default(), command)).await
+    }
+
+    async fn load_shard(
+        &mut self,
+        packs: &PackStore,
+        plan: &RestorePlan,
+        shard: ShardId,
+    ) -> Result<()> {
+        let (range, object) = (&plan.map.shards[&shard].range, plan.manifests.get(&shard));
+        if let Some(&object) = object {
+            let mut manifest: Manifest = read_manifest(packs, object).await?;
+            manifest.row_objects.push(object);
+            self.load_rows(packs, manifest.row_objects).await?;
+            self.count_references(&manifest.pack_sizes).await?;
+            self.narrow_range(&manifest.range, range).await?;
+            self.delete_tenants(plan).await?;
+        } else {
+            self.update_rows(|rows| {
+                tiermem_shard::initialize(rows, range.clone());
+                Ok(())
+            })
+            .await?;
+        }
+        let parameters = RestoreParameters {
+            counter: plan.map.version,
+            request_floor_us: plan.map.convert_to_request_time(plan.time_us),
+            time_us: plan.time_us,
+            is_without_backup: object.is_none(),
+        };
+        self.update_rows(|rows| reset_shard(rows, parameters)).await
+    }
+
+    async fn load_rows(&mut self, packs: &PackStore, objects: Vec<PackId>) -> Result<()> {
+        let read_object = |object| async move {
+            read_blocks(packs, object, usize::MAX).await.map(|blocks| (object, blocks))
+        };
+        let mut objects = stream::iter(objects).map(read_object).buffered(OBJECT_CONCURRENCY);
+        while let Some((object, mut blocks)) = objects.try_next().await? {
+            if object.get_backup_kind() == Some(BackupObjectKind::Manifest) {
+                blocks.pop();
+            }
+            for block in blocks {
+                let mut rows: WriteBatch = decode_block(object, &block)?;
+                for (key, value) in &mut rows {
+                    *value = value.take().map(|value| import_row(key, value)).transpose()?;
+                }
+                self.write_rows(rows).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn count_references(&mut self, pack_sizes: &BTreeMap<PackId, u64>) -> Result<()> {
+        let (mut references, mut start) =
+            (BackupPackReferences::default(), PAYLOAD_KEYS[0].to_vec());
+        loop {
+            let (rows, mut last_key) = (self.take_snapshot(), None);
+            for row in rows.scan(&start, PAYLOAD_KEYS[1], Direction::Forward).take(SCAN_PAGE_LENGTH)
+            {
+                let (key, value) = row?;
+                references.count_payload(&key, &value)?;
+                last_key = Some(key);
+            }
+            let Some(last_key) = last_key else { break };
+            start = [&last_key[..], &[0]].concat();
+            drop(rows);
+            yield_now().await;
+        }
+        self.update_rows(|rows| references.write_rows(rows, pack_sizes)).await
+    }
+
+    async fn collect_garbage(&mut self) -> Result<()> {
+        while !get_garbage_queue(&self.take_snapshot())?.is_empty() {
+            self.apply_command(Command::CollectGarbage { request_floor_us: 0 }).await?;
+        }
+        Ok(())
+    }
+
+    /// Repeats the splits that followed a backup of `source`, and removes the groups outside `target`.
+    async fn narrow_range(&mut self, source: &KeyRange, target: &KeyRange) -> Result<()> {
+        self.collect_garbage().await?;
+        let bounds =
+            [(Half::Upper, &source.start, &target.start), (Half::Lower, &source.end, &target.end)];
+        for (half, source_key, key) in bounds {
+            if key != source_key {
+                self.apply_command(Command::KeepHalf { half, key: key.clone() }).await?;
+                self.collect_garbage().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats the deletions of tenants that followed the backup, so that a later tenant of the same name
+    /// cannot read their data. The fence of an earlier deletion keeps it from having an effect.
+    async fn delete_tenants(&mut self, plan: &RestorePlan) -> Result<()> {
+        for tenant in list_tenants(&self.take_snapshot())? {
+            let Some(map_version) = plan.map.find_deletion_version(&tenant) else { continue };
+            let command = Command::DeleteTenant { tenant, map_version };
+            while self.apply_command(command.clone()).await?
+                != Outcome::DeletedNamespaces(Vec::new())
+            {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! Decides when a shard is backed up, and when a backup expires.
+
+use std::time::Duration;
+
+use tiermem_config::Config;
+use tiermem_proto::ShardId;
+use tiermem_shard::backup::{Backup, BackupRecord, BackupState, RESTORED_BACKUP_NUMBER, Threshold};
+use tiermem_shard::query;
+use tiermem_storage::Result;
+use tiermem_storage::index::IndexRead;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The policy and the time from which decisions follow.
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    /// Whether backups are written.
+    pub is_enabled: bool,
+    /// The time between two backups of a changing shard.
+    pub interval: Duration,
+    /// The time for which a replaced backup is kept.
+    pub retention: Duration,
+    /// The cluster time, if a majority has confirmed it. No backup expires by any other time.
+    pub confirmed_time_us: Option<u64>,
+}
+
+impl Schedule {
+    /// Combines the cluster policy `config` with a time.
+    pub fn new(config: &Config, confirmed_time_us: Option<u64>) -> Self {
+        Self {
+            is_enabled: config.are_backups_enabled(),
+            interval: config.backup.compute_interval(),
+            retention: config.compute_backup_retention(),
+            confirmed_time_us,
+        }
+    }
+
+    /// The time between two evaluations of the schedule.
+    pub fn compute_poll_interval(&self) -> Duration {
+        (self.interval / 8).min(MAX_POLL_INTERVAL)
+    }
+
+    /// Whether the retention that began at `start_time_us` has ended.
+    pub(crate) fn has_retention_ended(&self, start_time_us: u64) -> bool {
+        let age_us = self.confirmed_time_us.and_then(|time_us| time_us.checked_sub(start_time_us));
+        age_us.is_some_and(|age_us| Duration::from_micros(age_us) >= self.retention)
+    }
+
+    /// Whether `shard` needs a backup. `age` is the result of [`ChangeClock::measure_age`].
+    pub(crate) fn is_backup_due(
+        &self,
+        shard: ShardId,
+        record: &BackupRecord,
+        age: Option<Duration>,
+    ) -> bool {
+        let own_backup = record.backups.last().filter(|own| own.number != RESTORED_BACKUP_NUMBER);
+        let (is_demanded, interval) = match own_backup {
+            Some(backup) => (!record.demand.newest.admits(backup), self.interval),
+            // The first backups of the shards are spread over the second half of the interval.
+            None => {
+                let percentage = 50 + xxh3_64(&shard.0.to_le_bytes()) as u32 % 50;
+                (record.demand.newest != Threshold::default(), self.interval * percentage / 100)
+            }
+        };
+        self.is_enabled && (is_demanded || age.is_some_and(|age| age >= interval))
+    }
+
+    /// Selects the backups that expire, provided that all their keys have a newer backup.
+    pub(crate) fn select_expired_backups<'a>(&self, record: &'a BackupRecord) -> Vec<&'a Backup> {
+        let is_expired = |(index, backup): &(usize, &Backup)| {
+            let is_forced = !record.demand.retained.admits(backup);
+            match record.backups.get(index + 1) {
+                Some(successor) => is_forced || self.has_retention_ended(successor.time_us),
+                None => !self.is_enabled && (is_forced || self.has_retention_ended(backup.time_us)),
+            }
+        };
+        record.backups.iter().enumerate().filter(is_expired).map(|(_, backup)| backup).collect()
+    }
+}
+
+/// Whether the newest backup has all data of the shard.
+pub(crate) fn is_backup_current(rows: &dyn IndexRead, record: &BackupRecord) -> Result<bool> {
+    Ok(record.running_number.is_none()
+        && query::get_shard_extension(rows)?.backup_state == BackupState::Current)
+}
+
+/// Measures for how long a shard has had changes that are in no backup.
+#[derive(Clone, Copy, Debug)]
+pub struct ChangeClock {
+    node_start_time: Instant,
+    /// When the backup was last seen to be current.
+    current_time: Option<Instant>,
+}
+
+impl ChangeClock {
+    /// The age of a shard without any backup counts from `node_start_time`.
+    pub fn new(node_start_time: Instant) -> Self {
+        Self { node_start_time, current_time: None }
+    }
+
+    /// An upper bound of the age of the oldest such change at the cluster time `time_us`, if there is one.
+    pub fn measure_age(
+        &mut self,
+        rows: &dyn IndexRead,
+        record: &BackupRecord,
+        time_us: u64,
+    ) -> Result<Option<Duration>> {
+        if is_backup_current(rows, record)? {
+            self.current_time = Some(Instant::now());
+            return Ok(None);
+        }
+        // A time in the future counts too, so that a clock that was set back delays no backup.
+        let backup_age = record.latest_time_us.map(|latest_us| time_us.abs_diff(latest_us));
+        let age = backup_age.map_or(self.node_start_time.elapsed(), Duration::from_micros);
+        Ok(Some(self.current_time.map_or(age, |time| time.elapsed().min(age))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record(retained: Threshold) -> BackupRecord {
+        let backups = [(1, 100), (5, 200), (9, 300)].map(|(number, time_us)| Backup {
+            number,
+            time_us,
+            first_row_number: 1,
+            first_pack_number: number,
+            ..Backup::default()
+        });
+        let mut record = BackupRecord { backups: backups.into(), ..BackupRecord::default() };
+        record.demand.retained = retained;
+        record
+    }
+
+    #[test]
+    fn backups_expire_after_their_replacement() {
+        let (none, erasure) = (Threshold::default(), Threshold { number: 0, object_number: 2 });
+        let cases: [(_, _, _, _, &[u64]); 8] = [
+            ("within the retention", true, Some(249), none, &[]),
+            ("retention of the oldest has ended", true, Some(250), none, &[1]),
+            ("newest is kept at any time", true, Some(u64::MAX), none, &[1, 5]),
+            ("time is not confirmed", true, None, none, &[]),
+            ("clock was set back", true, Some(0), none, &[]),
+            ("forced erasure keeps the newest", true, None, erasure, &[1, 5]),
+            ("disabled within the retention", false, Some(349), none, &[1]),
+            ("disabled after the retention", false, Some(350), none, &[1, 5, 9]),
+        ];
+        for (case_name, is_enabled, confirmed_time_us, retained, expected) in cases {
+            let (interval, retention) = (Duration::ZERO, Duration::from_micros(50));
+            let schedule = Schedule { is_enabled, interval, retention, confirmed_time_us };
+            let record = create_record(retained);
+            let expired = schedule.select_expired_backups(&record);
+            let actual = Vec::from_iter(expired.iter().map(|backup| backup.number));
+            assert_eq!(actual, expected, "case: {case_name}");
+        }
+    }
+}
