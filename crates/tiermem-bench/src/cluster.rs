@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tiermem_client::{Client, ClientOptions};
+use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_config::Config;
 use tiermem_launcher::{ClusterOptions, LocalCluster};
 use tiermem_security::CredentialArguments;
@@ -51,6 +51,10 @@ impl ClientFactory {
     pub fn create_client(&self) -> Result<Client> {
         Ok(Client::new(&self.endpoints, self.options.clone())?)
     }
+
+    pub fn get_credentials(&self) -> &ClientCredentials {
+        self.options.credentials.as_ref().expect("`open_cluster` has resolved the credentials")
+    }
 }
 
 /// A running cluster.
@@ -91,6 +95,17 @@ impl ClusterArguments {
         timeout: Duration,
         benchmark: impl AsyncFnOnce(&mut Cluster) -> Result<T>,
     ) -> Result<T> {
+        self.run_with_nodes(None, config, timeout, benchmark)
+    }
+
+    /// [`Self::run_with_config`] with `node_count` nodes instead of five.
+    pub fn run_with_nodes<T>(
+        &self,
+        node_count: Option<usize>,
+        config: Option<Config>,
+        timeout: Duration,
+        benchmark: impl AsyncFnOnce(&mut Cluster) -> Result<T>,
+    ) -> Result<T> {
         // A benchmark writes data and changes the aging clock, so it never selects a cluster
         // implicitly.
         if self.endpoints.is_none() && std::env::var_os("TIERMEM_ENDPOINTS").is_some() {
@@ -101,7 +116,8 @@ impl ClusterArguments {
         }
         let cpus = self.assign_cpus()?;
         create_generator_runtime(&cpus)?.block_on(async {
-            let mut cluster = run_until_signal(self.open_cluster(config, &cpus, timeout)).await?;
+            let cluster = self.open_cluster(node_count, config, &cpus, timeout);
+            let mut cluster = run_until_signal(cluster).await?;
             let result = benchmark(&mut cluster).await;
             if let Some(Err(error)) = cluster.local.as_mut().map(LocalCluster::check_alive) {
                 eprintln!("warning: {error}");
@@ -123,6 +139,7 @@ impl ClusterArguments {
 
     async fn open_cluster(
         &self,
+        node_count: Option<usize>,
         config: Option<Config>,
         cpus: &CpuAssignment,
         timeout: Duration,
@@ -130,7 +147,8 @@ impl ClusterArguments {
         let (endpoints, credentials, local) = match &self.endpoints {
             Some(endpoints) => (endpoints.clone(), self.access.resolve()?, None),
             None => {
-                let local = LocalCluster::start(self.create_options(config, cpus)?).await?;
+                let options = ClusterOptions { node_count, ..self.create_options(config, cpus)? };
+                let local = LocalCluster::start(options).await?;
                 (local.endpoints().join(","), local.get_credentials().clone(), Some(local))
             }
         };
@@ -172,6 +190,7 @@ impl ClusterArguments {
         let is_pinned = cpus.server_cpus != cpus.generator_cpus;
         Ok(ClusterOptions {
             config,
+            omits_default_settings: true,
             data_directory: self.data_dir.clone(),
             credentials_directory: self.access.credentials.clone(),
             cpus: if is_pinned { cpus.server_cpus.clone() } else { Vec::new() },

@@ -11,6 +11,7 @@ mod delay;
 mod density;
 mod failures;
 mod host;
+mod interference;
 mod kernel_events;
 mod latency;
 mod methods;
@@ -41,6 +42,8 @@ pub enum Command {
     Turn(turn::TurnArguments),
     /// Measure the latency of recalls during a demotion wave
     Wave(wave::WaveArguments),
+    /// Measure one tenant while a node is slow or lost, or another tenant overloads the cluster
+    Interference(interference::InterferenceArguments),
     /// Run one load generator of a test of a large cluster
     Scale(scale::ScaleArguments),
     /// Add up the results of the generators of one `scale` run
@@ -74,6 +77,7 @@ impl Command {
         match self {
             Self::Turn(arguments) => turn::run_benchmark(&arguments, output),
             Self::Wave(arguments) => wave::run_benchmark(&arguments, output),
+            Self::Interference(arguments) => interference::run_benchmark(&arguments, output),
             Self::Scale(arguments) => scale::run_benchmark(&arguments, output),
             Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
             Self::Churn(arguments) => wave::churn::run_benchmark(&arguments, output),

@@ -13,6 +13,8 @@ fn invalid_input_is_rejected_with_a_message() {
     let cases = [
         ("replay invalid.jsonl --output-dir output", "invalid.jsonl: line 2: size 9 is outside"),
         ("replay absent.jsonl --output-dir output", "absent.jsonl: cannot open the trace"),
+        ("interference --case slow", "possible values: slow-process"),
+        ("interference --endpoints 127.0.0.1:1", "require exactly one --case"),
         ("turn --rate 0", "the rate must be between"),
         ("turn --rate 10 --concurrency 2", "cannot be used with"),
         ("turn --duration 0", "the duration must be positive"),

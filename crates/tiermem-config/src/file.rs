@@ -64,6 +64,25 @@ impl Config {
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("every field of Config has a TOML representation")
     }
+
+    /// As [`Self::to_toml`], with only the keys whose values differ from the defaults.
+    pub fn to_toml_without_defaults(&self) -> String {
+        let [mut table, defaults] = [self, &Self::default()].map(|config| {
+            toml::Table::try_from(config).expect("every field of Config has a TOML representation")
+        });
+        remove_defaults(&mut table, &defaults);
+        table.to_string()
+    }
+}
+
+fn remove_defaults(table: &mut toml::Table, defaults: &toml::Table) {
+    table.retain(|key, value| defaults.get(key) != Some(value));
+    for (key, value) in table {
+        let section_defaults = defaults.get(key).and_then(toml::Value::as_table);
+        if let (Some(section), Some(defaults)) = (value.as_table_mut(), section_defaults) {
+            remove_defaults(section, defaults);
+        }
+    }
 }
 
 /// Formats `size` in the largest unit that divides it. `ByteSize`'s own format rounds.
@@ -104,6 +123,15 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn text_without_defaults_has_only_the_changed_keys() {
+        for text in
+            ["", "[archive.emulator]\nbandwidth = \"1 GB\"\n", "[scheduler]\nnodes_per_disk = 5\n"]
+        {
+            assert_eq!(Config::parse(text).unwrap().to_toml_without_defaults(), text);
+        }
+    }
 
     #[test]
     fn empty_text_selects_defaults() {

@@ -92,7 +92,11 @@ impl LocalCluster {
             credentials,
         };
         cluster.assign_ports(node_count)?;
-        cluster.directory.write_file(CONFIG_FILE, &cluster.config.to_toml())?;
+        let config_text = match cluster.options.omits_default_settings {
+            true => cluster.config.to_toml_without_defaults(),
+            false => cluster.config.to_toml(),
+        };
+        cluster.directory.write_file(CONFIG_FILE, &config_text)?;
         let builder = cluster.create_builder();
         let nodes = (0..node_count).map(|index| builder.build_node(index)).collect();
         (cluster.archive, cluster.nodes) = (builder.build_archive(), nodes);

@@ -23,6 +23,9 @@ pub struct ClusterOptions {
     pub default_base_port: Option<u16>,
     /// The bundled archive service runs unless `archive.url` is set.
     pub config: Option<Config>,
+    /// Leaves the settings with default values out of the configuration file of the servers, so
+    /// that `binary` may be of a build that does not know all of them.
+    pub omits_default_settings: bool,
     /// The CPUs to which `taskset` restricts all servers. Empty means no restriction.
     pub cpus: Vec<usize>,
     /// Tokio worker threads of each node. By default, the nodes divide the CPUs among them.
@@ -60,6 +63,7 @@ impl ClusterOptions {
             base_port: None,
             default_base_port: None,
             config: None,
+            omits_default_settings: false,
             cpus: Vec::new(),
             worker_threads: None,
             shard_count: 0,

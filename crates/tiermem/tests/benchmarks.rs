@@ -225,6 +225,40 @@ async fn wave_uploads_the_cohort_under_verified_turns() {
     assert!(comparisons.iter().any(|row| row["operation"] == "month_old_read"), "{report}");
 }
 
+async fn run_interference(cases: &str, options: &[&str]) -> (Value, Option<String>) {
+    let load = ["--groups", "20", "--saturation-rate", "100", "--clients", "2", "--timeout", "60"];
+    let periods = ["--warmup", "0", "--quiet", "1", "--duration", "3", "--recovery", "500ms"];
+    run_command(&[&["interference", "--case", cases], &load, &periods, options]).await
+}
+
+#[tokio::test]
+async fn interference_measures_the_victim_beside_a_fault_and_a_neighbor() {
+    let (report, error) = run_interference("slow-process,uploads,slow-disk", &LOCAL_CLUSTER).await;
+    let expected = "slow-disk: the case needs --cgroup, with the io or blkio controller";
+    assert_eq!(error.as_deref(), Some(expected));
+    let [slow_process, uploads] = [0, 1].map(|index| &report["cases"][index]);
+    for case in [slow_process, uploads] {
+        assert_eq!(case["wrong_answers"], 0);
+        assert!(case["periods"]["after"]["recall"]["p99_ms"].as_f64().unwrap() > 0.0, "{case}");
+        assert_eq!(case["timeline"][0]["time_s"], -1);
+    }
+    assert!(slow_process["periods"]["onset"]["turn_count"].as_u64().unwrap() > 0, "{report}");
+    assert_eq!(slow_process["metrics"]["recall_p99_ratio"]["target"], json!({"at_most": 1.5}));
+    assert!(uploads["metrics"]["upload_mb_per_second"]["value"].is_number(), "{report}");
+}
+
+#[tokio::test]
+async fn interference_verifies_and_removes_its_tenants_on_an_external_cluster() {
+    let (_cluster, endpoints, client) = start_cluster().await;
+    let tenants = client.list_tenants().await.unwrap();
+    for case in ["retry-storm", "cold-readers"] {
+        let (report, error) = run_interference(case, &["--endpoints", &endpoints]).await;
+        assert_eq!(error, None);
+        assert_eq!(report["cases"][0]["metrics"]["errors"]["is_met"], true, "{report}");
+        assert_eq!(client.list_tenants().await.unwrap(), tenants);
+    }
+}
+
 #[tokio::test]
 async fn scale_merges_the_results_of_two_generators() {
     let (cluster, endpoints, _) = start_cluster().await;

@@ -1,12 +1,13 @@
 //! The files beside the turn groups: the cohort that the wave demotes, and a year of history.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand_distr::LogNormal;
-use tiermem_client::{Client, Group, Kind, Put};
+use tiermem_client::{Bytes, Client, Group, Kind, Put, RangeRead};
 
 use crate::failures::FailureLog;
 use crate::payload::{MIN_PAYLOAD_BYTES, PayloadCodec, WriteId};
@@ -58,10 +59,32 @@ impl FileGroup {
         Arc::new(Self { group: client.group(namespace, GROUP_NAME), codec, sizes, idle_time })
     }
 
-    async fn import_files(self: Arc<Self>) -> Result<()> {
-        let mut commit = self.group.commit().idle_time(self.idle_time);
-        for (file_index, size) in self.sizes.iter().enumerate() {
-            let data = self.codec.generate(identify_file(file_index), *size);
+    pub fn get_group(&self) -> &Group {
+        &self.group
+    }
+
+    /// Returns a handle to this group that uses the connections and the timeout of `client`.
+    pub fn bind_client(&self, client: &Client) -> Group {
+        client.group(self.group.namespace(), GROUP_NAME)
+    }
+
+    pub fn generate_file(&self, file_index: usize) -> Bytes {
+        self.codec.generate(identify_file(file_index), self.sizes[file_index])
+    }
+
+    pub async fn import_files(self: Arc<Self>) -> Result<()> {
+        self.commit_files(&self.group).await
+    }
+
+    /// As [`Self::import_files`], on the connections of `client`.
+    pub async fn import_files_through(&self, client: &Client) -> Result<()> {
+        self.commit_files(&self.bind_client(client)).await
+    }
+
+    async fn commit_files(&self, group: &Group) -> Result<()> {
+        let mut commit = group.commit().idle_time(self.idle_time);
+        for file_index in 0..self.sizes.len() {
+            let data = self.generate_file(file_index);
             commit = commit.put_with(file_index.to_string(), Put::new(data).kind(Kind::Blob));
         }
         commit.await.with_context(|| format!("cannot import {}", self.group.namespace()))?;
@@ -89,12 +112,28 @@ impl FileGroup {
         file_index: usize,
         wrong_answers: &FailureLog,
     ) -> Result<Instant> {
-        self.verify_file(
-            &client.group(self.group.namespace(), GROUP_NAME),
-            file_index,
-            wrong_answers,
-        )
-        .await
+        self.verify_file(&self.bind_client(client), file_index, wrong_answers).await
+    }
+
+    /// Reads and verifies all files with one range read, on the connections of `client`.
+    pub async fn read_files_through(
+        &self,
+        client: &Client,
+        wrong_answers: &FailureLog,
+    ) -> Result<()> {
+        let range = RangeRead { limit: self.sizes.len() as u32, ..RangeRead::default() };
+        let snapshot = self.bind_client(client).read().range(range).await?;
+        let objects = snapshot.ranges.into_iter().flat_map(|page| page.objects);
+        let mut data_by_name: HashMap<_, _> =
+            objects.map(|object| (object.name, object.data)).collect();
+        for file_index in 0..self.sizes.len() {
+            self.check_file(
+                file_index,
+                data_by_name.remove(&file_index.to_string()),
+                wrong_answers,
+            );
+        }
+        Ok(())
     }
 
     async fn verify_file(
@@ -103,16 +142,24 @@ impl FileGroup {
         file_index: usize,
         wrong_answers: &FailureLog,
     ) -> Result<Instant> {
-        let describe_file = || format!("file {file_index} of {}", self.group.namespace());
-        let data = group.get(&file_index.to_string()).await.with_context(describe_file)?;
+        let data = group.get(&file_index.to_string()).await;
         let end_time = Instant::now();
+        let data = data.with_context(|| self.describe_file(file_index))?;
+        self.check_file(file_index, data, wrong_answers);
+        Ok(end_time)
+    }
+
+    fn check_file(&self, file_index: usize, data: Option<Bytes>, wrong_answers: &FailureLog) {
         let actual = data.map(|data| (data.len(), self.codec.identify(&data)));
         let expected = Some((self.sizes[file_index], Some(identify_file(file_index))));
         if actual != expected {
-            let file = describe_file();
+            let file = self.describe_file(file_index);
             wrong_answers.record_failure(format!("{file} is {actual:?}, expected {expected:?}"));
         }
-        Ok(end_time)
+    }
+
+    fn describe_file(&self, file_index: usize) -> String {
+        format!("file {file_index} of {}", self.group.namespace())
     }
 }
 

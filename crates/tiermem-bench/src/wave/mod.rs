@@ -8,9 +8,9 @@ pub(crate) mod churn;
 pub(crate) mod dataset;
 mod monitor;
 mod plan;
-mod probes;
-mod report;
-mod traffic;
+pub(crate) mod probes;
+pub(crate) mod report;
+pub(crate) mod traffic;
 
 use std::io::Write;
 use std::num::NonZeroUsize;

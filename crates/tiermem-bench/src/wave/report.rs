@@ -30,7 +30,7 @@ impl History {
         Self(operations)
     }
 
-    fn select_operations(
+    pub fn select_operations(
         &self,
         kind: OperationKind,
         period: Range<Instant>,
@@ -41,7 +41,7 @@ impl History {
     }
 
     /// Without an operation, every figure is NaN, which is `null` in JSON.
-    fn summarize_latency(&self, kind: OperationKind, period: Range<Instant>) -> LatencySummary {
+    pub fn summarize_latency(&self, kind: OperationKind, period: Range<Instant>) -> LatencySummary {
         let mut histogram = LatencyHistogram::default();
         self.select_operations(kind, period).for_each(|o| histogram.record_latency(o.latency));
         let (p50_ms, p99_ms, p999_ms, max_ms) = (f64::NAN, f64::NAN, f64::NAN, f64::NAN);

@@ -29,9 +29,11 @@ pub enum OperationKind {
     MonthOldRead,
     Probe(Subject),
     TcpExchange(Subject),
+    /// A turn or a read of a file that has returned an error.
+    Failure,
 }
 
-/// One successful operation.
+/// One operation that has ended.
 #[derive(Clone, Copy, Debug)]
 pub struct Operation {
     pub kind: OperationKind,
@@ -84,7 +86,10 @@ impl Traffic {
                     if let Some((kind, (group, file_index))) = file {
                         match group.read_file(file_index, &workload.wrong_answers).await {
                             Ok(end_time) => log.record_operation(kind, time, end_time),
-                            Err(error) => workload.errors.record_failure(format!("{error:#}")),
+                            Err(error) => {
+                                workload.errors.record_failure(format!("{error:#}"));
+                                log.record_operation(OperationKind::Failure, time, Instant::now());
+                            }
                         }
                     } else if let Some(turn) = turn
                         && let Some(times) = workload.execute_turn(turn).await
@@ -92,6 +97,8 @@ impl Traffic {
                         let (start_time, end_time) = (times.commit_start, times.commit_end);
                         log.record_operation(OperationKind::Recall, time, times.recall_end);
                         log.record_operation(OperationKind::Commit, start_time, end_time);
+                    } else if turn.is_some() {
+                        log.record_operation(OperationKind::Failure, time, Instant::now());
                     }
                     drop(slot);
                 });
