@@ -1,5 +1,7 @@
 //! The cluster map.
 
+mod copysets;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -127,16 +129,11 @@ impl ClusterMap {
                 (NodeId(id), NodeRecord { info: node.info.clone(), state: NodeState::Up })
             })
             .collect();
-        // Replica sets are windows of one ring, so there are no more copysets than nodes.
-        let ring = order_ring(&nodes);
         let ranges =
             std::iter::once(KeyRange::default()).chain(KeyRange::split_evenly(shard_count));
-        let shards = ranges.enumerate().map(|(index, range)| {
-            let replicas = ring.iter().cycle().skip(index % ring.len()).take(VOTER_COUNT);
-            (
-                ShardId(index as u32),
-                ShardAssignment { range, replicas: replicas.copied().collect(), moves: Vec::new() },
-            )
+        let shards = ranges.zip(copysets::list_replica_sets(&nodes));
+        let shards = (0..).zip(shards).map(|(id, (range, replicas))| {
+            (ShardId(id), ShardAssignment { range, replicas, moves: Vec::new() })
         });
         let origin = AgingTime(wall_time_us);
         let mut map = Self {
@@ -183,20 +180,4 @@ impl ClusterMap {
     pub fn is_up(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.state == NodeState::Up)
     }
-}
-
-/// Orders the nodes so that the nodes of each zone are spread evenly around the ring.
-fn order_ring(nodes: &BTreeMap<NodeId, NodeRecord>) -> Vec<NodeId> {
-    let mut zones: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
-    for (id, node) in nodes {
-        zones.entry(&node.info.zone).or_default().push(*id);
-    }
-    let mut positions: Vec<(usize, NodeId)> = (zones.values())
-        .flat_map(|zone| {
-            let spacing = (nodes.len() << 16) / zone.len();
-            zone.iter().enumerate().map(move |(index, id)| (index * spacing + spacing / 2, *id))
-        })
-        .collect();
-    positions.sort_by_key(|(position, _)| *position);
-    positions.into_iter().map(|(_, id)| id).collect()
 }

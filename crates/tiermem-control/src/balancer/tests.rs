@@ -214,7 +214,7 @@ fn skewed_bytes_and_load_are_balanced_after_the_interval() {
     model.measurements = model.map.data_shards().map(|(id, _)| measure(id)).collect();
     model.run_for(OPTIONS.balance_interval - ROUND_INTERVAL);
     assert_eq!(model.map.version, 1);
-    assert_eq!((model.measure_range(5, weigh), model.measure_range(1, weigh)), ((20, 84), (4, 20)));
+    assert_eq!((model.measure_range(5, weigh), model.measure_range(1, weigh)), ((20, 68), (4, 20)));
     model.run_for(10 * OPTIONS.balance_interval);
     let (replicas, leaders) = (model.measure_range(5, weigh), model.measure_range(1, weigh));
     assert!(replicas.1 <= 41 && leaders.1 <= 11, "{replicas:?} of 36, {leaders:?} of 7.2");
