@@ -13,8 +13,13 @@ const MIN_WINDOW_SAMPLES: usize = 50;
 const MAX_WINDOW_SAMPLES: usize = 4096;
 const MIN_WINDOW_COUNT: usize = 5;
 const MAX_WINDOW_COUNT: usize = 45;
-/// A node that has no sample for this long probes. That costs at most $1.04 a month.
+/// While the latency is unknown or changing, a node that has no sample for this long probes.
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while the samples agree with the estimate, which costs $0.12 a month. It is just below
+/// the interval of the availability probes, which these probes therefore replace.
+const STEADY_PROBE_INTERVAL: Duration = Duration::from_secs(9);
+/// A sample agrees with the estimate if it is within this factor of the usual median.
+const MAX_STEADY_DEVIATION: f64 = 1.5;
 
 /// The hedge delay is recomputed from each batch of this many samples.
 const HEDGE_BATCH_SAMPLES: usize = 64;
@@ -29,7 +34,11 @@ pub(super) struct LatencyTracker {
     sample_time: Option<Instant>,
     window_start: Option<Instant>,
     window_samples: Vec<Duration>,
-    window_p99s: VecDeque<Duration>,
+    /// The median and the p99 of each recent window.
+    windows: VecDeque<[Duration; 2]>,
+    /// The medians of both over `windows`, once there are enough.
+    estimate: Option<[Duration; 2]>,
+    probe_interval: Duration,
     hedge_samples: Vec<Duration>,
     hedge_delay: Duration,
     hedge_credits: u32,
@@ -41,7 +50,9 @@ impl Default for LatencyTracker {
             sample_time: None,
             window_start: None,
             window_samples: Vec::new(),
-            window_p99s: VecDeque::new(),
+            windows: VecDeque::new(),
+            estimate: None,
+            probe_interval: PROBE_INTERVAL,
             hedge_samples: Vec::new(),
             hedge_delay: INITIAL_HEDGE_DELAY,
             hedge_credits: MAX_CREDITS,
@@ -56,7 +67,9 @@ fn select_percentile(samples: &mut [Duration], percent: usize) -> Duration {
 impl LatencyTracker {
     /// Whether a probe is due. Of concurrent callers, only one gets true.
     pub fn try_start_probe(&mut self, now: Instant) -> bool {
-        let is_due = self.sample_time.is_none_or(|time| now - time >= PROBE_INTERVAL);
+        // The caller tries once in each `PROBE_INTERVAL`, and a sample dates from the end of its GET.
+        let min_age = self.probe_interval - PROBE_INTERVAL / 2;
+        let is_due = self.sample_time.is_none_or(|time| now - time >= min_age);
         if is_due {
             self.sample_time = Some(now);
         }
@@ -65,6 +78,10 @@ impl LatencyTracker {
 
     pub fn record_sample(&mut self, now: Instant, latency: Duration) {
         self.sample_time = Some(now);
+        let is_steady = self.estimate.is_some_and(|[median, _]| {
+            latency.max(median) <= latency.min(median).mul_f64(MAX_STEADY_DEVIATION)
+        });
+        self.probe_interval = if is_steady { STEADY_PROBE_INTERVAL } else { PROBE_INTERVAL };
         self.hedge_credits = (self.hedge_credits + 1).min(MAX_CREDITS);
         self.hedge_samples.push(latency);
         if self.hedge_samples.len() == HEDGE_BATCH_SAMPLES {
@@ -83,18 +100,23 @@ impl LatencyTracker {
         if self.window_samples.len() >= MIN_WINDOW_SAMPLES
             && now - window_start >= MIN_WINDOW_DURATION
         {
-            if self.window_p99s.len() == MAX_WINDOW_COUNT {
-                self.window_p99s.pop_front();
+            if self.windows.len() == MAX_WINDOW_COUNT {
+                self.windows.pop_front();
             }
-            self.window_p99s.push_back(select_percentile(&mut self.window_samples, 99));
+            let samples = &mut self.window_samples;
+            self.windows.push_back([50, 99].map(|percent| select_percentile(samples, percent)));
+            let select_median = |index: usize| {
+                select_percentile(&mut Vec::from_iter(self.windows.iter().map(|w| w[index])), 50)
+            };
+            self.estimate =
+                (self.windows.len() >= MIN_WINDOW_COUNT).then(|| [0, 1].map(select_median));
             self.window_samples.clear();
             self.window_start = None;
         }
     }
 
     pub fn get_p99(&self) -> Option<Duration> {
-        (self.window_p99s.len() >= MIN_WINDOW_COUNT)
-            .then(|| select_percentile(&mut Vec::from(self.window_p99s.clone()), 50))
+        self.estimate.map(|[_, p99]| p99)
     }
 
     pub fn get_hedge_delay(&self) -> Duration {
@@ -129,6 +151,28 @@ mod tests {
             }
             let expected = expected_ms.map(Duration::from_millis);
             assert_eq!(tracker.get_p99(), expected, "phase: {phase_name}");
+        }
+    }
+
+    #[test]
+    fn probes_are_frequent_only_until_the_estimate_matches_the_latency() {
+        let phases = [
+            ("no estimate", 250, 100, 250..251, 100),
+            ("steady", 27_000, 100, 2990..3010, 100),
+            ("lasting change", 1500, 400, 1100..1250, 400),
+        ];
+        let (mut tracker, mut now) = (LatencyTracker::default(), Instant::now());
+        for (phase_name, duration_s, latency_ms, expected_counts, expected_ms) in phases {
+            let (latency, mut probe_count) = (Duration::from_millis(latency_ms), 0);
+            for _ in 0..duration_s {
+                now += PROBE_INTERVAL;
+                if tracker.try_start_probe(now) {
+                    tracker.record_sample(now + latency, latency);
+                    probe_count += 1;
+                }
+            }
+            assert!(expected_counts.contains(&probe_count), "{phase_name}: {probe_count} probes");
+            assert_eq!(tracker.get_p99(), Some(Duration::from_millis(expected_ms)), "{phase_name}");
         }
     }
 
