@@ -6,6 +6,7 @@
 //! aging clock past it.
 
 mod popularity;
+mod repair;
 mod report;
 mod results;
 

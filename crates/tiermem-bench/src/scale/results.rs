@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tiermem_proto::Tier;
 use tiermem_proto::api::ClusterStatus;
 
 use crate::latency::{LatencyHistogram, LatencySummary};
@@ -65,7 +66,7 @@ impl Window {
 }
 
 /// The status of the cluster at one time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
     pub time_s: f64,
     pub healthy: bool,
@@ -77,6 +78,9 @@ pub struct Sample {
     pub fresh_bytes: u64,
     pub archived_bytes: u64,
     pub relocated_bytes: u64,
+    /// The bytes that have been copied from the archive to NVMe.
+    #[serde(default)]
+    pub restored_bytes: u64,
     pub pending_migration_count: u64,
 }
 
@@ -97,6 +101,8 @@ impl Sampler {
             Some(used_us as f64 / 1e6 / (time_s - self.time_s))
         });
         let migrations = status.migrations.unwrap_or_default();
+        let restorations = (migrations.flows.iter())
+            .filter(|flow| (flow.source(), flow.target()) == (Tier::Archive, Tier::Nvme));
         let sample = Sample {
             time_s,
             healthy: status.healthy,
@@ -106,6 +112,7 @@ impl Sampler {
             fresh_bytes: status.fresh_bytes,
             archived_bytes: status.warm_bytes + status.cold_bytes,
             relocated_bytes: migrations.relocated_bytes,
+            restored_bytes: restorations.map(|flow| flow.bytes).sum(),
             pending_migration_count: migrations.pending,
         };
         *self = Self { time_s, cpu_times_us };
@@ -114,7 +121,7 @@ impl Sampler {
 }
 
 /// What all generators of one run have in common.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub start_unix_s: u64,
     pub slice_count: usize,
@@ -128,7 +135,7 @@ pub struct Plan {
 }
 
 /// The measurements of one or more generators.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Results {
     pub plan: Plan,
     /// The seed of each slice, by index.
