@@ -271,6 +271,14 @@ pub fn has_garbage(index: &dyn IndexRead, request_floor_us: u64) -> Result<bool>
         || expired.scan(index).next().transpose()?.is_some())
 }
 
+/// Finds a lower bound of the request floor from which [`has_garbage`] holds because of a recorded
+/// result; `None` if there is no result.
+pub fn find_oldest_request_time_us(index: &dyn IndexRead) -> Result<Option<u64>> {
+    let results = get_shard_row(index)?.collector.select_expired_requests(u64::MAX);
+    let first_row = results.scan(index).next().transpose()?;
+    first_row.map(|(key, _)| KeyReader::new(&key).read_integer()).transpose()
+}
+
 /// Lists the group names of a namespace that have `prefix` and are above `cursor`. Only an
 /// empty `next_cursor` ends the listing: a page may be short while a deletion is being collected,
 /// and at the end of the shard.

@@ -8,6 +8,7 @@
 //! row in the shard that wrote it or in a descendant of that shard.
 
 pub mod inventory;
+pub mod removals;
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,7 @@ use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
 use self::inventory::PackContents;
+use self::removals::PackRemoval;
 use crate::keys::{self, Key, KeyReader, Table};
 use crate::rows::get_row;
 use crate::writer::Writer;
@@ -44,6 +46,13 @@ pub enum UploadStep {
     Register(Vec<(PackId, u64)>),
     /// Every orphan in a listing of the archive has been registered.
     ConfirmInventory,
+    /// These packs have been deleted or fenced.
+    RecordRemoval(PackRemoval),
+    /// Forgets the oldest removals up to this time, whose packs have had their last check.
+    ExpireRemovals {
+        /// The time of the newest removal to forget.
+        last_time_us: u64,
+    },
 }
 
 /// The second byte of the key of the row that `ConfirmInventory` writes. That of a fenced upload is
@@ -51,6 +60,8 @@ pub enum UploadStep {
 const INVENTORY_TAG: u8 = 0;
 /// The second byte of the key of a [`PackContents`].
 const CONTENTS_TAG: u8 = 1;
+/// The second byte of the key of a [`PackRemoval`].
+const REMOVAL_TAG: u8 = 2;
 
 pub(crate) fn encode_inventory_flag() -> Key {
     Key::new(Table::Uploads).with_bytes(&[INVENTORY_TAG])
@@ -134,6 +145,8 @@ impl Writer<'_> {
                 packs.into_iter().try_for_each(|(pack, size)| self.register_pack(pack, size))?;
             }
             UploadStep::ConfirmInventory => self.put(&encode_inventory_flag(), &()),
+            UploadStep::RecordRemoval(removal) => self.record_removal(&removal),
+            UploadStep::ExpireRemovals { last_time_us } => self.expire_removals(last_time_us)?,
             UploadStep::Fence(packs) => {
                 for pack in packs.into_iter().filter(|pack| open_uploads.remove(pack)) {
                     self.put(&encode_fenced_upload(pack), &());

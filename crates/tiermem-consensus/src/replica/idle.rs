@@ -30,6 +30,14 @@ impl Replica {
         self.idleness.is_idle
     }
 
+    /// Makes an idle replica perform its next tick. A driver that calls this needs to tick an idle
+    /// replica only once in [`IDLE_TICK_DIVISOR`] intervals.
+    pub fn skip_idle_ticks(&mut self) {
+        if self.idleness.is_idle {
+            self.idleness.tick_count = IDLE_TICK_DIVISOR - 1;
+        }
+    }
+
     /// Returns the group to the normal speed, because a client or an operator needs it.
     pub fn wake_group(&mut self) {
         if self.wake_replica() && !self.is_leader() {

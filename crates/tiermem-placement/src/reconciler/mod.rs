@@ -7,6 +7,7 @@
 
 mod observation;
 mod queue;
+pub mod removal_checks;
 mod task;
 #[cfg(test)]
 mod tests;
