@@ -235,6 +235,10 @@ pub struct ClusterConfig {
     /// Shorter follows the load more closely and moves more data.
     #[serde(with = "humantime_serde")]
     pub balance_interval: Duration,
+    /// This node is slow while a latency exceeds three times that of its peers by this margin. Lower
+    /// reacts to smaller faults, and to more noise. A margin of an hour never evicts the node.
+    #[serde(with = "humantime_serde")]
+    pub slow_node_margin: Duration,
 }
 
 impl Default for ClusterConfig {
@@ -245,6 +249,7 @@ impl Default for ClusterConfig {
             log_retention: ByteSize::mib(8),
             max_moves_per_node: 4,
             balance_interval: 10 * MINUTE,
+            slow_node_margin: Duration::from_millis(5),
         }
     }
 }

@@ -21,7 +21,7 @@ pub struct Topology {
     pub eligible: BTreeSet<NodeId>,
     /// Nodes whose copies stay, even if they are restarting. It includes `eligible`.
     pub retained: BTreeSet<NodeId>,
-    /// Retained nodes that have not answered for so long that their warm copies are rebuilt.
+    /// Retained nodes that have been slow or unresponsive for so long that their warm copies are rebuilt.
     pub silent: BTreeSet<NodeId>,
     /// Nodes whose copies are readable and must move. Copies on all other nodes are lost.
     pub draining: BTreeSet<NodeId>,
@@ -30,6 +30,8 @@ pub struct Topology {
     pub successors: BTreeMap<NodeId, NodeId>,
     /// Nodes that are short of space, and get a copy only if no other node can.
     pub full: BTreeSet<NodeId>,
+    /// Nodes that are slow, or have more than their share by capacity. They rank before `full` ones.
+    pub avoided: BTreeSet<NodeId>,
     /// The result of [`select_warm_holder`].
     pub warm_holder: Option<NodeId>,
     /// Files that are missing or corrupt.
@@ -217,12 +219,14 @@ pub fn plan_additions(
     }
     // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
     holders.sort_by_key(|node| {
-        let is_compacted = get_condition(*node) == Some(Condition::Leaving);
+        let is_compacted =
+            get_condition(*node) == Some(Condition::Leaving) && !topology.silent.contains(node);
         let is_successor = copies.iter().any(|copy| topology.successors.get(&copy.1) == Some(node));
         (
             !is_compacted,
             topology.full.contains(node),
             !is_successor,
+            topology.avoided.contains(node),
             rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
         )
     });
@@ -246,6 +250,7 @@ pub fn plan_removals(
             *condition,
             !is_eligible,
             is_full,
+            topology.avoided.contains(node),
             rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
         )
     });

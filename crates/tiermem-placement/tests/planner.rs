@@ -95,15 +95,19 @@ fn planner_reaches_expected_copies() {
     let draining = Topology { draining: [NodeId(1)].into(), ..build_topology(&[4]) };
     let restarting = Topology { eligible: [NodeId(3)].into(), ..all.clone() };
     let mostly_full = Topology { full: [1, 2, 4, 5].map(NodeId).into(), ..all.clone() };
+    let mostly_avoided = Topology { avoided: mostly_full.full.clone(), ..all.clone() };
+    let slow = Topology { silent: [NodeId(2)].into(), ..mostly_avoided.clone() };
     let damaged_segment = Topology { damaged: segment.clone(), ..build_topology(&[1, 2, 3]) };
     let damaged_pack = Topology { damaged: pack.clone(), ..two_lost.clone() };
 
     let fresh: &[u32] = &[1, 2, 3];
-    let cases: [(_, &[u32], _, _, [&[u32]; 2]); 19] = [
+    let cases: [(_, &[u32], _, _, [&[u32]; 2]); 21] = [
         ("converged", fresh, keep, &all, [fresh, &[]]),
         ("too young to upload", fresh, too_young, &all, [fresh, &[]]),
         ("warm copy avoids restarting nodes", fresh, upload, &restarting, [&[3], &[PACK]]),
         ("warm copy avoids full nodes", fresh, upload, &mostly_full, [&[3], &[PACK]]),
+        ("warm copy avoids overfilled nodes", fresh, upload, &mostly_avoided, [&[3], &[PACK]]),
+        ("warm copy leaves a slow node", &[2, PACK], restore, &slow, [&[PACK], &[3]]),
         ("fresh to cold", fresh, cold, &all, [&[], &[PACK]]),
         ("warm to cold only drops", &[2, PACK], cold, &all, [&[PACK], &[]]),
         ("no upload, no drop", fresh, cold_without_archive, &all, [fresh, &[]]),

@@ -55,6 +55,8 @@ pub enum LatencySignal {
     Transfer,
     /// A foreground write of payloads to a peer.
     Copy,
+    /// A Raft append, until the follower has acknowledged it.
+    Append,
     /// An fsync of the local Raft log.
     LogSync,
     /// A foreground read of a local segment.
@@ -68,6 +70,7 @@ impl LatencySignal {
             Self::RoundTrip => "network round trips",
             Self::Transfer => "network transfers",
             Self::Copy => "payload copies to other nodes",
+            Self::Append => "Raft appends to other nodes",
             Self::LogSync => "fsyncs of the Raft log",
             Self::SegmentRead => "disk reads",
         }
@@ -215,13 +218,22 @@ impl SlownessDetector {
     /// Finds the signal whose score exceeds `ratio` times its reference plus `margin` by the most.
     fn find_excess(&self, ratio: u32, margin: Duration) -> Option<Slowness> {
         let compare_score = |(&signal, &latency): (&LatencySignal, &Duration)| {
-            let reference_latency =
-                self.compute_reference(|report| report.scores.get(&signal).copied())?;
+            let reference_latency = self.compute_reference_latency(signal)?;
             let limit = reference_latency.saturating_mul(ratio).saturating_add(margin);
             (latency > limit).then_some(Slowness { signal, latency, reference_latency })
         };
         let excesses = self.report.scores.iter().filter_map(compare_score);
         excesses.max_by_key(|slowness| slowness.latency - slowness.reference_latency)
+    }
+
+    fn compute_reference_latency(&self, signal: LatencySignal) -> Option<Duration> {
+        let compute_median =
+            |signal| self.compute_reference(|report| report.scores.get(&signal).copied());
+        // These operations wait for up to two fsyncs of a peer. Among many slow disks, they are
+        // slowest on the nodes whose own disk is fast, because those have the most slow peers.
+        let needs_peer_disk = matches!(signal, LatencySignal::Copy | LatencySignal::Append);
+        let sync_latency = compute_median(LatencySignal::LogSync).filter(|_| needs_peer_disk);
+        Some(compute_median(signal)?.max(sync_latency.unwrap_or_default().saturating_mul(2)))
     }
 
     /// The upper median of a value, so that a majority of the references is at or below it.

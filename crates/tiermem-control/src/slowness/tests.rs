@@ -93,6 +93,10 @@ impl Model {
             let Condition { sync_ms, load, is_substitute, .. } = get_condition(*node);
             let latency = Duration::from_millis(1 + sync_ms);
             detector.record_latency(LatencySignal::LogSync, None, latency);
+            for &peer in &self.peers[node] {
+                let latency = Duration::from_millis(3 + get_condition(peer).sync_ms);
+                detector.record_latency(LatencySignal::Append, Some(peer), latency);
+            }
             let (now, is_peer_slow) = (self.now, &|_| false);
             let context = WindowContext { now, margin: MARGIN, load, is_substitute, is_peer_slow };
             slow_nodes.extend(detector.close_window(&context).map(|_| node.0));
