@@ -1,12 +1,12 @@
 //! The IDs of the objects of backups.
 //!
-//! Such an object is stored as a pack. The two highest bits of its ordinal name its kind, and are 0
+//! Such an object is stored as a pack. Bits 29 and 30 of its ordinal name its kind, and are 0
 //! in the pack of a migration. A restored shard can therefore refer to the payloads in a backup with
 //! an ordinary [`crate::Location`].
 
 use crate::{BootId, Epoch, PackId, ShardId};
 
-const KIND_SHIFT: u32 = 30;
+const KIND_SHIFT: u32 = 29;
 
 /// What an object of a backup holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,5 +37,20 @@ impl PackId {
         let kinds =
             [BackupObjectKind::Payloads, BackupObjectKind::Rows, BackupObjectKind::Manifest];
         kinds.into_iter().find(|kind| *kind as u32 == self.ordinal >> KIND_SHIFT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packs_of_migrations_have_no_backup_kind() {
+        let kind = BackupObjectKind::Manifest;
+        let object = PackId::for_backup(ShardId(1), 2, BootId::default(), kind, 3);
+        assert_eq!(object.get_backup_kind(), Some(kind));
+        for ordinal in [0, PackId::FIRST_COPY_ORDINAL] {
+            assert_eq!(PackId { ordinal, ..object }.get_backup_kind(), None);
+        }
     }
 }
