@@ -4,26 +4,25 @@
 //! fast only if little other work has been admitted, whatever its own position in a queue was.
 //!
 //! - Bulk work is throttled by the latency of all small calls.
-//! - Small calls are throttled by the latency of the tenants that have few of them in flight. A
-//!   tenant that is alone on the node is not throttled.
+//! - The small calls of busy tenants are throttled by the latency of the light tenants, which have
+//!   far fewer calls than the mean. Without a light tenant, no call is throttled.
 
 use tokio::time::Instant;
 
 use crate::queue::{Grant, Queue};
-use crate::throttle::{ACTIVITY_TIMEOUT, Throttle, ThrottleLimits, is_recent};
-use crate::{BULK_STEP_BYTES, CallKind, FlowId, Resource};
+use crate::throttle::{Throttle, ThrottleLimits};
+use crate::{BULK_STEP_BYTES, CallKind, Resource};
 
 /// Fewer calls in flight make smaller batches, which cost a busy tenant much of its throughput.
-const MIN_CALL_CAPACITY: u64 = 32;
+const MIN_CALL_CAPACITY: u64 = 48;
+/// A node with more running and waiting slots than this is close to saturation.
+const CONTENDED_CALL_DEMAND: u64 = 128;
 
 pub(crate) struct Controller<W> {
     queues: [Queue<W>; Resource::ALL.len()],
     call_throttle: Throttle,
     bulk_throttle: Throttle,
     bulk_release_time: Option<Instant>,
-    last_call_flow: Option<FlowId>,
-    /// When a call last followed one of another tenant.
-    flow_change_time: Option<Instant>,
 }
 
 impl<W> Default for Controller<W> {
@@ -43,8 +42,6 @@ impl<W> Default for Controller<W> {
                 tolerance: 1.6,
             }),
             bulk_release_time: None,
-            last_call_flow: None,
-            flow_change_time: None,
         }
     }
 }
@@ -52,16 +49,15 @@ impl<W> Default for Controller<W> {
 impl<W> Controller<W> {
     /// The queue of `resource`, with the capacity that applies at `now`.
     pub fn get_queue(&mut self, resource: Resource, now: Instant) -> &mut Queue<W> {
-        let is_shared = || is_recent(self.flow_change_time, ACTIVITY_TIMEOUT, now);
-        let capacity = match resource {
-            Resource::Calls | Resource::Forwards if is_shared() => {
-                self.call_throttle.get_capacity(now)
-            }
-            Resource::Bulk => self.bulk_throttle.get_capacity(now),
-            _ => None,
-        };
         let queue = &mut self.queues[resource as usize];
-        queue.set_throttle(capacity);
+        match resource {
+            Resource::Calls | Resource::Forwards => {
+                let limit = self.call_throttle.get_capacity(now);
+                queue.set_flow_limit(limit.filter(|_| self.call_throttle.is_contended(now)));
+            }
+            Resource::Bulk => queue.set_throttle(self.bulk_throttle.get_capacity(now)),
+            _ => {}
+        }
         queue
     }
 
@@ -73,13 +69,8 @@ impl<W> Controller<W> {
         kind: Option<CallKind>,
         now: Instant,
     ) {
-        let flow = grant.request.flow;
         if resource == Resource::Bulk {
             self.bulk_release_time = Some(now);
-        } else if resource == Resource::Calls
-            && self.last_call_flow.replace(flow).is_some_and(|last_flow| last_flow != flow)
-        {
-            self.flow_change_time = Some(now);
         }
         if let Some(kind) = kind {
             self.record_call(grant, kind, now);
@@ -92,12 +83,13 @@ impl<W> Controller<W> {
         let has_bulk_work = self.queues[Resource::Bulk as usize].get_demand() > 0
             || self.bulk_release_time.is_some_and(|time| time > grant.start_time);
         self.bulk_throttle.record_call(kind, latency, has_bulk_work, now);
-        // Calls end in batches, so the last call of a busy tenant also sees a low demand at its end.
         let calls = &self.queues[Resource::Calls as usize];
-        let flow_demand = grant.flow_demand.max(calls.get_flow_demand(grant.request.flow));
-        if flow_demand <= MIN_CALL_CAPACITY {
-            let is_contended = grant.total_demand.max(calls.get_demand()) > MIN_CALL_CAPACITY;
-            self.call_throttle.record_call(kind, latency, is_contended, now);
+        // Calls end in batches, so the last call of a busy tenant also sees a low demand at its end.
+        let demand = grant.total_demand.max(calls.get_demand());
+        if demand <= MIN_CALL_CAPACITY {
+            self.call_throttle.record_call(kind, latency, false, now);
+        } else if grant.total_demand > CONTENDED_CALL_DEMAND && grant.is_flow_light {
+            self.call_throttle.record_call(kind, latency, true, now);
         }
     }
 }

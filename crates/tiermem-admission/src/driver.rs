@@ -5,6 +5,7 @@
 mod tests;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -13,6 +14,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::controller::Controller;
 use crate::queue::{Grant, Request};
 use crate::{CallKind, FlowId, QueueStatus, Rejection, RejectionReason, Resource, get_deadline};
+
+const MAX_BUFFERING_DELAY: Duration = Duration::from_millis(50);
 
 /// The admission control of one node. Clones share it.
 #[derive(Clone, Default)]
@@ -86,11 +89,19 @@ impl Admission {
         permit.expect("a request without a deadline is never dropped").wait_for_start().await
     }
 
-    /// Admits optional work if it need not wait.
-    pub fn try_admit(&self, resource: Resource, flow: FlowId, cost: u64) -> Option<Permit> {
+    fn try_admit(&self, resource: Resource, flow: FlowId, cost: u64) -> Option<Permit> {
         let (request, now) = (Request { flow, cost: cost.max(1), deadline: None }, Instant::now());
         let grant = self.0.lock().get_queue(resource, now).try_admit(request, now)?;
         Some(self.create_permit(resource, grant))
+    }
+
+    /// Reserves `bytes` with which a stream reads ahead or writes behind. It gets none while its steps
+    /// queue, because further steps would only take memory and lengthen that queue.
+    pub fn try_admit_buffer(&self, flow: FlowId, bytes: u64) -> Option<Permit> {
+        let now = Instant::now();
+        let delay = self.0.lock().get_queue(Resource::Bulk, now).get_flow_delay(flow, now);
+        (delay < MAX_BUFFERING_DELAY)
+            .then(|| self.try_admit(Resource::StreamBuffers, flow, bytes))?
     }
 
     /// Admits a new call that must not wait.

@@ -3,6 +3,7 @@
 //! - Among flows, the one that uses the least goes first.
 //! - Within a flow, the oldest waiter goes first. Once that waiter has spent a quarter of its timeout,
 //!   the newest goes first, because in arrival order every call would start too late.
+//! - A waiter that would miss its deadline is dropped, and its turn goes to the next arrival.
 //! - A flow whose work ends close to its deadlines gets a lower limit, which shortens that work.
 
 #[cfg(test)]
@@ -56,13 +57,22 @@ pub(crate) struct Limits {
     pub max_queued_cost: u64,
     /// The longest time for which a new call waits.
     pub max_delay: Duration,
+    /// Whether work that ends after its deadline still serves a retry.
+    pub is_late_work_useful: bool,
 }
 
 impl Limits {
     /// Limits under which no flow exceeds `capacity`, and the callers bound the waiters.
     pub fn new(capacity: u64) -> Self {
         let (max_queued_cost, max_delay) = (u64::MAX, Duration::ZERO);
-        Self { capacity, min_share: 0, hard_limit: 0, max_queued_cost, max_delay }
+        Self {
+            capacity,
+            min_share: 0,
+            hard_limit: 0,
+            max_queued_cost,
+            max_delay,
+            is_late_work_useful: false,
+        }
     }
 }
 
@@ -81,8 +91,8 @@ pub(crate) struct Grant {
     pub request: Request,
     /// The work must not start earlier.
     pub start_time: Instant,
-    /// [`Queue::get_flow_demand`] just after the admission.
-    pub flow_demand: u64,
+    /// Whether the flow had less than half of the mean demand of all flows at the admission.
+    pub is_flow_light: bool,
     /// [`Queue::get_demand`] just after the admission.
     pub total_demand: u64,
 }
@@ -90,7 +100,7 @@ pub(crate) struct Grant {
 /// The state of one queue, for metrics. Costs are in the unit of the resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct QueueStatus {
-    /// The current capacity, which a throttle may have lowered.
+    /// The capacity for a busy tenant, which a throttle may have lowered.
     pub capacity: u64,
     /// The cost of the running work.
     pub used_cost: u64,
@@ -117,6 +127,8 @@ struct Flow<W> {
     queued_cost: u64,
     /// The limit on `used_cost` that the deadlines of this flow call for.
     deadline_limit: f64,
+    /// The moving average of the duration of its work.
+    mean_duration: Duration,
     /// The value of `admitted_count` after the latest admission. It orders flows of equal usage.
     admission_index: u64,
     /// By ticket, which is the order of arrival.
@@ -144,12 +156,16 @@ impl<W> Flow<W> {
         self.waiters.values().next().map_or(Duration::ZERO, |oldest| now - oldest.arrival_time)
     }
 
+    /// Whether the oldest waiter has spent a quarter of its timeout.
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.waiters.values().next().is_some_and(|Waiter { request, arrival_time, .. }| {
+            request.deadline.is_some_and(|time| 4 * (now - *arrival_time) > time - *arrival_time)
+        })
+    }
+
     fn select_ticket(&self, now: Instant) -> Option<u64> {
-        let (oldest_ticket, Waiter { request, arrival_time, .. }) =
-            self.waiters.first_key_value()?;
-        let is_overloaded =
-            request.deadline.is_some_and(|time| 4 * (now - *arrival_time) > time - *arrival_time);
-        if is_overloaded { self.waiters.keys().next_back().copied() } else { Some(*oldest_ticket) }
+        let mut tickets = self.waiters.keys().copied();
+        if self.is_overloaded(now) { tickets.next_back() } else { tickets.next() }
     }
 }
 
@@ -161,6 +177,8 @@ pub(crate) struct Queue<W> {
     ranks: BTreeSet<Rank>,
     /// The end of the pause that follows work above the capacity.
     resume_time: Option<Instant>,
+    /// The limit on the cost of each flow that is not light.
+    flow_limit: Option<u64>,
     ticket_count: u64,
     /// Its `delay` is computed on demand.
     status: QueueStatus,
@@ -170,7 +188,7 @@ impl<W> Queue<W> {
     pub fn new(limits: Limits) -> Self {
         let status = QueueStatus { capacity: limits.capacity, ..QueueStatus::default() };
         let (flows, ranks) = Default::default();
-        Self { limits, flows, ranks, resume_time: None, ticket_count: 0, status }
+        Self { limits, flows, ranks, resume_time: None, flow_limit: None, ticket_count: 0, status }
     }
 
     /// Lowers the capacity, or with `None` restores it. Call [`Self::admit_waiter`] afterwards.
@@ -178,14 +196,20 @@ impl<W> Queue<W> {
         self.status.capacity = capacity.unwrap_or(self.limits.capacity);
     }
 
+    /// Limits each flow that is not light. Call [`Self::admit_waiter`] afterwards.
+    pub fn set_flow_limit(&mut self, flow_limit: Option<u64>) {
+        self.flow_limit = flow_limit;
+    }
+
     /// Admits `request` if it need not wait.
     pub fn try_admit(&mut self, request: Request, now: Instant) -> Option<Grant> {
         let is_admitted = match self.flows.get(&request.flow) {
             None => self.has_room(0),
             Some(flow) => {
-                flow.waiters.is_empty()
+                (flow.waiters.is_empty() || flow.is_overloaded(now))
                     && flow.is_below_deadline_limit()
                     && self.has_room(flow.used_cost)
+                    && !self.is_at_flow_limit(flow)
             }
         };
         is_admitted.then(|| self.grant(request, now))
@@ -217,12 +241,28 @@ impl<W> Queue<W> {
 
     /// Admits the next waiter, if there is room. Waiters whose deadline has passed are dropped.
     pub fn admit_waiter(&mut self, now: Instant) -> Option<(W, Grant)> {
+        let mut skipped_flows = Vec::new();
         loop {
-            let &(_, _, flow) = self.ranks.first().filter(|(cost, ..)| self.has_room(*cost))?;
+            let mut ranks = self.ranks.iter().take_while(|(cost, ..)| self.has_room(*cost));
+            let &(_, _, flow) = ranks.find(|(.., id)| {
+                !skipped_flows.contains(id) && !self.is_at_flow_limit(&self.flows[id])
+            })?;
+            let Flow { used_cost, mean_duration, .. } = self.flows[&flow];
             let ticket = self.flows[&flow].select_ticket(now).expect("a ranked flow has a waiter");
             let waiter = self.remove_waiter(flow, ticket).expect("the ticket is queued");
-            if waiter.request.deadline.is_some_and(|deadline| deadline <= now) {
+            let remaining_time = waiter.request.deadline.map_or(Duration::MAX, |time| time - now);
+            if remaining_time.is_zero() {
                 self.record_rejection(RejectionReason::Deadline);
+                continue;
+            }
+            // The older waiters are even later, but their clients would all retry at once if they
+            // were dropped too. The next release of this flow looks at the queue again.
+            if remaining_time < mean_duration * 3 / 2
+                && used_cost > 0
+                && !self.limits.is_late_work_useful
+            {
+                self.record_rejection(RejectionReason::Deadline);
+                skipped_flows.push(flow);
                 continue;
             }
             self.status.total_delay += now - waiter.arrival_time;
@@ -260,17 +300,13 @@ impl<W> Queue<W> {
                 true => (flow.deadline_limit.min(flow.used_cost as f64) - cost).max(min_limit),
                 false => flow.deadline_limit + cost / LIMIT_INCREASE_DIVISOR,
             };
+            flow.mean_duration = (flow.mean_duration * 15 + duration) / 16;
             flow.used_cost -= request.cost;
         });
     }
 
     pub fn record_rejection(&mut self, reason: RejectionReason) {
         self.status.rejected_counts[reason as usize] += 1;
-    }
-
-    /// The cost of the running and the waiting work of `flow`.
-    pub fn get_flow_demand(&self, flow: FlowId) -> u64 {
-        self.flows.get(&flow).map_or(0, |flow| flow.used_cost + flow.queued_cost)
     }
 
     /// The cost of all running and waiting work.
@@ -285,7 +321,8 @@ impl<W> Queue<W> {
 
     pub fn get_status(&self, now: Instant) -> QueueStatus {
         let delay = self.flows.values().map(|flow| flow.get_delay(now)).max().unwrap_or_default();
-        QueueStatus { delay, ..self.status }
+        let capacity = self.flow_limit.unwrap_or(self.status.capacity);
+        QueueStatus { delay, capacity, ..self.status }
     }
 
     /// Whether a flow that uses `flow_cost` may start more work. The cost of that work does not
@@ -294,6 +331,15 @@ impl<W> Queue<W> {
         let QueueStatus { capacity, used_cost, .. } = self.status;
         let get_share = || (capacity / self.flows.len().max(1) as u64).max(self.limits.min_share);
         used_cost < capacity || used_cost < self.limits.hard_limit && flow_cost < get_share()
+    }
+
+    fn is_at_flow_limit(&self, flow: &Flow<W>) -> bool {
+        self.flow_limit.is_some_and(|limit| flow.used_cost >= limit)
+            && !self.is_light(flow.used_cost + flow.queued_cost)
+    }
+
+    fn is_light(&self, flow_demand: u64) -> bool {
+        2 * flow_demand * (self.flows.len() as u64) < self.get_demand()
     }
 
     fn grant(&mut self, request: Request, now: Instant) -> Grant {
@@ -308,7 +354,7 @@ impl<W> Queue<W> {
         let resume_time = self.resume_time.filter(|time| *time > now);
         self.status.total_delay += resume_time.map_or(Duration::ZERO, |time| time - now);
         let (start_time, total_demand) = (resume_time.unwrap_or(now), self.get_demand());
-        Grant { request, start_time, flow_demand, total_demand }
+        Grant { request, start_time, is_flow_light: self.is_light(flow_demand), total_demand }
     }
 
     fn remove_waiter(&mut self, flow: FlowId, ticket: u64) -> Option<Waiter<W>> {
@@ -325,6 +371,7 @@ impl<W> Queue<W> {
             used_cost: 0,
             queued_cost: 0,
             deadline_limit: f64::INFINITY,
+            mean_duration: Duration::ZERO,
             admission_index: self.status.admitted_count,
             waiters: BTreeMap::new(),
         });

@@ -92,10 +92,11 @@ impl Resource {
             // The capacity is several times the concurrency at which a node reaches its peak rate.
             Self::Forwards | Self::Calls => Limits {
                 capacity: 512,
-                min_share: 16,
+                min_share: 48,
                 hard_limit: 2048,
                 max_queued_cost: 8192,
                 max_delay: Duration::from_secs(1),
+                is_late_work_useful: false,
             },
             // The hard limit leaves room for an admitted read to grow to the largest plan.
             Self::CallMemory => Limits {
@@ -104,6 +105,7 @@ impl Resource {
                 hard_limit: 384 * MIB + MAX_READ_PLAN_BYTES,
                 max_queued_cost: 16_384 * MIB,
                 max_delay: Duration::from_secs(3),
+                is_late_work_useful: false,
             },
             Self::StreamBuffers => Limits { hard_limit: 192 * MIB, ..Limits::new(128 * MIB) },
             // At 200 ms for each GET, the capacity carries 335 MB/s. More would only lengthen each
@@ -114,6 +116,7 @@ impl Resource {
                 hard_limit: 128 * MIB,
                 max_queued_cost: 16_384 * MIB,
                 max_delay: Duration::from_secs(10),
+                is_late_work_useful: true,
             },
             // A stream takes one step in each round of the queue, and a client gives up on a stream
             // that stalls for 10 s by default.

@@ -19,7 +19,7 @@ const INCREASE_FACTOR: f64 = 1.0 + (1.0 - DECREASE_FACTOR) / TAIL_DIVISOR as f64
 /// One stall delays many calls, so it must not lower the capacity once for each of them.
 const MIN_DECREASE_INTERVAL: Duration = Duration::from_millis(5);
 /// After this time without a small call, or without competing work, the throttle forgets it.
-pub(crate) const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The kinds of small calls. Each has its own baseline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +76,7 @@ pub(crate) struct Throttle {
 }
 
 /// Whether `time` is less than `duration` before `now`.
-pub(crate) fn is_recent(time: Option<Instant>, duration: Duration, now: Instant) -> bool {
+fn is_recent(time: Option<Instant>, duration: Duration, now: Instant) -> bool {
     time.is_some_and(|time| now < time + duration)
 }
 
@@ -98,6 +98,11 @@ impl Throttle {
         is_recent(self.call_time, ACTIVITY_TIMEOUT, now).then_some(self.capacity as u64)
     }
 
+    /// Whether a small call has recently run beside competing work.
+    pub fn is_contended(&self, now: Instant) -> bool {
+        is_recent(self.contention_time, ACTIVITY_TIMEOUT, now)
+    }
+
     /// Records a small call that has ended. `is_contended` tells whether competing work ran beside it.
     pub fn record_call(
         &mut self,
@@ -111,7 +116,7 @@ impl Throttle {
         self.call_time = Some(now);
         if is_contended {
             self.contention_time = Some(now);
-        } else if !is_recent(self.contention_time, ACTIVITY_TIMEOUT, now) {
+        } else if !self.is_contended(now) {
             self.capacity = initial_capacity as f64;
         }
         let baseline = &mut self.baselines[kind as usize];

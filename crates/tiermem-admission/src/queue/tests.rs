@@ -104,3 +104,31 @@ fn work_above_a_lowered_capacity_is_followed_by_a_pause() {
         assert_eq!(pause, expected_pause_ms * MILLISECOND, "throttle: {throttle:?}");
     }
 }
+
+#[test]
+fn flow_limit_spares_a_light_tenant() {
+    let (mut queue, now) = (Queue::new(Limits::new(1000)), Instant::now());
+    queue.set_flow_limit(Some(10));
+    assert_eq!(admit_all(&mut queue, create_request("busy", 1), now).len(), 10);
+    queue.enqueue(create_request("busy", 290), (), now);
+    assert_eq!(admit_all(&mut queue, create_request("light", 1), now).len(), 100);
+    assert!(queue.admit_waiter(now).is_none());
+}
+
+#[test]
+fn waiter_that_would_be_late_yields_to_the_next_arrival() {
+    for is_late_work_useful in [false, true] {
+        let (mut queue, start_time) =
+            (Queue::new(Limits { is_late_work_useful, ..Limits::new(2) }), Instant::now());
+        let grants = admit_all(&mut queue, create_request("a", 1), start_time);
+        let late_request =
+            Request { deadline: Some(start_time + 165 * MILLISECOND), ..create_request("a", 1) };
+        queue.enqueue(late_request, (), start_time);
+        queue.enqueue(late_request, (), start_time);
+        let now = start_time + 160 * MILLISECOND;
+        queue.release(grants[0], now);
+        assert_eq!(queue.admit_waiter(now).is_some(), is_late_work_useful);
+        assert_eq!(queue.try_admit(create_request("a", 1), now).is_some(), !is_late_work_useful);
+        assert_eq!(queue.status.queued_cost, 1);
+    }
+}
