@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::memory_client::MemoryClient;
-use tiermem_proto::{DIRECT_METADATA_KEY, FORWARDED_TOKEN_METADATA_KEY};
+use tiermem_proto::{DIRECT_METADATA_KEY, FORWARDED_TOKEN_METADATA_KEY, TIMEOUT_METADATA_KEY};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::codegen::http::HeaderValue;
 use tonic::metadata::MetadataValue;
@@ -62,8 +62,17 @@ impl Attempt {
             .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
     }
 
+    /// The time for which a node may queue the attempt. It is never 0, which means no limit.
+    pub fn get_admission_timeout_ms(&self) -> u32 {
+        let timeout = self.send_deadline - Instant::now();
+        timeout.as_millis().clamp(1, u32::MAX.into()) as u32
+    }
+
     pub fn wrap_message<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
+        let timeout = format!("{}m", self.get_admission_timeout_ms());
+        let timeout = timeout.parse().expect("digits and a letter are valid metadata");
+        request.metadata_mut().insert(TIMEOUT_METADATA_KEY, timeout);
         if self.route.leader_id.is_some() {
             request.metadata_mut().insert(DIRECT_METADATA_KEY, MetadataValue::from_static("1"));
         }

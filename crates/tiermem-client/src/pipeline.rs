@@ -78,7 +78,8 @@ impl Attempt {
         let voters_by_shard = &self.route.connection.pipeline.voter_ids;
         let known_ids = voters_by_shard.lock().entry(shard_id).or_default().clone();
         let confirmation = Some(Self::request_confirmations(router, shard_id, &known_ids));
-        let request = PipelineRequest { call_id: 0, call: Some(Call::Read(request)), confirmation };
+        let request =
+            PipelineRequest { call: Some(Call::Read(request)), confirmation, ..Default::default() };
         let (result, voter_ids) = self.send_pipelined(request, permit).await?;
         if *voter_ids != *known_ids {
             voters_by_shard.lock().insert(shard_id, voter_ids.into());
@@ -117,6 +118,7 @@ impl Attempt {
         permit: WindowPermit,
     ) -> Result<Answer, Failure> {
         let (reply, response) = oneshot::channel();
+        let request = PipelineRequest { timeout_ms: self.get_admission_timeout_ms(), ..request };
         let _ = self.route.connection.get_queue().send((request, Some(reply))).await;
         let response = response.await;
         if matches!(response, Ok(Ok(_))) {

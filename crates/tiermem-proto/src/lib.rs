@@ -32,6 +32,9 @@ pub use time::{AgingClock, AgingTime};
 
 /// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.
 pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";
+/// The gRPC metadata entry that has the format of `grpc-timeout`, but limits only the time until a
+/// call is admitted. It suits a stream, whose client waits for as long as data moves.
+pub const TIMEOUT_METADATA_KEY: &str = "tiermem-admission-timeout";
 /// The gRPC metadata entry with which an admin selects the tenant of a call.
 pub const TENANT_METADATA_KEY: &str = "tiermem-tenant";
 /// The gRPC metadata entry in which a forwarding node names the ID of the token of its caller.
