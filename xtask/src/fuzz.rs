@@ -13,8 +13,9 @@ const COMPILER_FLAGS: &str = "--cfg libfuzzer -Cpasses=sancov-module \
     -Cllvm-args=-sanitizer-coverage-pc-table -Cllvm-args=-sanitizer-coverage-trace-compares";
 /// Selects the test binaries that have fuzz tests. Any other would not link without libFuzzer.
 const TEST_SELECTION: &str = "--lib --bin tiermem -p tiermem -p tiermem-archive -p tiermem-bench \
-    -p tiermem-client -p tiermem-config -p tiermem-consensus -p tiermem-node -p tiermem-placement \
-    -p tiermem-proto -p tiermem-security -p tiermem-storage -p tiermem-shard --test shard";
+    -p tiermem-client -p tiermem-config -p tiermem-consensus -p tiermem-placement \
+    -p tiermem-proto -p tiermem-security -p tiermem-storage -p tiermem-transport \
+    -p tiermem-shard --test shard";
 
 #[derive(clap::Args)]
 pub struct Options {

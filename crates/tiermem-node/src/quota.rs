@@ -11,15 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tiermem_control::ClusterMap;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, ShardId};
+use tiermem_replica::Shard;
 use tiermem_shard::{Command, accounting, query};
 use tiermem_storage::index::IndexRead;
+use tiermem_transport::PeerCall;
 use tokio::time::sleep;
 
 use crate::node::Node;
-use crate::peer::MemberRequest;
-use crate::raft_host::Shard;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,7 +41,7 @@ pub(crate) type UsageReport = BTreeMap<ShardId, TenantBytes>;
 
 /// What this node knows of the bytes of each tenant with a quota.
 #[derive(Default)]
-pub(crate) struct TenantUsage {
+pub struct TenantUsage {
     state: Mutex<UsageState>,
 }
 
@@ -129,7 +130,7 @@ pub(crate) struct CommitQuota {
 impl CommitQuota {
     /// Returns `None` if `tenant` has no quota of stored bytes.
     pub fn find(node: &Node, tenant: &str) -> Option<Self> {
-        Self::find_in_map(&node.get_map(), tenant)
+        Self::find_in_map(&node.member.get_map(), tenant)
     }
 
     fn find_in_map(map: &ClusterMap, tenant: &str) -> Option<Self> {
@@ -163,7 +164,7 @@ impl CommitQuota {
     ) -> Result<T> {
         let measure_group = || {
             let bytes = accounting::measure_group_and_namespace(&shard.take_snapshot().rows, group);
-            node.check_index(bytes).map(|bytes| bytes as i64)
+            node.member.check_index(bytes).map(|bytes| bytes as i64)
         };
         let previous_bytes = measure_group()?;
         let response = commit.await?;
@@ -176,26 +177,38 @@ impl CommitQuota {
     }
 }
 
+/// Reports usage to the control leader, which replies with that of the other shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ExchangeUsage(UsageReport);
+
+impl PeerCall for ExchangeUsage {
+    const NAME: &str = "ExchangeUsage";
+    type Reply = TenantBytes;
+}
+
 pub(crate) fn start(node: &Arc<Node>) {
-    node.tasks.spawn(run_scans(node.clone()));
-    node.tasks.spawn(run_exchanges(node.clone()));
+    node.member.calls.register(node, |node, ExchangeUsage(report)| async move {
+        answer_exchange(&node, report)
+    });
+    node.member.tasks.spawn(run_scans(node.clone()));
+    node.member.tasks.spawn(run_exchanges(node.clone()));
 }
 
 fn list_measured_tenants(node: &Node) -> Vec<TenantId> {
-    let map = node.get_map();
+    let map = node.member.get_map();
     let tenants = map.access.tenants.iter().filter(|(_, quota)| quota.stored_bytes.is_some());
     tenants.filter_map(|(name, _)| Some((name.clone(), map.get_incarnation(name)?))).collect()
 }
 
 async fn run_scans(node: Arc<Node>) {
     loop {
-        node.activity.sleep_until_tick(SCAN_INTERVAL).await;
+        node.member.activity.sleep_until_tick(SCAN_INTERVAL).await;
         let tenants = list_measured_tenants(&node);
         if tenants.is_empty() {
             *node.tenant_usage.state.lock() = UsageState::default();
             continue;
         }
-        for shard in node.list_shards() {
+        for shard in node.replicas.list_shards() {
             if shard.id != ShardId::CONTROL
                 && let Err(error) = scan_shard(&node, shard.id, &tenants).await
             {
@@ -208,7 +221,7 @@ async fn run_scans(node: Arc<Node>) {
 async fn scan_shard(node: &Node, id: ShardId, tenants: &[TenantId]) -> Result<()> {
     let (usage, mut row_count) = (&node.tenant_usage.state, 0);
     for tenant in tenants {
-        let shard = node.get_led_shard(id)?;
+        let shard = node.replicas.get_led_shard(id)?;
         let rows = shard.take_snapshot().rows;
         let previous_count = *usage.lock().get_count(id, tenant);
         let bytes = sum_tenant_bytes(node, &shard, &rows, &tenant.0, &mut row_count).await?;
@@ -230,7 +243,7 @@ async fn count_metadata(node: &Node, shard: &Shard, mut groups: Vec<GroupKey>) -
         sleep(COUNT_PAUSE).await;
         let rows = shard.take_snapshot().rows;
         for group in std::mem::take(&mut groups) {
-            let record = node.check_index(query::get_group(&rows, &group))?;
+            let record = node.member.check_index(query::get_group(&rows, &group))?;
             groups.extend(record.filter(|record| !record.is_metadata_counted()).map(|_| group));
         }
     }
@@ -255,7 +268,7 @@ async fn sum_tenant_bytes(
     let (mut bytes, mut cursor) = (0, String::new());
     loop {
         let page = query::list_all_namespaces(rows, tenant, "", &cursor, SCAN_PAGE_ROWS);
-        let page = node.check_index(page)?;
+        let page = node.member.check_index(page)?;
         pace(page.names.len()).await;
         for namespace in &page.names {
             bytes += accounting::measure_namespace(tenant, namespace);
@@ -263,7 +276,7 @@ async fn sum_tenant_bytes(
             loop {
                 let groups =
                     query::list_groups_with_prefix(rows, &prefix, after.as_ref(), SCAN_PAGE_ROWS);
-                let (mut groups, mut uncounted) = (node.check_index(groups)?, Vec::new());
+                let (mut groups, mut uncounted) = (node.member.check_index(groups)?, Vec::new());
                 for (group, record) in &groups {
                     bytes += record.sum_charged_bytes(group);
                     uncounted.extend((!record.is_metadata_counted()).then(|| group.clone()));
@@ -285,15 +298,15 @@ async fn sum_tenant_bytes(
 
 async fn run_exchanges(node: Arc<Node>) {
     loop {
-        node.activity.sleep_until_tick(EXCHANGE_INTERVAL).await;
+        node.member.activity.sleep_until_tick(EXCHANGE_INTERVAL).await;
         if list_measured_tenants(&node).is_empty() {
             continue;
         }
         let usage = &node.tenant_usage.state;
-        let report = usage.lock().create_report(|id| node.get_led_shard(id).is_ok());
+        let report = usage.lock().create_report(|id| node.replicas.get_led_shard(id).is_ok());
         let reported_shards: Vec<_> = report.keys().copied().collect();
-        let request = MemberRequest::ExchangeUsage(report);
-        match node.call_leader(ShardId::CONTROL, request).await {
+        let request = ExchangeUsage(report);
+        match node.replicas.call_leader(ShardId::CONTROL, request).await {
             Ok(remote) => usage.lock().adopt_answer(&reported_shards, remote),
             Err(error) => tracing::debug!(%error, "cannot exchange the stored bytes of tenants"),
         }
@@ -301,9 +314,9 @@ async fn run_exchanges(node: Arc<Node>) {
 }
 
 /// On the control leader: stores `report`, and returns the sum of all other shards.
-pub(crate) fn answer_exchange(node: &Node, report: UsageReport) -> Result<TenantBytes> {
-    node.get_led_shard(ShardId::CONTROL)?;
-    let (map, mut sum) = (node.get_map(), TenantBytes::new());
+fn answer_exchange(node: &Node, report: UsageReport) -> Result<TenantBytes> {
+    node.replicas.get_led_shard(ShardId::CONTROL)?;
+    let (map, mut sum) = (node.member.get_map(), TenantBytes::new());
     let reports = &mut node.tenant_usage.state.lock().reports;
     reports.retain(|id, _| map.shards.contains_key(id) && !report.contains_key(id));
     for (tenant, bytes) in reports.values().flatten() {

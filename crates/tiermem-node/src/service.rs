@@ -5,23 +5,30 @@ use std::sync::{Arc, OnceLock};
 use tiermem_config::Config;
 use tiermem_consensus::ReadNonce;
 use tiermem_control::ClusterMap;
+use tiermem_holder::poll_erasure;
+use tiermem_member::{Environment, NodeOptions};
 use tiermem_proto::{Error, Result, ShardId, api};
+use tiermem_replica::Genesis;
 use tiermem_storage::StorageError;
+use tiermem_transport::CallRouter;
 
+use crate::data::{Caller, CommitUpload, DataStream};
 use crate::node::Node;
-use crate::peer::Genesis;
-use crate::raft_host::Input;
-use crate::{Caller, CommitUpload, DataStream, Environment, NodeOptions, cluster, data, status};
+use crate::split::split_shard;
+use crate::{cluster, data, status};
 
 /// One boot of a node. It answers `Unavailable` until it belongs to a cluster, and `NotLeader`
 /// for the shards that it does not lead. Dropping the future of any call is safe.
 pub struct NodeService {
-    pub(crate) options: NodeOptions,
-    pub(crate) environment: Environment,
+    /// The identity and the settings of this boot.
+    pub options: NodeOptions,
+    /// The devices of this boot.
+    pub environment: Environment,
     pub(crate) node: OnceLock<Arc<Node>>,
     pub(crate) genesis: OnceLock<Genesis>,
     /// Serializes the ways to become a member.
     pub(crate) admission: tokio::sync::Mutex<()>,
+    pub(crate) admission_calls: CallRouter,
     /// The peer address of a member whose heartbeat arrived before this node had a cluster.
     pub(crate) heartbeat_sender: parking_lot::Mutex<Option<String>>,
 }
@@ -38,13 +45,16 @@ impl NodeService {
             node: OnceLock::new(),
             genesis: OnceLock::new(),
             admission: tokio::sync::Mutex::default(),
+            admission_calls: CallRouter::default(),
             heartbeat_sender: parking_lot::Mutex::default(),
         });
+        service.register_admission_calls();
         service.resume_or_join().await?;
         Ok(service)
     }
 
-    pub(crate) fn get_node(&self) -> Result<&Arc<Node>> {
+    /// The subsystems, or `Unavailable` while the node belongs to no cluster.
+    pub fn get_node(&self) -> Result<&Arc<Node>> {
         self.node.get().ok_or_else(|| {
             Error::unavailable(format!(
                 "node {:?} belongs to no cluster yet; run `tiermem init`, or start it with --join",
@@ -60,12 +70,12 @@ impl NodeService {
 
     /// The newest cluster map that this node has seen, with the lost nodes that it knows of.
     pub fn get_map(&self) -> Result<ClusterMap> {
-        Ok(self.get_node()?.cluster.get_map_with_lost_nodes())
+        Ok(self.get_node()?.member.cluster.get_map_with_lost_nodes())
     }
 
     /// The number of open replicas, with the empty ones that the status of a drained node omits.
     pub fn count_replicas(&self) -> usize {
-        self.node.get().map_or(0, |node| node.shards.read().len())
+        self.node.get().map_or(0, |node| node.replicas.list_shards().len())
     }
 
     /// Serves `Memory.Commit`.
@@ -107,10 +117,8 @@ impl NodeService {
 
     /// Tells the leader of `shard_id` that this node still follows it. It does not block.
     pub fn confirm_read(&self, shard_id: u32, nonce: ReadNonce) {
-        if let Some(node) = self.node.get()
-            && let Some(permit) = node.inbox_budget.admit_confirmation()
-        {
-            let _ = node.inbox.send(Input::ConfirmRead(ShardId(shard_id), nonce, permit));
+        if let Some(node) = self.node.get() {
+            node.replicas.confirm_read(ShardId(shard_id), nonce);
         }
     }
 
@@ -227,7 +235,11 @@ impl NodeService {
     /// The `cluster_time_us` of the routing, if it is confirmed. It wakes no idle replica.
     pub fn get_confirmed_request_time_us(&self) -> Option<u64> {
         let node = self.node.get()?;
-        Some(node.get_map().convert_to_request_time(node.clock.get_confirmed_time_us()?))
+        Some(
+            node.member
+                .get_map()
+                .convert_to_request_time(node.member.clock.get_confirmed_time_us()?),
+        )
     }
 
     /// Serves `Admin.GetNodeStatus`, except for `cpu_time_us`.
@@ -245,6 +257,29 @@ impl NodeService {
         cluster::declare_lost(self.get_node()?, &request.names, request.accept_data_loss).await
     }
 
+    /// Serves `Admin.Erase`.
+    pub async fn erase(&self, token: u64) -> Result<api::EraseResponse> {
+        if token == 0 {
+            return Err(Error::invalid_argument("token is 0; it must be a random nonzero number"));
+        }
+        Ok(poll_erasure(&self.get_node()?.store, token).await)
+    }
+
+    /// Serves `Admin.ListArchiveClaims`.
+    pub async fn list_archive_claims(&self) -> Result<Vec<api::ArchiveClaim>> {
+        self.get_node()?.migrator.ownership.list_archive_claims().await
+    }
+
+    /// Serves `Admin.ForgetArchiveClaim`.
+    pub async fn forget_archive_claim(&self, id: &str) -> Result<()> {
+        self.get_node()?.migrator.ownership.forget_archive_claim(id).await
+    }
+
+    /// Serves `Admin.TakeArchiveOwnership`.
+    pub async fn take_archive_ownership(&self) -> Result<()> {
+        self.get_node()?.migrator.ownership.take_archive_ownership().await
+    }
+
     /// Serves `Admin.Drain`.
     pub async fn drain(&self, name: &str) -> Result<()> {
         cluster::drain(self.get_node()?, name).await
@@ -255,6 +290,6 @@ impl NodeService {
         &self,
         request: &api::SplitShardRequest,
     ) -> Result<api::SplitShardResponse> {
-        crate::split::split_shard(self.get_node()?, request).await
+        split_shard(self.get_node()?, request).await
     }
 }

@@ -2,15 +2,17 @@
 
 use tiermem_consensus::Standing;
 use tiermem_control::NodeState;
+use tiermem_holder::get_scrub_status;
 use tiermem_proto::{NodeId, ShardId, api};
+use tiermem_replica::Shard;
 use tiermem_shard::query;
 
-use crate::NodeService;
+use crate::cluster::hide_foreign_endpoints;
 use crate::node::Node;
-use crate::raft_host::Shard;
+use crate::service::NodeService;
 
 /// The name of `state` in `api::NodeStatus`.
-pub(crate) fn name_state(state: NodeState) -> &'static str {
+pub fn name_state(state: NodeState) -> &'static str {
     match state {
         NodeState::Up => "up",
         NodeState::Down => "down",
@@ -24,8 +26,8 @@ fn convert_ids(nodes: impl IntoIterator<Item = NodeId>) -> Vec<u32> {
 }
 
 pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Routing {
-    node.activity.record_demand();
-    let map = crate::ownership::hide_foreign_endpoints(node, node.get_map());
+    node.member.activity.record_demand();
+    let map = hide_foreign_endpoints(node, node.member.get_map());
     let is_partial = map.version == known_map_version;
     let nodes =
         map.nodes.iter().take_while(|_| !is_partial).map(|(id, record)| api::routing::Node {
@@ -33,21 +35,27 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
             name: record.info.name.clone(),
             endpoint: record.info.endpoint.clone(),
         });
-    let shards = map.data_shards().filter(|(_, s)| !is_partial || s.replicas.contains(&node.id));
+    let shards =
+        map.data_shards().filter(|(_, s)| !is_partial || s.replicas.contains(&node.member.id));
     let shards = shards.map(|(id, shard)| api::routing::Shard {
         shard_id: id.0,
         start_key: shard.range.start.clone(),
         end_key: shard.range.end.clone(),
         replica_ids: convert_ids(shard.replicas.iter().copied()),
-        leader_id: node.get_shard(id).and_then(|shard| shard.get_leader()).unwrap_or_default().0,
+        leader_id: node
+            .replicas
+            .get_shard(id)
+            .and_then(|shard| shard.get_leader())
+            .unwrap_or_default()
+            .0,
     });
     let mut shards: Vec<_> = shards.collect();
     shards.sort_by(|left, right| left.start_key.cmp(&right.start_key));
     api::Routing {
         map_version: map.version,
-        is_time_unconfirmed: node.clock.get_confirmed_time_us().is_none(),
-        cluster_time_us: node.get_request_time_us(),
-        unix_time_us: node.get_unix_time_us(),
+        is_time_unconfirmed: node.member.clock.get_confirmed_time_us().is_none(),
+        cluster_time_us: node.member.get_request_time_us(),
+        unix_time_us: node.member.get_unix_time_us(),
         nodes: nodes.collect(),
         shards,
         is_partial,
@@ -55,12 +63,12 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
 }
 
 pub(crate) fn describe_node(service: &NodeService) -> api::NodeStatus {
-    service.node.get().inspect(|node| node.activity.record_demand());
+    service.node.get().inspect(|node| node.member.activity.record_demand());
     observe_node(service)
 }
 
 /// As [`describe_node`], but idle replicas stay idle, and so notice a failure later.
-pub(crate) fn observe_node(service: &NodeService) -> api::NodeStatus {
+pub fn observe_node(service: &NodeService) -> api::NodeStatus {
     let (info, config) = (&service.options.info, &service.options.config);
     let mut status = api::NodeStatus {
         name: info.name.clone(),
@@ -76,35 +84,47 @@ pub(crate) fn observe_node(service: &NodeService) -> api::NodeStatus {
         ..api::NodeStatus::default()
     };
     let Some(node) = service.node.get() else { return status };
-    let mut migrations = node.migration_counters.get_status(node);
-    for shard in node.list_shards() {
-        if let Ok(leadership) = shard.get_leadership() {
+    let mut migrations = node.migrator.counters.get_status(&node.store);
+    for shard in node.replicas.list_shards() {
+        if let Ok(leadership) = node.migrator.get_leadership(&shard) {
             migrations.pending += leadership.count_pending_migrations();
         }
-        if shard.get_leader() == Some(node.id) {
-            let move_count = node.get_map().shards.get(&shard.id).map_or(0, |s| s.moves.len());
+        if shard.get_leader() == Some(node.member.id) {
+            let move_count =
+                node.member.get_map().shards.get(&shard.id).map_or(0, |s| s.moves.len());
             migrations.replica_moves += move_count as u64;
         }
         status.replicas.push(describe_replica(node, &shard));
     }
-    status.node_id = node.id.0;
-    status.cluster_id = node.cluster.cluster_id.to_string();
-    status.dram_bytes = node.dram.used_bytes();
-    status.nvme_bytes = node.segments.used_bytes();
-    status.archive_traffic = Some(node.packs.get_traffic());
+    status.node_id = node.member.id.0;
+    status.cluster_id = node.member.cluster.cluster_id.to_string();
+    status.dram_bytes = node.store.dram.used_bytes();
+    status.nvme_bytes = node.store.segments.used_bytes();
+    status.archive_traffic = Some(node.store.packs.get_traffic());
     status.migrations = Some(migrations);
-    status.conditions = node.warnings.list();
-    status.scrub = Some(crate::holder::get_scrub_status(node));
+    status.conditions = node.member.warnings.list();
+    status
+        .scrub
+        .insert(get_scrub_status(&node.store))
+        .problems
+        .extend(node.migrator.describe_damaged_packs());
     let is_empty = status.nvme_bytes == 0 && status.replicas.iter().all(|r| r.applied_index == 0);
-    let state = node.get_map().nodes.get(&node.id).map_or(NodeState::Up, |record| record.state);
+    let state = node
+        .member
+        .get_map()
+        .nodes
+        .get(&node.member.id)
+        .map_or(NodeState::Up, |record| record.state);
     status.state = name_state(state).to_owned();
     if state == NodeState::Draining && is_empty {
         status.state = "drained".to_owned();
         // A message that arrives after the removal of a replica opens an empty one for some seconds.
         // That replica is no member and has no data, so a drained node does not report it.
         status.replicas.retain(|replica| {
-            let shard = node.get_shard(ShardId(replica.shard_id));
-            shard.is_some_and(|shard| !matches!(node.check_index(shard.has_tombstone()), Ok(true)))
+            let shard = node.replicas.get_shard(ShardId(replica.shard_id));
+            shard.is_some_and(|shard| {
+                !matches!(node.member.check_index(shard.has_tombstone()), Ok(true))
+            })
         });
     }
     status
@@ -125,7 +145,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         learner_ids: convert_ids(membership.learners()),
         ..api::ReplicaStatus::default()
     };
-    if view.leader != Some(node.id) {
+    if view.leader != Some(node.member.id) {
         return status;
     }
     status.active_voter_count = view.active_voter_count as u32;
@@ -133,7 +153,9 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         return status;
     }
     let snapshot = shard.take_snapshot();
-    let Ok(record) = node.check_index(query::get_shard(&snapshot.rows)) else { return status };
+    let Ok(record) = node.member.check_index(query::get_shard(&snapshot.rows)) else {
+        return status;
+    };
     let members = snapshot.applied.membership.members.iter();
     let unchecked_count = members
         .filter(|(id, member)| {
@@ -141,14 +163,16 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         })
         .count();
     // A leader that has not started its engine yet does not know what awaits repair.
-    let repair_count = shard.get_leadership().map_or(1, |engine| engine.count_pending_repairs());
+    let repair_count =
+        node.migrator.get_leadership(shard).map_or(1, |engine| engine.count_pending_repairs());
     status.pending_repair_count =
         unchecked_count as u64 + repair_count.max(record.damaged_file_count);
     status.group_count = record.group_count;
     status.fresh_bytes = record.usage.fresh_bytes;
     status.warm_bytes = record.usage.warm_bytes;
     status.cold_bytes = record.usage.cold_bytes;
-    let foreign_bytes = shard.get_leadership().map_or(0, |engine| engine.get_foreign_pack_bytes());
+    let foreign_bytes =
+        node.migrator.get_leadership(shard).map_or(0, |engine| engine.get_foreign_pack_bytes());
     status.pack_bytes = record.pack_bytes.saturating_sub(foreign_bytes);
     status
 }

@@ -10,8 +10,8 @@ use clap::Args;
 use tiermem_archive::{ArchiveOptions, ArchiveServer, DEFAULT_BUCKET};
 use tiermem_config::{ArchiveConfig, Config};
 use tiermem_launcher::SUPERVISED_VARIABLE;
-use tiermem_node::server::{NodeServer, ServerOptions};
 use tiermem_security::{Credentials, DIRECTORY_VARIABLE, check_listen_address};
+use tiermem_server::{NodeServer, ServerOptions};
 
 use crate::connection::DEFAULT_NODE_ADDRESS;
 use crate::logging::{FORMAT_VARIABLE, LogFormat};
@@ -227,7 +227,7 @@ fn exit_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
         print_panic(information);
-        if !tiermem_node::server::is_catching_panics() {
+        if !tiermem_server::is_catching_panics() {
             std::process::exit(101);
         }
     }));

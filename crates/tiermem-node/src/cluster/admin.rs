@@ -3,50 +3,48 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::{LostNodes, MAX_MISSING_VOTERS};
-use tiermem_control::{ClusterMap, Command, NodeState};
-use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_control::Command;
+use tiermem_member::create_unconfirmed_error;
+use tiermem_proto::{Error, NodeId, Result};
+use tiermem_replica::{submit, submit_and_broadcast};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use super::heartbeat::send_heartbeat;
-use crate::cluster_time::create_unconfirmed_error;
-use crate::node::{CALL_TIMEOUT, Node};
-use crate::peer::{MemberRequest, Response};
+use crate::node::Node;
 
-/// Commits `command` in the control group and returns a map that includes it.
-pub(crate) async fn submit(node: &Arc<Node>, command: Command) -> Result<ClusterMap> {
-    let request = MemberRequest::Control(command);
-    let map: ClusterMap = node.call_leader(ShardId::CONTROL, request).await?;
-    node.cluster.adopt_map(map.clone());
-    Ok(map)
+/// Tells a node of lost nodes, without the control group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct DeclareLost(LostNodes);
+
+impl PeerCall for DeclareLost {
+    const NAME: &str = "DeclareLost";
+    type Reply = ();
+}
+
+pub(super) fn register_calls(node: &Node) {
+    node.member.calls.register(&node.member, |member, DeclareLost(lost)| async move {
+        Ok(member.cluster.add_lost_nodes(lost).await?)
+    });
 }
 
 pub(crate) async fn set_time_scale(node: &Arc<Node>, scale: f64) -> Result<()> {
-    let wall_time_us = node.clock.get_confirmed_time_us().ok_or_else(create_unconfirmed_error)?;
-    if !node.get_map().has_ttl_clock() {
-        submit_and_broadcast(node, Command::AnchorClocks { time_us: wall_time_us }).await?;
+    let wall_time_us =
+        node.member.clock.get_confirmed_time_us().ok_or_else(create_unconfirmed_error)?;
+    if !node.member.get_map().has_ttl_clock() {
+        submit_and_broadcast(&node.replicas, Command::AnchorClocks { time_us: wall_time_us })
+            .await?;
     }
     let command = Command::SetTimeScale { wall_time_us, scale, is_configured: false };
     // Under a fast clock, a node that is one heartbeat behind would be hours off.
-    submit_and_broadcast(node, command).await.map(drop)
-}
-
-/// As [`submit`], and waits until each reachable node has the map. It fails unless those include a
-/// majority of the control replicas, on which a refresh without a control leader relies.
-pub(crate) async fn submit_and_broadcast(node: &Arc<Node>, command: Command) -> Result<ClusterMap> {
-    let map = submit(node, command).await?;
-    let is_running = |state| matches!(state, NodeState::Up | NodeState::Draining);
-    let nodes = map.nodes.iter().filter(|(_, node)| is_running(node.state)).map(|(id, _)| id);
-    let adopt = async |id: &NodeId| {
-        let request = MemberRequest::AdoptMap(map.clone());
-        node.call::<Response>(*id, request, CALL_TIMEOUT).await.ok().map(|_| *id)
-    };
-    let adopted = join_all(nodes.map(adopt)).await;
-    super::refresh::require_control_majority(&map, adopted.into_iter().flatten())?;
-    Ok(map)
+    submit_and_broadcast(&node.replicas, command).await.map(drop)
 }
 
 pub(crate) async fn drain(node: &Arc<Node>, name: &str) -> Result<()> {
-    submit(node, Command::Drain(node.get_map().resolve_node(name)?)).await.map(drop)
+    submit(&node.replicas, Command::Drain(node.member.get_map().resolve_node(name)?))
+        .await
+        .map(drop)
 }
 
 /// Tells all reachable nodes directly. The control leader records it once there is one.
@@ -55,13 +53,13 @@ pub(crate) async fn declare_lost(
     names: &[String],
     accept_data_loss: bool,
 ) -> Result<()> {
-    let map = node.get_map();
+    let map = node.member.get_map();
     let ids = names.iter().map(|name| map.resolve_node(name)).collect::<Result<Vec<_>>>()?;
     let replies = join_all(ids.iter().map(|id| send_heartbeat(node, *id, Vec::new()))).await;
     if let Some((name, _)) = names.iter().zip(replies).find(|(_, reply)| reply.is_ok()) {
         return Err(Error::invalid_argument(format!("node {name:?} is running; stop it first")));
     }
-    let mut lost = LostNodes::clone(&node.cluster.get_lost_nodes());
+    let mut lost = LostNodes::clone(&node.member.cluster.get_lost_nodes());
     lost.extend(ids.iter().map(|id| (*id, accept_data_loss)));
     for (shard, assignment) in &map.shards {
         let lost_count = assignment.replicas.iter().filter(|id| lost.contains_key(id)).count();
@@ -72,10 +70,9 @@ pub(crate) async fn declare_lost(
             )));
         }
     }
-    node.cluster.add_lost_nodes(lost.clone()).await?;
+    node.member.cluster.add_lost_nodes(lost.clone()).await?;
     let survivors = map.nodes.keys().filter(|id| !lost.contains_key(id));
-    let declare =
-        |id: &NodeId| node.call(*id, MemberRequest::DeclareLost(lost.clone()), CALL_TIMEOUT);
-    let _: Vec<Result<Response>> = join_all(survivors.map(declare)).await;
+    let declare = |id: &NodeId| node.member.call(*id, DeclareLost(lost.clone()), CALL_TIMEOUT);
+    join_all(survivors.map(declare)).await;
     Ok(())
 }

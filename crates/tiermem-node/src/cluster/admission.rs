@@ -8,23 +8,83 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, Founder, NodeInfo, NodeState};
+use tiermem_member::ClusterRecord;
 use tiermem_proto::codec::version::get_supported_versions;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result};
+use tiermem_replica::{Genesis, create_initial_rows, submit};
 use tiermem_storage::StorageError;
 use tiermem_storage::index::WriteBatch;
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::ClusterRecord;
-use super::addresses::run_address_exchanges;
-use crate::node::{CALL_TIMEOUT, Node};
-use crate::peer::{Description, Genesis, PeerRequest, Request, Response};
-use crate::{NodeOptions, NodeService, raft_host};
+use super::address_exchange::answer_address_exchange;
+use crate::node::Node;
+use crate::service::NodeService;
+use crate::startup::start_subsystems;
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers an index flush, or a search for the control leader.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Asks a node, which may have no cluster, for its identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Describe;
+
+impl PeerCall for Describe {
+    const NAME: &str = "Describe";
+    type Reply = Description;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub identity: Founder,
+    pub map: Option<ClusterMap>,
+    /// Known to the boots that founded the cluster.
+    pub genesis: Option<Genesis>,
+    /// All members must have the same.
+    pub archive_url: String,
+    /// The vote of a founder for the first cluster policy.
+    pub policy: tiermem_config::PolicyValues,
+    /// `init` takes the median of the wall clocks of all founders.
+    pub wall_time_us: u64,
+    pub versions: tiermem_proto::codec::version::VersionRange,
+}
+
+/// Makes a node without a cluster a founder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Bootstrap(Genesis);
+
+impl PeerCall for Bootstrap {
+    const NAME: &str = "Bootstrap";
+    type Reply = ();
+}
+
+/// Registers a new node. The reply is a map that lists it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Join(NodeInfo);
+
+impl PeerCall for Join {
+    const NAME: &str = "Join";
+    type Reply = ClusterMap;
+}
+
 impl NodeService {
+    /// Serves the calls that need no membership in the cluster of this node.
+    pub(crate) fn register_admission_calls(self: &Arc<Self>) {
+        let calls = &self.admission_calls;
+        calls.register(self, |service, Describe| async move { Ok(service.describe()) });
+        calls.register(self, |service, Bootstrap(genesis)| async move {
+            service.bootstrap(genesis).await
+        });
+        calls.register(self, |service, Join(info)| async move {
+            submit(&service.get_node()?.replicas, tiermem_control::Command::Register(info)).await
+        });
+        calls.register(self, |service, report| async move {
+            answer_address_exchange(service.get_node()?, report).await
+        });
+    }
+
     pub(crate) async fn resume_or_join(self: &Arc<Self>) -> Result<(), StorageError> {
         if let Some(record) = ClusterRecord::load(&*self.environment.index.snapshot())? {
             return self.start_member(record).await;
@@ -61,13 +121,8 @@ impl NodeService {
     async fn start_member(&self, record: ClusterRecord) -> Result<(), StorageError> {
         tracing::info!(node = %record.node_id, cluster = %record.map.cluster_id, "starting");
         check_cluster_version(&record.map).map_err(StorageError::Fatal)?;
-        let stored_map = record.map.clone();
-        let node = Node::start(self.options.clone(), self.environment.clone(), record).await?;
-        node.cluster.addresses.compare_own_address(stored_map, node.id, &node.info);
-        crate::ownership::start(&node, self.genesis.get().is_some());
-        let NodeOptions { seed_addresses, stored_addresses, .. } = self.options.clone();
-        node.tasks.spawn(run_address_exchanges(node.clone(), seed_addresses, stored_addresses));
-        node.tasks.spawn(super::versions::run_activations(node.clone()));
+        let node = Node::open(self.options.clone(), self.environment.clone(), record).await?;
+        start_subsystems(&node, &self.options, self.genesis.get().is_some())?;
         assert!(self.node.set(node).is_ok(), "the node became a member twice");
         Ok(())
     }
@@ -76,9 +131,11 @@ impl NodeService {
     async fn admit(&self, record: ClusterRecord, mut rows: WriteBatch) -> Result<()> {
         let _admission = self.admission.lock().await;
         if let Some(node) = self.node.get() {
-            return match node.cluster.cluster_id == record.map.cluster_id {
+            return match node.member.cluster.cluster_id == record.map.cluster_id {
                 true => Ok(()),
-                false => Err(create_membership_error(&self.options.info.name, &node.get_map())),
+                false => {
+                    Err(create_membership_error(&self.options.info.name, &node.member.get_map()))
+                }
             };
         }
         rows.push(record.to_row());
@@ -89,20 +146,8 @@ impl NodeService {
         })?)
     }
 
-    async fn call_address(&self, address: &str, request: Request) -> Result<Response> {
-        let timeout = match request {
-            Request::Describe => CALL_TIMEOUT,
-            _ => ADMISSION_TIMEOUT,
-        };
-        let call = self.environment.network.call(address, PeerRequest(request));
-        let response = tokio::time::timeout(timeout, call).await.map_err(|_| {
-            Error::unavailable(format!("the node at {address} did not answer within {timeout:?}"))
-        })?;
-        Ok(response?.0)
-    }
-
-    async fn fetch_description(&self, address: &str) -> Result<Box<Description>> {
-        self.call_address(address, Request::Describe).await?.try_into()
+    async fn fetch_description(&self, address: &str) -> Result<Description> {
+        self.environment.network.call_address(address, &Describe, CALL_TIMEOUT).await
     }
 
     pub(crate) fn describe(&self) -> Description {
@@ -154,7 +199,7 @@ impl NodeService {
             check_cluster_version(map).map_err(Error::invalid_argument)?;
             self.check_archive_url(&description)?;
         }
-        let Description { map, genesis, identity: seed_identity, .. } = *description;
+        let Description { map, genesis, identity: seed_identity, .. } = description;
         if let Some(genesis) = genesis.filter(|genesis| genesis.boots.contains(&self.options.boot))
         {
             return self.bootstrap(genesis).await;
@@ -174,7 +219,13 @@ impl NodeService {
                     )));
                 }
             }
-            _ => map = self.call_address(seed, Request::Join(info.clone())).await?.try_into()?,
+            _ => {
+                map = self
+                    .environment
+                    .network
+                    .call_address(seed, &Join(info.clone()), ADMISSION_TIMEOUT)
+                    .await?
+            }
         }
         self.admit(ClusterRecord::new(map.resolve_node(&info.name)?, map), Vec::new()).await
     }
@@ -186,7 +237,7 @@ impl NodeService {
             return Err(Error::unavailable(format!("node {name:?} restarted during init")));
         };
         let id = NodeId(position as u32 + 1);
-        let rows = raft_host::create_initial_rows(id, &genesis);
+        let rows = create_initial_rows(id, &genesis);
         let record = ClusterRecord::new(id, genesis.map.clone());
         if *self.genesis.get_or_init(|| genesis.clone()) != genesis {
             return Err(create_membership_error(&self.options.info.name, &genesis.map));
@@ -226,14 +277,16 @@ impl NodeService {
         map.extension.cluster_version = cluster_version;
         // The directories of founders are no copies, whatever their file times are.
         map.extension.ownership = Some(Default::default());
-        let request = Request::Bootstrap(Genesis { map, boots });
+        let request = Bootstrap(Genesis { map, boots });
         // The first founder accepts one genesis only, which decides between concurrent calls.
         let mut addresses: Vec<_> = founders.iter().map(|f| f.boot).zip(peer_addresses).collect();
         addresses.sort();
-        self.call_address(addresses[0].1, request.clone()).await?;
+        self.environment.network.call_address(addresses[0].1, &request, ADMISSION_TIMEOUT).await?;
         let others = addresses[1..].iter();
-        try_join_all(others.map(|(_, address)| self.call_address(address, request.clone())))
-            .await?;
+        try_join_all(others.map(|(_, address)| {
+            self.environment.network.call_address(address, &request, ADMISSION_TIMEOUT)
+        }))
+        .await?;
         Ok(cluster_id.to_string())
     }
 }

@@ -8,12 +8,12 @@ use parking_lot::Mutex;
 use tiermem_control::{
     Balancer, BalancerOptions, Command, NodeInfo, NodeState, SHARDS_PER_NODE, ShardReport,
 };
+use tiermem_member::MAX_STORED_TIME_LEAD;
 use tiermem_proto::{NodeId, ShardId};
+use tiermem_replica::Shard;
 
 use super::heartbeat::compute_heartbeat_interval;
-use crate::cluster_time::MAX_STORED_TIME_LEAD;
 use crate::node::Node;
-use crate::raft_host::Shard;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that has missed more heartbeats takes no part in balancing.
@@ -52,11 +52,12 @@ struct ControlLeader {
 pub(super) async fn run(node: Arc<Node>) {
     let mut leader = ControlLeader::new(node.clone());
     loop {
-        node.activity.sleep_until_tick(ROUND_INTERVAL).await;
+        node.member.activity.sleep_until_tick(ROUND_INTERVAL).await;
         let senders = std::mem::take(&mut *node.failure_detector.senders.lock());
         let reports = std::mem::take(&mut *node.failure_detector.reports.lock());
-        let control = node.get_shard(ShardId::CONTROL);
-        let Some(control) = control.filter(|shard| shard.get_leader() == Some(node.id)) else {
+        let control = node.replicas.get_shard(ShardId::CONTROL);
+        let Some(control) = control.filter(|shard| shard.get_leader() == Some(node.member.id))
+        else {
             leader.election_time = leader.now;
             continue;
         };
@@ -80,7 +81,7 @@ async fn propose_commands(
 }
 
 fn get_balancer_options(node: &Node) -> BalancerOptions {
-    let config = &node.policy.get_config().cluster;
+    let config = &node.member.policy.get_config().cluster;
     BalancerOptions {
         max_moves_per_node: config.max_moves_per_node,
         balance_interval: config.balance_interval,
@@ -105,21 +106,25 @@ impl ControlLeader {
         senders: BTreeMap<NodeId, NodeInfo>,
     ) -> tiermem_proto::Result<()> {
         propose_commands(control, self.plan_registry_changes(senders)).await?;
-        propose_commands(control, self.node.get_map().plan_growth_splits(SHARDS_PER_NODE.into()))
-            .await?;
+        propose_commands(
+            control,
+            self.node.member.get_map().plan_growth_splits(SHARDS_PER_NODE.into()),
+        )
+        .await?;
         let max_silence = self.compute_max_silence();
         let contacts =
             self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_silence);
         let responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
         self.balancer.set_options(get_balancer_options(&self.node));
-        let command = self.balancer.plan_command(&self.node.get_map(), &responsive_nodes, self.now);
+        let command =
+            self.balancer.plan_command(&self.node.member.get_map(), &responsive_nodes, self.now);
         propose_commands(control, command).await
     }
 
     /// Compares the map with the heartbeats of one round, the declarations and the configuration.
     fn plan_registry_changes(&mut self, mut senders: BTreeMap<NodeId, NodeInfo>) -> Vec<Command> {
         let node = &self.node;
-        let (map, lost) = (node.get_map(), node.cluster.get_lost_nodes());
+        let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
         // The nodes need some heartbeats to find a new leader.
         let is_established = self.now - self.election_time > 2 * self.compute_max_silence();
         let mut commands = Vec::new();
@@ -136,22 +141,25 @@ impl ControlLeader {
                 }
             } else if record.state == NodeState::Up
                 && is_established
-                && self.now - *contact_time > node.policy.get_config().cluster.failure_timeout
+                && self.now - *contact_time
+                    > node.member.policy.get_config().cluster.failure_timeout
             {
                 commands.push(Command::MarkDown(id));
             }
         }
-        let Some(wall_time_us) = node.clock.get_confirmed_time_us() else { return commands };
+        let Some(wall_time_us) = node.member.clock.get_confirmed_time_us() else { return commands };
         let lead = Duration::from_micros(map.clock.wall_origin_us.saturating_sub(wall_time_us));
         let has_future_origin = lead > MAX_STORED_TIME_LEAD;
-        if has_future_origin && node.clock.get_stable_time_us().is_none() {
+        if has_future_origin && node.member.clock.get_stable_time_us().is_none() {
             return commands;
         }
         if has_future_origin || !map.has_ttl_clock() {
             commands.push(Command::AnchorClocks { time_us: wall_time_us });
         }
-        let scale = node.policy.get_config().policy.time_scale;
-        if node.policy.is_current(&map.extension.policy) && scale != map.configured_time_scale {
+        let scale = node.member.policy.get_config().policy.time_scale;
+        if node.member.policy.is_current(&map.extension.policy)
+            && scale != map.configured_time_scale
+        {
             commands.push(Command::SetTimeScale { wall_time_us, scale, is_configured: true });
         }
         commands

@@ -8,20 +8,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tiermem_consensus::VOTER_COUNT;
 use tiermem_consensus::quorum::LostNodes;
-use tiermem_control::{ClusterMap, NodeInfo, NodeState, ShardReport};
+use tiermem_control::{ClusterMap, MapDelta, NodeInfo, NodeState, ShardReport};
+use tiermem_member::get_ownership;
 use tiermem_placement::space::count_local_bytes;
 use tiermem_proto::{NodeId, Result, ShardId};
+use tiermem_replica::Shard;
 use tiermem_shard::query;
 use tiermem_storage::StorageError;
+use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 
-use super::control_leader;
-use super::history::get_ownership;
 use crate::node::Node;
-use crate::peer::{HeartbeatReply, MemberRequest};
-use crate::raft_host::Shard;
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,32 +31,61 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Reports that `from` is running, with the state of the shards that it leads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    from: NodeId,
+    pub info: NodeInfo,
+    map_version: u64,
+    reports: Vec<ShardReport>,
+}
+
+impl PeerCall for Heartbeat {
+    const NAME: &str = "Heartbeat";
+    type Reply = HeartbeatReply;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HeartbeatReply {
+    /// The history of the sender, if it is the control leader and knows whether it runs in a copy.
+    decided_history: Option<tiermem_control::HistoryPosition>,
+    control_leader: Option<NodeId>,
+    lost: LostNodes,
+    /// Present if the map of the caller is older.
+    delta: Option<MapDelta>,
+}
+
 pub(crate) fn start(node: &Arc<Node>) {
-    node.tasks.spawn(run_heartbeats(node.clone()));
-    node.tasks.spawn(run_rotating_heartbeats(node.clone()));
-    node.tasks.spawn(super::policy::run(node.clone()));
-    node.tasks.spawn(control_leader::run(node.clone()));
+    node.member
+        .calls
+        .register(node, |node, heartbeat| async move { Ok(answer_heartbeat(&node, heartbeat)) });
+    node.member.tasks.spawn(run_heartbeats(node.clone()));
+    node.member.tasks.spawn(run_rotating_heartbeats(node.clone()));
 }
 
 pub(super) fn compute_heartbeat_interval(node: &Node) -> Duration {
-    let interval = HEARTBEAT_INTERVAL_PER_NODE * node.get_map().nodes.len() as u32;
-    let limit = MAX_HEARTBEAT_INTERVAL.min(node.policy.get_config().cluster.failure_timeout / 8);
+    let interval = HEARTBEAT_INTERVAL_PER_NODE * node.member.get_map().nodes.len() as u32;
+    let limit =
+        MAX_HEARTBEAT_INTERVAL.min(node.member.policy.get_config().cluster.failure_timeout / 8);
     interval.min(limit).max(MIN_HEARTBEAT_INTERVAL)
 }
 
-pub(crate) fn answer_heartbeat(
-    node: &Node,
-    from: NodeId,
-    info: NodeInfo,
-    map_version: u64,
-) -> HeartbeatReply {
+fn answer_heartbeat(node: &Node, heartbeat: Heartbeat) -> HeartbeatReply {
+    let Heartbeat { from, info, map_version, reports } = heartbeat;
+    node.failure_detector.record_reports(reports);
     node.failure_detector.record_heartbeat(from, info);
     HeartbeatReply {
-        decided_history: crate::ownership::has_decided_history(node)
-            .then(|| get_ownership(&node.get_map()).lineage.position),
-        control_leader: node.get_shard(ShardId::CONTROL).and_then(|shard| shard.get_leader()),
-        lost: LostNodes::clone(&node.cluster.get_lost_nodes()),
-        delta: node.get_map().extract_delta(map_version),
+        decided_history: node
+            .migrator
+            .ownership
+            .has_decided_history()
+            .then(|| get_ownership(&node.member.get_map()).lineage.position),
+        control_leader: node
+            .replicas
+            .get_shard(ShardId::CONTROL)
+            .and_then(|shard| shard.get_leader()),
+        lost: LostNodes::clone(&node.member.cluster.get_lost_nodes()),
+        delta: node.member.get_map().extract_delta(map_version),
     }
 }
 
@@ -66,21 +95,21 @@ pub(super) async fn send_heartbeat(
     to: NodeId,
     reports: Vec<ShardReport>,
 ) -> Result<Option<NodeId>> {
-    let (info, map_version) = (node.info.clone(), node.get_map().version);
-    let request = MemberRequest::Heartbeat { from: node.id, info, map_version, reports };
-    let reply: HeartbeatReply = node.call(to, request, HEARTBEAT_TIMEOUT).await?;
-    if let Some(map) = reply.delta.and_then(|delta| node.get_map().apply_delta(delta)) {
-        node.cluster.adopt_map(map);
+    let (info, map_version) = (node.member.info.clone(), node.member.get_map().version);
+    let request = Heartbeat { from: node.member.id, info, map_version, reports };
+    let reply: HeartbeatReply = node.member.call(to, request, HEARTBEAT_TIMEOUT).await?;
+    if let Some(map) = reply.delta.and_then(|delta| node.member.get_map().apply_delta(delta)) {
+        node.member.cluster.adopt_map(map);
     }
-    if reply.decided_history == Some(get_ownership(&node.get_map()).lineage.position) {
-        node.cluster.history.confirm_fingerprint(&*node.environment.index);
+    if reply.decided_history == Some(get_ownership(&node.member.get_map()).lineage.position) {
+        node.member.cluster.history.confirm_fingerprint(&*node.member.environment.index);
     }
-    let known = node.cluster.get_lost_nodes();
+    let known = node.member.cluster.get_lost_nodes();
     if reply.lost.iter().any(|(id, accepted)| known.get(id) < Some(accepted)) {
-        node.cluster.add_lost_nodes(reply.lost).await?;
+        node.member.cluster.add_lost_nodes(reply.lost).await?;
     }
     if reply.control_leader == Some(to) {
-        node.cluster.addresses.record_leader_contact(to);
+        node.member.cluster.addresses.record_leader_contact(to);
     }
     Ok(reply.control_leader)
 }
@@ -99,8 +128,8 @@ impl Reporter {
             return Vec::new();
         }
         self.time = Instant::now();
-        let (map, mut reports) = (node.get_map(), Vec::new());
-        for shard in node.list_shards() {
+        let (map, mut reports) = (node.member.get_map(), Vec::new());
+        for shard in node.replicas.list_shards() {
             let count = shard.request_count.load(Ordering::Relaxed);
             let previous_count = self.request_counts.insert(shard.id, count).unwrap_or(0);
             let rate = count.saturating_sub(previous_count) as f32 / elapsed.as_secs_f32();
@@ -116,16 +145,17 @@ fn describe_led_shard(
     shard: &Shard,
     requests_per_second: f32,
 ) -> Option<ShardReport> {
-    let view = Some(shard.get_view()).filter(|view| view.leader == Some(node.id))?;
+    let view = Some(shard.get_view()).filter(|view| view.leader == Some(node.member.id))?;
     let (members, replicas) =
         (&view.applied.membership.members, &map.shards.get(&shard.id)?.replicas);
     let mut is_converged = view.active_voter_count == VOTER_COUNT
         && members.keys().all(|member| replicas.contains(member));
     let mut local_bytes = 0;
     if shard.id != ShardId::CONTROL {
-        let record = node.check_index(query::get_shard(&shard.take_snapshot().rows)).ok()?;
+        let record = node.member.check_index(query::get_shard(&shard.take_snapshot().rows)).ok()?;
         local_bytes = count_local_bytes(record.usage);
-        is_converged = is_converged && shard.get_leadership().ok()?.count_pending_repairs() == 0;
+        is_converged =
+            is_converged && node.migrator.get_leadership(shard).ok()?.count_pending_repairs() == 0;
     }
     let map_version = map.version;
     Some(ShardReport {
@@ -140,10 +170,10 @@ fn describe_led_shard(
 async fn run_heartbeats(node: Arc<Node>) {
     let mut reporter = Reporter { time: Instant::now(), request_counts: BTreeMap::new() };
     let mut hint = None;
-    for round in node.id.0 as usize.. {
+    for round in node.member.id.0 as usize.. {
         // The control replicas know their leader. If all of them have been replaced, any other
         // node has a map that names the new ones.
-        let map = node.get_map();
+        let map = node.member.get_map();
         let control_replicas = &map.shards[&ShardId::CONTROL].replicas;
         let fallback = match round % 2 {
             0 => control_replicas.get(round / 2 % control_replicas.len()),
@@ -154,10 +184,10 @@ async fn run_heartbeats(node: Arc<Node>) {
             hint = send_heartbeat(&node, target, reports).await.ok().flatten();
         }
         drop(map);
-        if node.cluster.get_lost_nodes().contains_key(&node.id) {
-            return node.tasks.fail(StorageError::Fatal(format!(
+        if node.member.cluster.get_lost_nodes().contains_key(&node.member.id) {
+            return node.member.tasks.fail(StorageError::Fatal(format!(
                 "node {:?} was declared lost; join with an empty directory and a new name",
-                node.info.name
+                node.member.info.name
             )));
         }
         tokio::time::sleep(compute_heartbeat_interval(&node)).await;
@@ -183,12 +213,16 @@ fn list_next_nodes(map: &ClusterMap, id: NodeId) -> BTreeSet<NodeId> {
 /// silent, so that a node with an empty directory learns of a member.
 async fn run_rotating_heartbeats(node: Arc<Node>) {
     for round in 0.. {
-        node.activity.sleep_until_tick(ROTATION_INTERVAL).await;
-        let mut targets = list_next_nodes(&node.get_map(), node.id);
-        for shard in node.list_shards().iter().filter(|s| s.get_leader() == Some(node.id)) {
+        node.member.activity.sleep_until_tick(ROTATION_INTERVAL).await;
+        let mut targets = list_next_nodes(&node.member.get_map(), node.member.id);
+        for shard in
+            node.replicas.list_shards().iter().filter(|s| s.get_leader() == Some(node.member.id))
+        {
             let membership = shard.get_membership();
             let members = membership.members.keys();
-            targets.extend(members.filter(|member| !node.get_peer_health(**member).is_responsive));
+            targets.extend(
+                members.filter(|member| !node.member.get_peer_health(**member).is_responsive),
+            );
         }
         if let Some(target) = targets.iter().nth(round % targets.len().max(1)) {
             let _ = send_heartbeat(&node, *target, Vec::new()).await;

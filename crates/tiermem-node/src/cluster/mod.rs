@@ -1,27 +1,47 @@
 //! Membership of this node in its cluster.
 
-mod activity;
-mod addresses;
+mod address_exchange;
 mod admin;
 mod admission;
 mod control_leader;
+mod endpoints;
 mod heartbeat;
-mod history;
 mod policy;
 mod refresh;
 mod shutdown;
 mod tenant_deletion;
 mod versions;
-mod view;
 
-pub(crate) use activity::Activity;
-pub(crate) use addresses::{AddressReport, Sender, answer_address_exchange, create_sender_error};
-pub(crate) use admin::{declare_lost, drain, set_time_scale, submit, submit_and_broadcast};
+use std::sync::Arc;
+
+use tiermem_member::NodeOptions;
+
+use crate::node::Node;
+
+pub(crate) use address_exchange::create_sender_error;
+pub(crate) use admin::{declare_lost, drain, set_time_scale};
 pub(crate) use control_leader::FailureDetector;
-pub(crate) use heartbeat::{answer_heartbeat, start};
-pub(crate) use history::DirectoryHistory;
-pub(crate) use policy::PolicyState;
-pub(crate) use refresh::{read_current_map, refresh_map};
-pub(crate) use tenant_deletion::resume_tenant_deletions;
-pub(crate) use versions::{VersionReport, report_versions};
-pub(crate) use view::{ClusterRecord, ClusterView};
+pub(crate) use endpoints::hide_foreign_endpoints;
+pub(crate) use heartbeat::Heartbeat;
+pub(crate) use policy::PolicyVotes;
+pub use refresh::refresh_map;
+
+/// Serves the membership calls of other nodes, and starts the tasks that follow the control group.
+pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {
+    admin::register_calls(node);
+    policy::register_calls(node);
+    refresh::register_calls(node);
+    versions::register_calls(node);
+    heartbeat::start(node);
+    let (tasks, NodeOptions { seed_addresses, stored_addresses, .. }) =
+        (&node.member.tasks, options.clone());
+    tasks.spawn(policy::run(node.clone()));
+    tasks.spawn(control_leader::run(node.clone()));
+    tasks.spawn(tenant_deletion::resume_tenant_deletions(node.clone()));
+    tasks.spawn(address_exchange::run_address_exchanges(
+        node.clone(),
+        seed_addresses,
+        stored_addresses,
+    ));
+    tasks.spawn(versions::run_activations(node.clone()));
+}

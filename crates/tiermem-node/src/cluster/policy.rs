@@ -4,74 +4,46 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tiermem_config::{Config, PolicyValues};
 use tiermem_control::{ClusterPolicy, Command, PolicyCommand};
+use tiermem_member::{Warning, Warnings};
 use tiermem_proto::{Error, NodeId, Result, ShardId, api};
+use tiermem_replica::submit_and_broadcast;
+use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 
 use super::heartbeat::compute_heartbeat_interval;
 use crate::node::Node;
-use crate::peer::{MemberRequest, Response};
-use crate::{NodeService, Warning, Warnings};
+use crate::service::NodeService;
 
 /// A vote counts for this long, which covers several of the longest heartbeat intervals.
 const VOTE_TTL: Duration = Duration::from_secs(8);
-const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MISMATCH_CODE: &str = "policy_mismatch";
 const UNDECIDED_CODE: &str = "policy_undecided";
 
-/// The configuration that is in force on one node.
-pub(crate) struct PolicyState {
-    config: RwLock<Arc<Config>>,
-    /// The policy in `config`. Until it is decided, `config` has the values of this node's file.
-    adopted: Mutex<ClusterPolicy>,
-    /// On the control leader: the files that differ from the policy, with their arrival times.
-    votes: Mutex<BTreeMap<NodeId, (Instant, PolicyValues)>>,
+/// On the control leader: the files that differ from the policy, with their arrival times.
+#[derive(Default)]
+pub(crate) struct PolicyVotes(Mutex<BTreeMap<NodeId, (Instant, PolicyValues)>>);
+
+/// Tells the control leader the policy in the file of `from`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct VotePolicy {
+    from: NodeId,
+    values: PolicyValues,
 }
 
-impl PolicyState {
-    pub fn new(file: &Config, policy: &ClusterPolicy) -> Self {
-        let state = Self {
-            config: RwLock::new(Arc::new(file.clone())),
-            adopted: Mutex::default(),
-            votes: Mutex::default(),
-        };
-        state.adopt_policy(file, policy);
-        state
-    }
+impl PeerCall for VotePolicy {
+    const NAME: &str = "VotePolicy";
+    type Reply = ();
+}
 
-    /// The file of this node, with the values of the cluster policy in place of its own.
-    pub fn get_config(&self) -> Arc<Config> {
-        self.config.read().clone()
-    }
-
-    /// Work that moves or discards data because of the policy waits for this first.
-    pub async fn wait_until_decided(&self) {
-        while !self.adopted.lock().is_decided() {
-            tokio::time::sleep(DECISION_POLL_INTERVAL).await;
-        }
-    }
-
-    /// Whether [`Self::get_config`] has the values of `policy`, which it lags by one interval.
-    pub fn is_current(&self, policy: &ClusterPolicy) -> bool {
-        policy.is_decided() && *self.adopted.lock() == *policy
-    }
-
-    pub fn record_vote(&self, from: NodeId, values: PolicyValues) {
-        self.votes.lock().insert(from, (Instant::now(), values));
-    }
-
-    fn adopt_policy(&self, file: &Config, policy: &ClusterPolicy) {
-        match file.apply_policy(&policy.compute_effective_values()) {
-            Ok(config) => {
-                *self.config.write() = Arc::new(config);
-                *self.adopted.lock() = policy.clone();
-            }
-            // Each value was validated by the node that proposed it, so that node has another build.
-            Err(error) => tracing::error!(%error, "this build rejects the cluster policy"),
-        }
-    }
+pub(super) fn register_calls(node: &Arc<Node>) {
+    node.member.calls.register(node, |node, VotePolicy { from, values }| async move {
+        node.policy_votes.0.lock().insert(from, (Instant::now(), values));
+        Ok(())
+    });
 }
 
 /// Compares the `file` of a node with `policy`. A file that only lacks an override is no mismatch.
@@ -109,12 +81,12 @@ pub(super) async fn run(node: Arc<Node>) {
 
 /// It makes no call, so an unreachable control group cannot delay it.
 async fn follow_policy(node: &Node) {
-    let (file, mut adopted) = (node.config.extract_policy(), None);
+    let (file, mut adopted) = (node.member.config.extract_policy(), None);
     loop {
-        let policy = node.get_map().extension.policy.clone();
+        let policy = node.member.get_map().extension.policy.clone();
         if adopted.as_ref() != Some(&policy) {
-            node.policy.adopt_policy(&node.config, &policy);
-            update_warnings(&node.warnings, &file, &policy);
+            node.member.policy.adopt_policy(&node.member.config, &policy);
+            update_warnings(&node.member.warnings, &file, &policy);
         }
         adopted = Some(policy);
         tokio::time::sleep(compute_heartbeat_interval(node)).await;
@@ -122,11 +94,11 @@ async fn follow_policy(node: &Node) {
 }
 
 async fn send_votes(node: &Arc<Node>) {
-    let file = node.config.extract_policy();
+    let file = node.member.config.extract_policy();
     loop {
-        if node.get_map().extension.policy.file_values != file {
-            let vote = MemberRequest::VotePolicy { from: node.id, values: file.clone() };
-            let _: Result<Response> = node.call_leader(ShardId::CONTROL, vote).await;
+        if node.member.get_map().extension.policy.file_values != file {
+            let vote = VotePolicy { from: node.member.id, values: file.clone() };
+            let _ = node.replicas.call_leader(ShardId::CONTROL, vote).await;
         }
         if let Err(error) = count_votes(node).await {
             tracing::debug!(%error, "cannot change the cluster policy");
@@ -138,14 +110,14 @@ async fn send_votes(node: &Arc<Node>) {
 /// Only a control leader receives votes.
 async fn count_votes(node: &Node) -> Result<()> {
     let command = {
-        let (map, mut votes) = (node.get_map(), node.policy.votes.lock());
+        let (map, mut votes) = (node.member.get_map(), node.policy_votes.0.lock());
         votes.retain(|id, (time, _)| map.is_up(*id) && time.elapsed() < VOTE_TTL);
         let files: Vec<_> = votes.values().map(|(_, values)| values).collect();
         let node_count = map.nodes.keys().filter(|id| map.is_up(**id)).count();
         map.extension.policy.plan_adoption(&files, node_count)
     };
     if let Some(command) = command {
-        let control = node.get_led_shard(ShardId::CONTROL)?;
+        let control = node.replicas.get_led_shard(ShardId::CONTROL)?;
         tracing::info!(?command, "changing the cluster policy");
         control.propose_control(&Command::Policy(command)).await?;
     }
@@ -180,18 +152,18 @@ impl NodeService {
     /// The file of this node, with the values of the cluster policy once it belongs to a cluster.
     pub fn get_effective_config(&self) -> Arc<Config> {
         let node = self.node.get();
-        node.map_or_else(|| Arc::new(self.config().clone()), |node| node.policy.get_config())
+        node.map_or_else(|| Arc::new(self.config().clone()), |node| node.member.policy.get_config())
     }
 
     /// Serves `Admin.GetPolicy`.
     pub fn get_policy(&self) -> Result<api::Policy> {
-        Ok(describe_policy(&self.get_node()?.get_map().extension.policy))
+        Ok(describe_policy(&self.get_node()?.member.get_map().extension.policy))
     }
 
     /// Serves `Admin.UpdatePolicy`.
     pub async fn update_policy(&self, request: &api::UpdatePolicyRequest) -> Result<api::Policy> {
         let command = Command::Policy(convert_update(request)?);
-        let map = super::submit_and_broadcast(self.get_node()?, command).await?;
+        let map = submit_and_broadcast(&self.get_node()?.replicas, command).await?;
         Ok(describe_policy(&map.extension.policy))
     }
 }

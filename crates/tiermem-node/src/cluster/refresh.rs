@@ -5,25 +5,43 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tiermem_control::ClusterMap;
-use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_proto::{NodeId, Result, ShardId};
+use tiermem_replica::require_control_majority;
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use super::heartbeat::send_heartbeat;
-use crate::node::{CALL_TIMEOUT, Node};
-use crate::peer::MemberRequest;
+use crate::node::Node;
 
 /// Exceeds the time for which the transport fails calls after a failed attempt to connect.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Asks the control leader for a map with every committed change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ReadMap;
+
+impl PeerCall for ReadMap {
+    const NAME: &str = "ReadMap";
+    type Reply = ClusterMap;
+}
+
+pub(super) fn register_calls(node: &Node) {
+    node.member.calls.register(&node.replicas, |replicas, ReadMap| async move {
+        replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        Ok(ClusterMap::clone(&replicas.member.get_map()))
+    });
+}
 
 /// Adopts a map with every change that an operator call has reported as done.
 ///
 /// Without a control leader, it adopts the newest map of all reachable nodes. That suffices if they
 /// include a majority of the control replicas, because such a call returns only after a majority of
 /// them has its change. Otherwise the result is `Unavailable`.
-pub(crate) async fn refresh_map(node: &Arc<Node>) -> Result<()> {
-    let read = node.call_leader(ShardId::CONTROL, MemberRequest::ReadMap);
+pub async fn refresh_map(node: &Arc<Node>) -> Result<()> {
+    let read = node.replicas.call_leader(ShardId::CONTROL, ReadMap);
     if let Ok(Ok(map)) = tokio::time::timeout(CALL_TIMEOUT, read).await {
-        node.cluster.adopt_map(map);
+        node.member.cluster.adopt_map(map);
         return Ok(());
     }
     if collect_peer_maps(node).await.is_ok() {
@@ -36,30 +54,8 @@ pub(crate) async fn refresh_map(node: &Arc<Node>) -> Result<()> {
 
 /// Adopts the newest map of all reachable nodes, and fails unless they include a control majority.
 async fn collect_peer_maps(node: &Arc<Node>) -> Result<()> {
-    let map = node.get_map();
+    let map = node.member.get_map();
     let ask = async |id: &NodeId| send_heartbeat(node, *id, Vec::new()).await.ok().map(|_| *id);
     let answered = join_all(map.nodes.keys().map(ask)).await;
-    require_control_majority(&node.get_map(), answered.into_iter().flatten())
-}
-
-/// Fails unless the distinct nodes that have `answered` include a majority of the control replicas.
-pub(super) fn require_control_majority(
-    map: &ClusterMap,
-    answered: impl Iterator<Item = NodeId>,
-) -> Result<()> {
-    let replicas = &map.shards[&ShardId::CONTROL].replicas;
-    let answer_count = answered.filter(|id| replicas.contains(id)).count();
-    if answer_count > replicas.len() / 2 {
-        return Ok(());
-    }
-    Err(Error::unavailable(format!(
-        "only {answer_count} of the {} replicas of the control group answer",
-        replicas.len()
-    )))
-}
-
-/// On the control leader: returns a map with every committed change.
-pub(crate) async fn read_current_map(node: &Node) -> Result<ClusterMap> {
-    node.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
-    Ok(ClusterMap::clone(&node.get_map()))
+    require_control_majority(&node.member.get_map(), answered.into_iter().flatten())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tiermem_consensus::TICK_INTERVAL;
 use tokio::time::{sleep, timeout};
 
-use crate::NodeService;
+use crate::service::NodeService;
 
 /// Shorter than the time for which a new leader keeps its role, so no shard returns in between.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -17,10 +17,15 @@ impl NodeService {
     /// Passes each led shard to another voter. It returns after `TRANSFER_TIMEOUT` at the latest.
     pub async fn transfer_leaderships(&self) {
         let Some(node) = self.node.get() else { return };
-        node.is_stopping.store(true, Ordering::Relaxed);
-        node.activity.record_demand();
-        let count_led_shards =
-            || node.list_shards().iter().filter(|s| s.get_leader() == Some(node.id)).count();
+        node.member.is_stopping.store(true, Ordering::Relaxed);
+        node.member.activity.record_demand();
+        let count_led_shards = || {
+            node.replicas
+                .list_shards()
+                .iter()
+                .filter(|s| s.get_leader() == Some(node.member.id))
+                .count()
+        };
         if count_led_shards() == 0 {
             return;
         }

@@ -12,22 +12,28 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, NodeState};
 use tiermem_proto::codec::version::{ClusterVersion, VersionRange, get_supported_versions};
 use tiermem_proto::{Error, NodeId, Result, api};
+use tiermem_replica::{Shard, submit_and_broadcast};
 use tiermem_shard::{Command, query};
 use tiermem_storage::StorageError;
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::submit_and_broadcast;
-use crate::NodeService;
-use crate::holder::list_data_shards;
-use crate::node::{CALL_TIMEOUT, Node};
-use crate::peer::MemberRequest;
-use crate::raft_host::Shard;
+use crate::node::Node;
+use crate::service::NodeService;
 
 const ACTIVATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_CALLS: usize = 48;
 
-/// The answer to `MemberRequest::GetVersions`.
+/// Asks a node for the cluster versions that it supports and uses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct VersionReport {
+struct GetVersions;
+
+impl PeerCall for GetVersions {
+    const NAME: &str = "GetVersions";
+    type Reply = VersionReport;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct VersionReport {
     supported: VersionRange,
     /// The version in the node's copy of the map.
     active: ClusterVersion,
@@ -36,13 +42,20 @@ pub(crate) struct VersionReport {
 }
 
 fn get_shard_version(node: &Node, shard: &Shard) -> Result<ClusterVersion> {
-    Ok(node.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?.cluster_version)
+    Ok(node
+        .member
+        .check_index(query::get_shard_extension(&shard.take_snapshot().rows))?
+        .cluster_version)
 }
 
-pub(crate) fn report_versions(node: &Node) -> Result<VersionReport> {
-    let active = node.get_map().extension.cluster_version;
+pub(super) fn register_calls(node: &Arc<Node>) {
+    node.member.calls.register(node, |node, GetVersions| async move { report_versions(&node) });
+}
+
+fn report_versions(node: &Node) -> Result<VersionReport> {
+    let active = node.member.get_map().extension.cluster_version;
     let mut applied = active;
-    for shard in list_data_shards(node) {
+    for shard in node.replicas.list_data_shards() {
         applied = applied.min(get_shard_version(node, &shard)?);
     }
     Ok(VersionReport { supported: get_supported_versions(), active, applied })
@@ -52,13 +65,13 @@ pub(crate) fn report_versions(node: &Node) -> Result<VersionReport> {
 /// has refused a map.
 pub(super) async fn run_activations(node: Arc<Node>) {
     loop {
-        node.activity.sleep_until_tick(ACTIVATION_INTERVAL).await;
-        if let Some(refusal) = node.cluster.version_refusal.get() {
-            return node.tasks.fail(StorageError::Fatal(refusal.clone()));
+        node.member.activity.sleep_until_tick(ACTIVATION_INTERVAL).await;
+        if let Some(refusal) = node.member.cluster.version_refusal.get() {
+            return node.member.tasks.fail(StorageError::Fatal(refusal.clone()));
         }
-        let active = node.get_map().extension.cluster_version;
-        for shard in node.list_shards() {
-            if shard.get_leadership().is_ok()
+        let active = node.member.get_map().extension.cluster_version;
+        for shard in node.replicas.list_shards() {
+            if shard.is_leading()
                 && get_shard_version(&node, &shard).is_ok_and(|version| version < active)
                 && let Err(error) = shard.propose(&Command::ActivateVersion(active)).await
             {
@@ -103,9 +116,8 @@ impl NodeService {
         let members =
             map.nodes.iter().filter(|(_, record)| !matches!(record.state, NodeState::Lost { .. }));
         let ids: Vec<NodeId> = members.map(|(id, _)| *id).collect();
-        let fetch_report = |id| async move {
-            (id, node.call::<VersionReport>(id, MemberRequest::GetVersions, CALL_TIMEOUT).await)
-        };
+        let fetch_report =
+            |id| async move { (id, node.member.call(id, GetVersions, CALL_TIMEOUT).await) };
         let reports: Vec<_> =
             stream::iter(ids).map(fetch_report).buffered(MAX_CONCURRENT_CALLS).collect().await;
         let (mut active, mut nodes) = (map.extension.cluster_version, Vec::new());
@@ -133,7 +145,7 @@ impl NodeService {
     pub async fn finalize_upgrade(&self) -> Result<api::FinalizeUpgradeResponse> {
         let version = select_version(&self.get_versions().await?.nodes)?;
         let command = tiermem_control::Command::ActivateVersion(version);
-        let map = submit_and_broadcast(self.get_node()?, command).await?;
+        let map = submit_and_broadcast(&self.get_node()?.replicas, command).await?;
         Ok(api::FinalizeUpgradeResponse { active_version: map.extension.cluster_version.0 })
     }
 }

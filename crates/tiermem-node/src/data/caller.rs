@@ -31,7 +31,7 @@ pub(super) struct TenantScope {
 impl TenantScope {
     /// Fails if the tenant does not exist.
     pub fn resolve(node: &Node, caller: Caller<'_>) -> Result<Self> {
-        let map = node.get_map();
+        let map = node.member.get_map();
         map.access.get_quota(caller.tenant)?;
         let incarnation = map.get_incarnation(caller.tenant).unwrap_or(0);
         Ok(Self { map_version: map.version.min(caller.map_version), incarnation })

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_proto::api::{commit_request::Imported, condition::Expected};
+use tiermem_holder::get_copy_count;
+use tiermem_proto::api::commit_request::Imported;
+use tiermem_proto::api::condition::Expected;
 use tiermem_proto::digest::ContentDigest;
-use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, SegmentId, api, limits};
+use tiermem_replica::Shard;
 use tiermem_shard::{
-    Command, Commit, Condition, LOCAL_COPY_COUNT, NewPayload, ObjectKind, Operation, Outcome,
-    PayloadRecord, Receipt, RequestKey, WriteGuard, WriteOutcome, query,
+    Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
+    RequestKey, WriteGuard, WriteOutcome, query,
 };
 use tiermem_storage::Payload;
 use tiermem_storage::scheduler::Priority;
@@ -18,18 +21,12 @@ use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
 use super::caller::{Caller, TenantScope};
 use super::upload::Value;
-use crate::migration;
 use crate::node::Node;
-use crate::raft_host::Shard;
 
 const MAX_COPY_ROUNDS: usize = 3;
 /// The result of a request is stored until its issue time has passed, so a time in the wrong unit
 /// would keep it for ever. The limit is far above any clock skew.
 const MAX_ISSUE_TIME_LEAD: Duration = Duration::from_secs(30 * 24 * 3600);
-
-pub(super) fn get_copy_count() -> usize {
-    LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
-}
 
 /// Checks the ID of a client, or generates one.
 pub(super) fn resolve_request_id(
@@ -37,7 +34,8 @@ pub(super) fn resolve_request_id(
     shard: &Shard,
     id: Option<api::RequestId>,
 ) -> Result<api::RequestId> {
-    let now_us = node.get_map().convert_to_request_time(node.clock.get_upper_bound_us()?);
+    let now_us =
+        node.member.get_map().convert_to_request_time(node.member.clock.get_upper_bound_us()?);
     let is_plausible = |id: &api::RequestId, now_us: u64| {
         Duration::from_micros(id.issue_time_us.saturating_sub(now_us)) <= MAX_ISSUE_TIME_LEAD
     };
@@ -46,12 +44,12 @@ pub(super) fn resolve_request_id(
     }
     // Until the control group has moved the request clock past a floor in the future, the shard
     // accepts only IDs that follow the floor.
-    let record = node.check_index(query::get_shard(&shard.take_snapshot().rows))?;
+    let record = node.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
     let now_us = now_us.max(record.request_floor_us);
     let id = id.unwrap_or_else(|| api::RequestId {
         issue_time_us: now_us,
-        nonce_high: node.draw_random(),
-        nonce_low: node.draw_random(),
+        nonce_high: node.member.draw_random(),
+        nonce_low: node.member.draw_random(),
     });
     if !is_plausible(&id, now_us) {
         let mut error = Error::invalid_argument(format!(
@@ -78,7 +76,7 @@ pub(super) fn resolve_failure(
     error: Error,
 ) -> Result<api::CommitResponse> {
     let result = query::get_request_result(&shard.take_snapshot().rows, request, guard.digest);
-    match node.check_index(result)? {
+    match node.member.check_index(result)? {
         Some(WriteOutcome::Duplicate(receipt)) => Ok(convert_receipt(receipt)),
         Some(WriteOutcome::Refused(recorded)) => Err(recorded),
         _ => Err(error),
@@ -99,7 +97,7 @@ pub(super) async fn propose_write(
         Outcome::Write(WriteOutcome::Refused(mut error)) => {
             if error.kind() == ErrorKind::RequestExpired {
                 error.detail.cluster_time_us =
-                    error.detail.cluster_time_us.max(node.get_request_time_us());
+                    error.detail.cluster_time_us.max(node.member.get_request_time_us());
             }
             Err(error)
         }
@@ -124,8 +122,8 @@ impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
         let Self { group, request, scope, digest, header, values, cached } = self;
         // A write time in the future is repaired later, but one in the past would demote the group.
-        let now_us = node.clock.get_upper_bound_us()?;
-        let now = node.get_map().clock.convert(now_us);
+        let now_us = node.member.clock.get_upper_bound_us()?;
+        let now = node.member.get_map().clock.convert(now_us);
         let import_time = header.imported.map(|imported| match imported {
             Imported::LastAccessTimeUs(time_us) => {
                 now - Duration::from_micros(now_us.saturating_sub(time_us))
@@ -137,14 +135,14 @@ impl PreparedCommit {
         let conditions = convert_conditions(&header);
         let has_tags = header.puts.iter().any(|put| put.name.starts_with(TAG_PREFIX));
         let mut operations = convert_operations(header, values);
-        operations.push(Operation::SetTtlStart { time: node.get_ttl_start_time()? });
+        operations.push(Operation::SetTtlStart { time: node.member.get_ttl_start_time()? });
         let mut commit = Commit {
             request: scope.convert_request_id(request, group.as_bytes()),
             group: group.clone(),
             conditions,
             operations,
             time,
-            due_time: migration::compute_commit_due_time(node, time),
+            due_time: node.migrator.compute_commit_due_time(time),
             extension: Default::default(),
         };
         commit.extension.has_tags = has_tags;
@@ -153,21 +151,21 @@ impl PreparedCommit {
         for _ in 0..MAX_COPY_ROUNDS {
             match propose_write(node, shard, request, &command).await? {
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
-                    reach_failpoint(node.id, "Commit.after_apply").await;
-                    if deletes_group && let Some(copies) = node.dram.take_group(&group) {
+                    reach_failpoint(node.member.id, "Commit.after_apply").await;
+                    if deletes_group && let Some(copies) = node.store.dram.take_group(&group) {
                         // Freeing takes time in proportion to the number of copies.
-                        node.tasks.spawn_background(async move { drop(copies) });
+                        node.member.tasks.spawn_background(async move { drop(copies) });
                     }
                     if receipt.version != 0
                         && import_time.is_none()
-                        && let Ok(leadership) = shard.get_leadership()
+                        && let Ok(leadership) = node.migrator.get_leadership(shard)
                     {
                         let copies = cached.into_iter().map(|p| (p.id, p.data)).collect();
-                        node.dram.insert(&group, copies, now);
+                        node.store.dram.insert(&group, copies, now);
                         leadership.record_commit(&group, is_new_group, now);
                     }
-                    node.dram.remove_payloads(&group, &dropped_payloads);
-                    reach_failpoint(node.id, "Commit.before_reply").await;
+                    node.store.dram.remove_payloads(&group, &dropped_payloads);
+                    reach_failpoint(node.member.id, "Commit.before_reply").await;
                     return Ok(convert_receipt(receipt));
                 }
                 WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
@@ -241,14 +239,15 @@ async fn replace_stale_copies(
     }
     let (kind, write_time) = (ObjectKind::Blob, AgingTime::default());
     let record = PayloadRecord { id, size, checksum, kind, write_time, locations };
-    let data = node.fetch_payloads(&[(group, &record)], Priority::Foreground).await.remove(0)?;
+    let data =
+        node.store.fetch_payloads(&[(group, &record)], Priority::Foreground).await.remove(0)?;
     let write = SegmentWrite {
         group: group.clone(),
         lifetime: Lifetime::Long,
         payload: Payload { id, checksum, data },
     };
     let holders: Vec<_> = payload.locations.iter().filter_map(|copy| copy.holder()).collect();
-    let copies = node.replicate(shard, &[write], missing_count, &holders).await?;
+    let copies = node.store.replicate(shard, &[write], missing_count, &holders).await?;
     payload.locations.extend(copies.into_iter().flatten());
     Ok(())
 }
@@ -261,7 +260,7 @@ pub(crate) async fn delete_namespace(
     limits::validate_name("namespace", &request.namespace)?;
     let (tenant, scope) = (caller.tenant, TenantScope::resolve(node, caller)?);
     let prefix = GroupKey::encode_prefix(tenant, &request.namespace, "");
-    let shard = node.find_key_leader(&prefix)?;
+    let shard = node.replicas.find_key_leader(&prefix)?;
     let id = resolve_request_id(node, &shard, request.request_id)?;
     let command = Command::DeleteNamespace {
         request: scope.convert_request_id(id, &prefix),
@@ -270,7 +269,7 @@ pub(crate) async fn delete_namespace(
         guard: scope.create_guard(ContentDigest::of_namespace_deletion(&request.namespace)).into(),
     };
     if let WriteOutcome::Applied { .. } = propose_write(node, &shard, id, &command).await? {
-        node.evict_namespace(&prefix);
+        node.store.evict_namespace(&prefix);
     }
     let result = node.write_to_later_shards(&shard, &prefix, &command).await;
     result.map_err(|error| error.with_request_id(id))?;

@@ -2,20 +2,13 @@
 
 use std::sync::Arc;
 
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, ShardId, Tier, api, limits};
-use tiermem_shard::{DurableTier, GroupRecord, query};
+use tiermem_migration::{create_absent_group_error, describe_group};
+use tiermem_proto::{Error, GroupKey, Result, ShardId, Tier, api, limits};
+use tiermem_shard::query;
 
 use crate::node::Node;
 
 const DEFAULT_PREFETCH_BYTES: u64 = 64 << 20;
-
-pub(super) fn get_serving_tier(node: &Node, group: &GroupKey, record: &GroupRecord) -> Tier {
-    match record.placement.tier {
-        _ if node.dram.is_resident(group) => Tier::Dram,
-        DurableTier::Nvme => Tier::Nvme,
-        DurableTier::Archive => Tier::Archive,
-    }
-}
 
 fn resolve_group(tenant: &str, namespace: &str, group: &str) -> Result<GroupKey> {
     limits::validate_group(namespace, group)?;
@@ -28,40 +21,16 @@ pub(crate) async fn stat(
     request: &api::StatRequest,
 ) -> Result<api::StatResponse> {
     let group = resolve_group(tenant, &request.namespace, &request.group)?;
-    let shard = node.find_led_shard(&group)?;
+    let shard = node.replicas.find_led_shard(&group)?;
     let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
-    let Some(record) = node.check_index(query::get_group(&snapshot.rows, &group))? else {
+    let Some(record) = node.member.check_index(query::get_group(&snapshot.rows, &group))? else {
         return Ok(api::StatResponse::default());
     };
-    let last_access_time = match shard.get_leadership() {
+    let last_access_time = match node.migrator.get_leadership(&shard) {
         Ok(leadership) => leadership.get_last_access_time(&group, &record),
         Err(_) => record.placement.last_access_time,
     };
-    Ok(describe_group(node, &group, &record, last_access_time))
-}
-
-pub(crate) fn describe_group(
-    node: &Node,
-    group: &GroupKey,
-    record: &GroupRecord,
-    last_access_time: AgingTime,
-) -> api::StatResponse {
-    api::StatResponse {
-        version: record.version,
-        tier: get_serving_tier(node, group, record).into(),
-        object_count: record.object_count,
-        logical_bytes: record.logical_bytes,
-        idle_time_us: node.get_aging_time().duration_since(last_access_time).as_micros() as u64,
-        fresh_bytes: record.usage.fresh_bytes,
-        warm_bytes: record.usage.warm_bytes,
-        cold_bytes: record.usage.cold_bytes,
-        archive_move_count: record.placement.move_count,
-        dram_move_count: node.dram.count_total_moves(group),
-    }
-}
-
-pub(crate) fn create_absent_group_error(group: &GroupKey) -> Error {
-    Error::new(ErrorKind::NotFound, format!("group {group:?} does not exist"))
+    Ok(describe_group(&node.store, &group, &record, last_access_time))
 }
 
 pub(crate) async fn explain(
@@ -70,9 +39,9 @@ pub(crate) async fn explain(
     request: &api::ExplainRequest,
 ) -> Result<api::ExplainResponse> {
     let group = resolve_group(tenant, &request.namespace, &request.group)?;
-    let shard = node.find_led_shard(&group)?;
+    let shard = node.replicas.find_led_shard(&group)?;
     shard.take_linearizable_snapshot().await?;
-    let explanation = shard.get_leadership()?.explain_group(&group);
+    let explanation = node.migrator.get_leadership(&shard)?.explain_group(&group);
     shard.check_ownership(group.as_bytes()).and(explanation)
 }
 
@@ -82,16 +51,17 @@ pub(crate) async fn prefetch(
     request: &api::PrefetchRequest,
 ) -> Result<api::PrefetchResponse> {
     let prefix = limits::encode_scope(tenant, &request.namespace, request.group.as_deref())?;
-    let shard = node.find_key_leader(&prefix)?;
+    let shard = node.replicas.find_key_leader(&prefix)?;
     let rows = shard.take_owning_snapshot(&prefix).await?.rows;
     if let Some(name) = &request.group {
         let group = resolve_group(tenant, &request.namespace, name)?;
-        let record = node.check_index(query::get_group(&rows, &group))?;
+        let record = node.member.check_index(query::get_group(&rows, &group))?;
         record.ok_or_else(|| create_absent_group_error(&group))?;
     }
     drop(rows);
     let max_bytes = request.max_bytes.unwrap_or(DEFAULT_PREFETCH_BYTES);
-    let mut response = shard.get_leadership()?.prefetch_groups(&prefix, max_bytes).await?;
+    let mut response =
+        node.migrator.get_leadership(&shard)?.prefetch_groups(&prefix, max_bytes).await?;
     node.prefetch_from_later_shards(&shard, &prefix, max_bytes, &mut response).await?;
     Ok(response)
 }
@@ -106,10 +76,11 @@ pub(crate) async fn move_group(
         let message = format!("tier is {}; it must be DRAM, NVME or ARCHIVE", request.tier);
         return Err(Error::invalid_argument(message));
     }
-    let shard = node.find_led_shard(&group)?;
+    let shard = node.replicas.find_led_shard(&group)?;
     // A deposed leader must not answer from its old state.
     shard.take_linearizable_snapshot().await?;
-    let result = shard.get_leadership()?.move_group(group.clone(), request.tier()).await;
+    let result =
+        node.migrator.get_leadership(&shard)?.move_group(group.clone(), request.tier()).await;
     // A split abandons the move, which the child then repeats.
     shard.check_ownership(group.as_bytes()).and(result)?;
     Ok(api::MoveResponse {})
@@ -126,8 +97,8 @@ pub(crate) async fn list_groups(
     tiermem_proto::tags::validate_listing(request)?;
     let limit = limits::resolve_page_length(*limit)?;
     let key = tiermem_proto::tags::encode_listing_start(tenant, request);
-    let rows = node.find_key_leader(&key)?.take_owning_snapshot(&key).await?.rows;
-    node.check_index(match tags {
+    let rows = node.replicas.find_key_leader(&key)?.take_owning_snapshot(&key).await?.rows;
+    node.member.check_index(match tags {
         Some(tags) => tiermem_shard::tags::list_tagged_groups(&rows, tenant, request, tags, limit),
         None if *unmarked => {
             tiermem_shard::tags::list_unmarked_groups(&rows, tenant, request, limit)
@@ -149,14 +120,15 @@ pub(crate) async fn list_namespaces(
     if shard == ShardId::CONTROL {
         return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
     }
-    let rows = node.get_led_shard(shard)?.take_linearizable_snapshot().await?.rows;
-    let (end, map) = (node.check_index(query::get_shard(&rows))?.range.end, node.get_map());
+    let rows = node.replicas.get_led_shard(shard)?.take_linearizable_snapshot().await?.rows;
+    let (end, map) =
+        (node.member.check_index(query::get_shard(&rows))?.range.end, node.member.get_map());
     let next_shard = (!end.is_empty()).then(|| map.find_shard(&end));
     if next_shard.is_some_and(|id| map.shards[&id].range.start != end) {
         return Err(Error::unavailable(format!("the shard after shard {shard} is not known yet")));
     }
     let list =
         if request.include_empty { query::list_all_namespaces } else { query::list_namespaces };
-    let page = node.check_index(list(&rows, tenant, prefix, cursor, limit))?;
+    let page = node.member.check_index(list(&rows, tenant, prefix, cursor, limit))?;
     Ok(api::NamePage { next_shard_id: next_shard.map(|id| id.0), ..page })
 }

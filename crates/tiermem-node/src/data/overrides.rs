@@ -37,7 +37,7 @@ pub(crate) async fn set_overrides(
 ) -> Result<api::SetOverridesResponse> {
     let (tenant, scope) = (caller.tenant, TenantScope::resolve(node, caller)?);
     let prefix = limits::validate_override_change(tenant, request)?;
-    let shard = node.find_key_leader(&prefix)?;
+    let shard = node.replicas.find_key_leader(&prefix)?;
     // A deposed leader must not refuse a pin from its old state.
     shard.take_owning_snapshot(&prefix).await?;
     let id = resolve_request_id(node, &shard, request.request_id)?;
@@ -55,25 +55,27 @@ pub(crate) async fn set_overrides(
         address: address.clone(),
         target,
         ttl: request.ttl_us.map(|ttl_us| (ttl_us > 0).then(|| Duration::from_micros(ttl_us))),
-        time: node.get_aging_time(),
+        time: node.member.get_aging_time(),
     };
     let sets_value = change.target.flatten().is_some() || change.ttl.flatten().is_some();
     let command = Command::SetOverridesAt {
         change,
         guard: guard.into(),
-        ttl_time: node.get_ttl_start_time()?,
+        ttl_time: node.member.get_ttl_start_time()?,
     };
     let propose = async {
         if let Some(quota) = CommitQuota::find(node, tenant)
             && sets_value
             && request.group.is_none()
-            && !node.check_index(accounting::has_namespace(&shard.take_snapshot().rows, &prefix))?
+            && !node
+                .member
+                .check_index(accounting::has_namespace(&shard.take_snapshot().rows, &prefix))?
         {
             quota.check_space(node, accounting::measure_namespace(tenant, &request.namespace))?;
         }
         propose_write(node, &shard, id, &command).await.map(drop)
     };
-    let leadership = shard.get_leadership()?;
+    let leadership = node.migrator.get_leadership(&shard)?;
     if let Err(error) = leadership.admit_target(&address, target.flatten(), propose).await {
         resolve_failure(node, &shard, key, guard, error)?;
     }
@@ -89,10 +91,10 @@ pub(crate) async fn get_overrides(
 ) -> Result<api::Overrides> {
     let (group, object) = (request.group.as_deref(), request.object.as_deref());
     let prefix = limits::encode_override_scope(tenant, &request.namespace, group, object)?;
-    let shard = node.find_key_leader(&prefix)?;
+    let shard = node.replicas.find_key_leader(&prefix)?;
     let address = build_address(tenant, &request.namespace, group, object);
     let rows = shard.take_owning_snapshot(&prefix).await?.rows;
-    let overrides = node.check_index(query::get_overrides(&rows, &address))?;
+    let overrides = node.member.check_index(query::get_overrides(&rows, &address))?;
     overrides.map(convert_overrides).ok_or_else(|| address.create_absent_error())
 }
 

@@ -9,23 +9,24 @@ use std::sync::{Arc, Once};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_consensus::ReadNonce;
+use tiermem_holder::{Pin, is_cached_on_read, is_only_in_archive};
+use tiermem_migration::get_serving_tier;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
+use tiermem_replica::Shard;
 use tiermem_shard::GroupRecord;
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner, Slice};
 use tiermem_storage::catch_violation;
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
+use tiermem_transport::split_by_size;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use self::early_fetch::EarlyFetch;
-use super::group::get_serving_tier;
-use super::payloads::{is_cached_on_read, is_only_in_archive, split_by_size};
-use super::pins::Pin;
 use super::relay::spawn_relay;
 use crate::node::Node;
-use crate::raft_host::Shard;
+use crate::planted::key_slices_by_name;
 
 /// `ReadStream` puts up to this many bytes into its first message.
 const INLINE_BYTES: u64 = 4 << 20;
@@ -71,7 +72,7 @@ pub(crate) async fn read_inline(
 }
 
 /// Returns a `streamed` response without data if the read is too large or slow for a shared stream.
-pub(crate) async fn read_small(
+pub async fn read_small(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
@@ -98,9 +99,9 @@ async fn read(
     limits::validate_read(request)?;
     let start_time = Instant::now();
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
-    let shard = node.find_led_shard(&group)?;
+    let shard = node.replicas.find_led_shard(&group)?;
     let mut permit = Some(node.load_limiter.admit(tenant)?);
-    let touch_time = (!request.no_touch).then(|| node.get_aging_time());
+    let touch_time = (!request.no_touch).then(|| node.member.get_aging_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time };
     let mut first_attempt = Some(reader.confirm_while_fetching(request, nonce).await?);
     for _ in 0..MAX_RESTARTS {
@@ -115,7 +116,7 @@ async fn read(
         drop(snapshot);
         let (mut response, slices) = (plan.response, plan.slices);
         let Some(record) = plan.group else { return Ok((response, None)) };
-        response.set_tier(get_serving_tier(node, &reader.group, &record));
+        response.set_tier(get_serving_tier(&node.store, &reader.group, &record));
         let data_bytes = measure_slices(&slices);
         let needs_archive = slices.iter().any(|slice| is_only_in_archive(&slice.payload));
         if large_data == LargeData::Omitted && (data_bytes > SMALL_READ_BYTES || needs_archive) {
@@ -124,7 +125,7 @@ async fn read(
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             response.streamed = true;
             let data = reader.stream(slices, record, plan_reservation);
-            return Ok((response, Some(spawn_relay(&node.tasks, data))));
+            return Ok((response, Some(spawn_relay(&node.member.tasks, data))));
         }
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;
@@ -142,7 +143,8 @@ async fn read(
         };
         if let Some(parts) = parts {
             if is_latency_signal {
-                node.segments
+                node.store
+                    .segments
                     .scheduler()
                     .record_latency(LatencyClass::Request, start_time.elapsed());
             }
@@ -168,10 +170,10 @@ impl Reader {
     ) -> Result<(ReadPlan, Option<OwnedSemaphorePermit>)> {
         let Self { node, group, .. } = self;
         let mut planner =
-            node.check_index(catch_violation(|| ReadPlanner::new(rows, group, request)))?;
+            node.member.check_index(catch_violation(|| ReadPlanner::new(rows, group, request)))?;
         let mut reservation = None;
         loop {
-            if let Some(plan) = node.check_index(catch_violation(|| planner.advance()))? {
+            if let Some(plan) = node.member.check_index(catch_violation(|| planner.advance()))? {
                 return Ok((self.inject_faults(plan?).await, reservation));
             }
             node.load_limiter.reserve_plan_bytes(&mut reservation, planner.get_plan_bytes())?;
@@ -182,9 +184,9 @@ impl Reader {
     /// Runs the planted bug and the failpoint that follow the planning of a read.
     async fn inject_faults(&self, mut plan: ReadPlan) -> ReadPlan {
         if is_planted(Bug::DramKeyedByName) {
-            crate::planted::key_slices_by_name(&plan.response, &mut plan.slices);
+            key_slices_by_name(&plan.response, &mut plan.slices);
         }
-        reach_failpoint(self.node.id, "Read.after_snapshot").await;
+        reach_failpoint(self.node.member.id, "Read.after_snapshot").await;
         plan
     }
 
@@ -216,7 +218,7 @@ impl Reader {
     async fn fetch(&self, mut slices: Vec<Slice>) -> Result<Option<Vec<Bytes>>> {
         let Self { node, group, .. } = self;
         let ids: Vec<PayloadId> = slices.iter().map(|slice| slice.payload.id).collect();
-        let mut values = node.dram.get(group, &ids, self.touch_time);
+        let mut values = node.store.dram.get(group, &ids, self.touch_time);
         loop {
             let missing: Vec<usize> = (0..ids.len()).filter(|i| values[*i].is_none()).collect();
             if missing.is_empty() {
@@ -227,8 +229,8 @@ impl Reader {
                 return Ok(Some(parts.map(cut).collect()));
             }
             let payloads: Vec<_> = missing.iter().map(|i| (group, &slices[*i].payload)).collect();
-            let results = node.fetch_payloads(&payloads, Priority::Foreground).await;
-            reach_failpoint(node.id, "Read.after_fetch").await;
+            let results = node.store.fetch_payloads(&payloads, Priority::Foreground).await;
+            reach_failpoint(node.member.id, "Read.after_fetch").await;
             let mut copies = Vec::new();
             for (index, result) in missing.into_iter().zip(results) {
                 let slice = &mut slices[index];
@@ -244,7 +246,11 @@ impl Reader {
                 };
                 let current =
                     query::get_payload(&self.shard.take_snapshot().rows, group, slice.slot);
-                match node.check_index(current)?.filter(|current| current.id == slice.payload.id) {
+                match node
+                    .member
+                    .check_index(current)?
+                    .filter(|current| current.id == slice.payload.id)
+                {
                     None => return Ok(None),
                     Some(current) if current != slice.payload => slice.payload = current,
                     Some(_) => {
@@ -255,16 +261,18 @@ impl Reader {
                 }
             }
             if let (Some(time), false) = (self.touch_time, copies.is_empty())
-                && self.shard.get_leadership().is_ok()
+                && self.shard.is_leading()
             {
-                node.dram.insert(group, copies, time);
+                node.store.dram.insert(group, copies, time);
             }
         }
     }
 
     /// It follows the fetch: a promotion that began first would not share its GET with the read.
     fn record_touch(&self, record: &GroupRecord) {
-        if let (Some(time), Ok(leadership)) = (self.touch_time, self.shard.get_leadership()) {
+        if let (Some(time), Ok(leadership)) =
+            (self.touch_time, self.node.migrator.get_leadership(&self.shard))
+        {
             leadership.record_touch(&self.group, record, time);
         }
     }
@@ -275,7 +283,8 @@ impl Reader {
         record: GroupRecord,
         plan_reservation: Option<OwnedSemaphorePermit>,
     ) -> DataStream {
-        let pin = Pin::new(&self.node, slices.iter().flat_map(|slice| &slice.payload.locations));
+        let pin =
+            Pin::new(&self.node.store, slices.iter().flat_map(|slice| &slice.payload.locations));
         let node = self.node.clone();
         let windows = split_windows(slices, WINDOW_BYTES).into_iter().flat_map(move |window| {
             let bytes = window.iter().map(|slice| slice.payload.size).sum();

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_holder::{Pin, is_cacheable};
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{Error, GroupKey, Location, Result, api, codec};
+use tiermem_replica::Shard;
 use tiermem_shard::{NewPayload, ObjectKind, accounting, query};
 use tiermem_storage::Payload;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
@@ -17,10 +19,8 @@ use tokio::sync::oneshot;
 use super::caller::{Caller, TenantScope};
 use super::commit::{self, PreparedCommit};
 use super::load::LoadPermit;
-use super::pins::Pin;
 use crate::node::Node;
 use crate::quota::CommitQuota;
-use crate::raft_host::Shard;
 
 /// Smaller than for values, because a read of the newest records fetches whole payloads.
 const TRACE_PAYLOAD_BYTES: usize = 256 << 10;
@@ -88,7 +88,7 @@ impl CommitUpload {
         limits::validate_commit(request)?;
         let (tenant, scope) = (caller.tenant, TenantScope::resolve(&node, caller)?);
         let group = GroupKey::new(tenant, &request.namespace, &request.group);
-        let shard = node.find_led_shard(&group)?;
+        let shard = node.replicas.find_led_shard(&group)?;
         let mut upload = Self {
             request_id: commit::resolve_request_id(&node, &shard, request.request_id)?,
             shard,
@@ -180,7 +180,7 @@ impl CommitUpload {
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
         let (request, scope) = (self.request_id, self.scope);
         let digest = ContentDigest::of_commit(&self.header, &self.hashers);
-        reach_failpoint(self.node.id, "Commit.before_copies").await;
+        reach_failpoint(self.node.member.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
             let key = scope.convert_request_id(request, self.group.as_bytes());
             let guard = scope.create_guard(digest);
@@ -192,7 +192,7 @@ impl CommitUpload {
         };
         let Self { node, shard, group, header, values, cached, pin: _pin, permit: _permit, .. } =
             self;
-        reach_failpoint(node.id, "Commit.after_copies").await;
+        reach_failpoint(node.member.id, "Commit.after_copies").await;
         let commit = PreparedCommit { group, request, scope, digest, header, values, cached };
         match counting {
             None => commit.run(&node, &shard).await,
@@ -219,7 +219,7 @@ impl CommitUpload {
             bytes += accounting::measure_trace(group, append.name.len(), record_count);
         }
         let rows = self.shard.take_snapshot().rows;
-        Ok(bytes + node.check_index(accounting::measure_creation(&rows, group))?)
+        Ok(bytes + node.member.check_index(accounting::measure_creation(&rows, group))?)
     }
 
     fn check_quota(&self) -> Result<()> {
@@ -233,7 +233,7 @@ impl CommitUpload {
         let Err(error) = self.check_quota() else { return Ok(()) };
         let key = self.scope.convert_request_id(self.request_id, self.group.as_bytes());
         let result = query::get_request_result(&self.shard.take_snapshot().rows, key, None);
-        self.node.check_index(result)?.ok_or(error)?;
+        self.node.member.check_index(result)?.ok_or(error)?;
         self.quota = None;
         Ok(())
     }
@@ -262,7 +262,8 @@ impl CommitUpload {
                 MAX_PAYLOAD_COUNT,
             )?;
             let (owner, data) = self.take_payload_bytes();
-            let (id, checksum) = (self.node.allocate_payload_id(), codec::compute_checksum(&data));
+            let (id, checksum) =
+                (self.node.store.allocate_payload_id(), codec::compute_checksum(&data));
             let lifetime = match self.values[owner].kind {
                 ObjectKind::State | ObjectKind::Vector => Lifetime::Short,
                 ObjectKind::Blob | ObjectKind::Trace => Lifetime::Long,
@@ -300,12 +301,12 @@ impl CommitUpload {
         if self.in_flight.len() >= MAX_BATCHES_IN_FLIGHT {
             self.complete_oldest_batch().await?;
         }
-        let pin = self.pin.get_or_insert_with(|| Arc::new(Pin::new(&self.node, []))).clone();
+        let pin = self.pin.get_or_insert_with(|| Arc::new(Pin::new(&self.node.store, []))).clone();
         pin.expire_after(IDLE_TIMEOUT);
         let (node, shard) = (self.node.clone(), self.shard.clone());
         let batch = std::mem::take(&mut self.batch);
         let (sender, receiver) = oneshot::channel();
-        self.node.tasks.spawn(async move {
+        self.node.member.tasks.spawn(async move {
             let written = write_batch(&node, &shard, batch).await;
             pin.add(written.1.iter().flatten().flatten());
             let _ = sender.send(written);
@@ -327,7 +328,7 @@ impl CommitUpload {
             let (value, payload) = (&mut self.values[owner], write.payload);
             let (id, checksum, size) = (payload.id, payload.checksum, payload.data.len() as u32);
             value.payloads.push(NewPayload { id, size, checksum, locations });
-            if self.cached_bytes < MAX_CACHED_BYTES && super::is_cacheable(value.kind, size) {
+            if self.cached_bytes < MAX_CACHED_BYTES && is_cacheable(value.kind, size) {
                 self.cached_bytes += payload.data.len();
                 self.cached.push(payload);
             }
@@ -339,7 +340,7 @@ impl CommitUpload {
 async fn write_batch(node: &Arc<Node>, shard: &Arc<Shard>, batch: Batch) -> WrittenBatch {
     let locations = match batch.writes.is_empty() {
         true => Ok(Vec::new()),
-        false => node.write_copies(shard, &batch.writes).await,
+        false => node.store.write_copies(shard, &batch.writes).await,
     };
     (batch, locations)
 }

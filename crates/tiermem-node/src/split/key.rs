@@ -26,6 +26,13 @@ pub(super) struct KeySelector {
     best: Option<((f64, usize, f64), Bytes)>,
 }
 
+/// Selects the key that halves the requests in `sample`, which is in key order.
+pub(super) fn select_median_key(sample: Vec<GroupKey>) -> Option<Bytes> {
+    let mut selector = KeySelector::new(sample.len() as u64);
+    sample.into_iter().for_each(|group| selector.add_group(group, 1));
+    selector.finish()
+}
+
 /// Finds a shortest name from `lower` up to, but not including, `upper`.
 fn find_separator(lower: &str, upper: &str) -> String {
     let common_count = lower.chars().zip(upper.chars()).take_while(|(l, u)| l == u).count();

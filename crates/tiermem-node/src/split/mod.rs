@@ -7,7 +7,6 @@
 
 mod calls;
 mod key;
-mod load;
 mod spread;
 
 use std::collections::BTreeMap;
@@ -15,21 +14,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub(crate) use calls::{SplitCall, SplitReply};
 use key::KeySelector;
-pub(crate) use load::LoadSampler;
-use tiermem_control::ClusterMap;
-use tiermem_control::SplitRequest;
+use tiermem_control::{ClusterMap, SplitRequest};
 use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{DEFAULT_TENANT, Error, GroupKey, Result, ShardId, api, limits};
+use tiermem_replica::{Shard, submit};
 use tiermem_shard::{Command, GroupRecord, ShardRecord, Usage, query};
 use tiermem_storage::index::IndexRead;
 use tokio::time::Instant;
 
-use crate::cluster;
+use crate::cluster::refresh_map;
 use crate::node::Node;
-use crate::raft_host::Shard;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,16 +37,17 @@ const PAGE_DELAY: Duration = Duration::from_millis(1);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn start(node: &Arc<Node>) {
-    node.tasks.spawn(run_requests(node.clone()));
-    node.tasks.spawn(run_triggers(node.clone()));
+    calls::register_calls(node);
+    node.member.tasks.spawn(run_requests(node.clone()));
+    node.member.tasks.spawn(run_triggers(node.clone()));
 }
 
 async fn run_requests(node: Arc<Node>) {
     loop {
-        node.activity.sleep_until_tick(ROUND_INTERVAL).await;
-        let map = node.get_map();
+        node.member.activity.sleep_until_tick(ROUND_INTERVAL).await;
+        let map = node.member.get_map();
         let runs = map.split_requests.iter().map(|(id, request)| async {
-            if let Ok(shard) = node.get_led_shard(*id)
+            if let Ok(shard) = node.replicas.get_led_shard(*id)
                 && let Err(error) = execute_request(&node, &shard, request).await
             {
                 tracing::debug!(shard = %shard.id, %error, "cannot finish a split");
@@ -63,46 +60,47 @@ async fn run_requests(node: Arc<Node>) {
 async fn execute_request(node: &Arc<Node>, shard: &Shard, request: &SplitRequest) -> Result<()> {
     let SplitRequest { child, key } = request.clone();
     // The range of a leader is known once it has applied an entry of its term.
-    shard.get_leadership()?;
+    node.migrator.get_leadership(shard)?;
     let snapshot = shard.take_snapshot();
     let can_split = tiermem_shard::can_split(&snapshot.rows, &snapshot.applied.membership, &key);
     drop(snapshot);
-    if node.check_index(can_split)? {
-        reach_failpoint(node.id, "Split.before_proposal").await;
+    if node.member.check_index(can_split)? {
+        reach_failpoint(node.member.id, "Split.before_proposal").await;
         shard.propose(&Command::Split { child, key: key.clone() }).await?;
-        reach_failpoint(node.id, "Split.after_apply").await;
+        reach_failpoint(node.member.id, "Split.after_apply").await;
     }
     if !shard.owns(&key) {
         let command = tiermem_control::Command::FinishSplit { shard: shard.id, child };
-        cluster::submit(node, command).await?;
-        reach_failpoint(node.id, "Split.after_report").await;
+        submit(&node.replicas, command).await?;
+        reach_failpoint(node.member.id, "Split.after_report").await;
     }
     Ok(())
 }
 
 async fn run_triggers(node: Arc<Node>) {
     let mut failure_times: BTreeMap<ShardId, Instant> = BTreeMap::new();
-    node.policy.wait_until_decided().await;
+    node.member.policy.wait_until_decided().await;
     loop {
-        node.activity.sleep_until_tick(EVALUATION_INTERVAL).await;
-        if !node.policy.get_config().split.automatic {
+        node.member.activity.sleep_until_tick(EVALUATION_INTERVAL).await;
+        if !node.member.policy.get_config().split.automatic {
             continue;
         }
         failure_times.retain(|_, time| time.elapsed() < SEARCH_BACKOFF);
-        for shard in node.list_shards() {
-            let busy_duration =
-                shard.load.measure_busy_duration(node.policy.get_config().split.request_rate);
-            if shard.get_leadership().is_err()
-                || node.get_map().split_requests.contains_key(&shard.id)
+        for shard in node.replicas.list_shards() {
+            let busy_duration = shard
+                .load
+                .measure_busy_duration(node.member.policy.get_config().split.request_rate);
+            if node.migrator.get_leadership(&shard).is_err()
+                || node.member.get_map().split_requests.contains_key(&shard.id)
             {
                 continue;
             }
             let result = async {
                 let rows = shard.take_snapshot().rows;
-                if node.check_index(tiermem_shard::is_trimming(&rows))? {
+                if node.member.check_index(tiermem_shard::is_trimming(&rows))? {
                     return Ok(());
                 }
-                let record = node.check_index(query::get_shard(&rows))?;
+                let record = node.member.check_index(query::get_shard(&rows))?;
                 let is_due =
                     is_too_large(&node, &record) || needs_spreading(&node, &shard, &rows, &record)?;
                 drop(rows);
@@ -110,8 +108,8 @@ async fn run_triggers(node: Arc<Node>) {
                 if is_due && !failure_times.contains_key(&shard.id) {
                     key = select_key_by_size(&node, &shard).await?;
                     failure_times.extend(key.is_none().then(|| (shard.id, Instant::now())));
-                } else if busy_duration >= node.policy.get_config().split.busy_duration {
-                    key = shard.load.select_key(&record.range);
+                } else if busy_duration >= node.member.policy.get_config().split.busy_duration {
+                    key = shard.load.take_sample(&record.range).and_then(key::select_median_key);
                 }
                 let Some(key) = key else { return Ok(()) };
                 request_split(&node, shard.id, key).await
@@ -128,7 +126,7 @@ fn sum_usage(Usage { fresh_bytes, warm_bytes, cold_bytes }: Usage) -> u64 {
 }
 
 fn is_too_large(node: &Node, record: &ShardRecord) -> bool {
-    let limits = &node.policy.get_config().split;
+    let limits = &node.member.policy.get_config().split;
     record.group_count > 1
         && (record.group_count > limits.group_count
             || sum_usage(record.usage) > limits.size.as_u64())
@@ -141,18 +139,24 @@ fn needs_spreading(
     rows: &dyn IndexRead,
     record: &ShardRecord,
 ) -> Result<bool> {
-    let limit = node.policy.get_config().split.spread_group_count.max(1);
+    let limit = node.member.policy.get_config().split.spread_group_count.max(1);
     let group = (record.group_count > limit).then(|| shard.load.find_recent_group(&record.range));
     let Some(group) = group.flatten() else { return Ok(false) };
-    let group_count = node.check_index(query::count_namespace_groups(rows, &group))?;
-    Ok(spread::needs_another_shard(&node.get_map(), &group, group_count, record.group_count, limit))
+    let group_count = node.member.check_index(query::count_namespace_groups(rows, &group))?;
+    Ok(spread::needs_another_shard(
+        &node.member.get_map(),
+        &group,
+        group_count,
+        record.group_count,
+        limit,
+    ))
 }
 
 /// Scans the groups for the key that halves their count or their bytes, whichever is nearer to its
 /// limit.
 async fn select_key_by_size(node: &Node, shard: &Shard) -> Result<Option<Bytes>> {
-    let record = node.check_index(query::get_shard(&shard.take_snapshot().rows))?;
-    let (limits, total_bytes) = (&node.policy.get_config().split, sum_usage(record.usage));
+    let record = node.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
+    let (limits, total_bytes) = (&node.member.policy.get_config().split, sum_usage(record.usage));
     let is_by_bytes = u128::from(total_bytes) * u128::from(limits.group_count)
         > u128::from(record.group_count) * u128::from(limits.size.as_u64());
     let get_weight = |group: &GroupRecord| if is_by_bytes { sum_usage(group.usage) } else { 1 };
@@ -161,7 +165,7 @@ async fn select_key_by_size(node: &Node, shard: &Shard) -> Result<Option<Bytes>>
     while !selector.is_complete() {
         let page =
             query::list_group_records(&shard.take_snapshot().rows, cursor.as_ref(), PAGE_LENGTH);
-        let page = node.check_index(page)?;
+        let page = node.member.check_index(page)?;
         let Some((last_group, _)) = page.last() else { break };
         cursor = Some(last_group.clone());
         page.into_iter().for_each(|(group, record)| selector.add_group(group, get_weight(&record)));
@@ -172,14 +176,14 @@ async fn select_key_by_size(node: &Node, shard: &Shard) -> Result<Option<Bytes>>
 
 async fn request_split(node: &Arc<Node>, shard: ShardId, key: Bytes) -> Result<()> {
     tracing::info!(%shard, ?key, "requesting a split");
-    cluster::submit(node, tiermem_control::Command::BeginSplit { shard, key }).await?;
-    reach_failpoint(node.id, "Split.after_request").await;
+    submit(&node.replicas, tiermem_control::Command::BeginSplit { shard, key }).await?;
+    reach_failpoint(node.member.id, "Split.after_request").await;
     Ok(())
 }
 
 /// The key at which an operator's split of the led `shard` happens if none is given.
 async fn select_default_key(node: &Node, shard: &Shard) -> Result<Bytes> {
-    shard.get_leadership()?;
+    node.migrator.get_leadership(shard)?;
     let key = select_key_by_size(node, shard).await?.or(shard.get_range().find_hash_midpoint());
     key.ok_or_else(|| {
         Error::invalid_argument(format!("shard {} has too few groups to be split", shard.id))
@@ -188,10 +192,10 @@ async fn select_default_key(node: &Node, shard: &Shard) -> Result<Bytes> {
 
 /// Returns a map with the shard `id`. Another node may have returned that ID a moment ago.
 async fn fetch_map_with_shard(node: &Arc<Node>, id: ShardId) -> Result<Arc<ClusterMap>> {
-    if !node.get_map().shards.contains_key(&id) {
-        cluster::refresh_map(node).await?;
+    if !node.member.get_map().shards.contains_key(&id) {
+        refresh_map(node).await?;
     }
-    let map = node.get_map();
+    let map = node.member.get_map();
     if map.shards.contains_key(&id) {
         return Ok(map);
     }
@@ -229,7 +233,7 @@ pub(crate) async fn split_shard(
     };
     let deadline = Instant::now() + COMPLETION_TIMEOUT;
     loop {
-        let map = node.get_map();
+        let map = node.member.get_map();
         let owner = map.find_shard(&key);
         let is_requested = map.split_requests.values().any(|request| request.key == key);
         if !is_requested && map.shards[&owner].range.start == key {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::Rng;
-use tiermem_node::{NodeService, ReadNonce};
+use tiermem_consensus::ReadNonce;
+use tiermem_node::NodeService;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, GroupKey, Result, api};
 use tokio::time::Instant;
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use tiermem_node::{Clock, DirectoryIdentity, NodeService};
+use tiermem_member::{Clock, DirectoryIdentity};
+use tiermem_node::NodeService;
 use tiermem_proto::BootId;
 use tiermem_storage::disk::MemoryDisk;
 use tiermem_storage::index::{Index, IndexRead, MemoryIndex, WriteBatch};

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::Rng;
-use tiermem_node::peer::{PeerRequest, PeerResponse, RaftBatch};
-use tiermem_node::{Network, NodeService};
+use tiermem_node::NodeService;
 use tiermem_proto::codec::measure_encoding;
 use tiermem_proto::{Error, Result};
+use tiermem_transport::Network;
+use tiermem_transport::{PeerRequest, PeerResponse, RaftBatch};
 use tokio::sync::oneshot;
 
 use self::slow_link::SlowLink;
@@ -142,7 +143,7 @@ impl Network for SimulatedNetwork {
         if [self.index, to].iter().any(|index| cluster.network.lock().call_cuts.contains(index)) {
             return Err(refused());
         }
-        let lane = request.select_lane();
+        let lane = request.lane;
         cluster.transfer_frame((self.index, to, lane), || measure_encoding(&request)).await;
         let handler =
             |service: Arc<NodeService>| async move { service.handle_peer_request(request).await };

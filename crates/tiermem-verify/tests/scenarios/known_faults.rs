@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use tiermem_node::ReadNonce;
+use tiermem_consensus::ReadNonce;
 use tiermem_proto::{DEFAULT_TENANT, Location, Tier, api};
 use tiermem_verify::history::CommitOutcome;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};

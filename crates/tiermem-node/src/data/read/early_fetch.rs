@@ -6,11 +6,11 @@ use bytes::Bytes;
 use tiermem_consensus::ReadNonce;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Result, api};
+use tiermem_replica::ShardSnapshot;
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner};
 use tiermem_storage::catch_violation;
 
 use super::{Reader, SMALL_READ_BYTES, is_only_in_archive};
-use crate::ShardSnapshot;
 
 /// A read of a snapshot that was not confirmed when it was taken.
 pub(super) struct EarlyFetch {
@@ -35,7 +35,8 @@ impl Reader {
         if fetch.as_ref().is_some_and(|fetch| fetch.applied_index < snapshot.applied.index)
             && !is_planted(Bug::UncheckedEarlyFetch)
         {
-            let record = self.node.check_index(query::get_group(&snapshot.rows, &self.group))?;
+            let record =
+                self.node.member.check_index(query::get_group(&snapshot.rows, &self.group))?;
             fetch.take_if(|fetch| fetch.plan.group != record);
         }
         Ok((snapshot, fetch))
@@ -48,7 +49,7 @@ impl Reader {
             let snapshot = self.shard.take_snapshot();
             let first_step =
                 catch_violation(|| ReadPlanner::new(&snapshot.rows, group, request)?.advance());
-            let Some(Ok(plan)) = node.check_index(first_step)? else { return Ok(None) };
+            let Some(Ok(plan)) = node.member.check_index(first_step)? else { return Ok(None) };
             (plan, snapshot.applied.index)
         };
         let payload_bytes: u64 = plan.slices.iter().map(|s| u64::from(s.payload.size)).sum();

@@ -9,16 +9,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use tiermem_proto::api::{export_part::Part, trace_read::Start};
+use tiermem_holder::Pin;
+use tiermem_migration::create_absent_group_error;
+use tiermem_proto::api::export_part::Part;
+use tiermem_proto::api::trace_read::Start;
 use tiermem_proto::{Error, GroupKey, Kind, Result, api, limits};
+use tiermem_replica::ShardSnapshot;
 use tiermem_shard::query::{self, ReadPlan, Slice};
 use tiermem_shard::{GroupRecord, OverrideAddress, Slot};
 
 use super::{Reader, create_overwritten_error, merge_small_parts, split_windows};
+use crate::data::overrides::convert_overrides;
 use crate::data::relay::spawn_relay;
-use crate::data::{Pin, create_absent_group_error};
 use crate::node::Node;
-use crate::raft_host::ShardSnapshot;
 
 const PAGE_BYTES: u64 = 8 << 20;
 const PAGE_ENTRY_COUNT: usize = 1000;
@@ -57,22 +60,23 @@ pub(crate) async fn export_group(
 ) -> Result<ExportStream> {
     limits::validate_group(&request.namespace, &request.group)?;
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
-    let shard = node.find_led_shard(&group)?;
+    let shard = node.replicas.find_led_shard(&group)?;
     // Without a charge for its bytes, which would make the node shed the turns of the same tenant.
     let permit = node.load_limiter.admit(tenant)?;
     let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
-    let record = node.check_index(query::get_group(&snapshot.rows, &group))?;
+    let record = node.member.check_index(query::get_group(&snapshot.rows, &group))?;
     let record = record.ok_or_else(|| create_absent_group_error(&group))?;
-    let last_access_time = shard.get_leadership()?.get_last_access_time(&group, &record);
+    let last_access_time =
+        node.migrator.get_leadership(&shard)?.get_last_access_time(&group, &record);
     // No access is later than the upper bound, so the subtraction of `idle_time` loses nothing.
-    let now_us = node.clock.get_upper_bound_us()?;
-    let idle_time = node.get_map().clock.convert(now_us).duration_since(last_access_time);
+    let now_us = node.member.clock.get_upper_bound_us()?;
+    let idle_time = node.member.get_map().clock.convert(now_us).duration_since(last_access_time);
     let header = api::ExportHeader {
         namespace: request.namespace.clone(),
         group: request.group.clone(),
         version: record.version,
         last_access_time_us: now_us.saturating_sub(idle_time.as_micros() as u64),
-        overrides: Some(crate::data::overrides::convert_overrides(record.overrides.own)),
+        overrides: Some(convert_overrides(record.overrides.own)),
     };
     let reader = Arc::new(Reader { node: node.clone(), shard, group, touch_time: None });
     let pager = Pager {
@@ -106,18 +110,21 @@ pub(crate) async fn export_group(
         Result::<_>::Ok(steps.map(|steps| (stream::iter(steps).map(Ok), pager)))
     });
     let parts = steps.try_flatten().map_ok(run_step).try_buffered(STEPS_IN_FLIGHT).try_flatten();
-    Ok(spawn_relay(&node.tasks, stream::iter([Ok(Part::Header(header))]).chain(parts).boxed()))
+    Ok(spawn_relay(
+        &node.member.tasks,
+        stream::iter([Ok(Part::Header(header))]).chain(parts).boxed(),
+    ))
 }
 
 impl Pager {
     /// Holds the files of all pages, so that a writer does not make a slow export fail.
     async fn pin_files(&self) -> Result<Pin> {
         let Reader { node, group, .. } = &*self.reader;
-        let pin = Pin::new(node, []);
+        let pin = Pin::new(&node.store, []);
         let mut start = Slot { version: self.record.created_version, ordinal: 0 };
         loop {
             let rows = query::list_payloads(&self.snapshot.rows, group, start, PIN_BATCH_LENGTH);
-            let rows = node.check_index(rows)?;
+            let rows = node.member.check_index(rows)?;
             pin.add(rows.iter().flat_map(|(_, payload)| &payload.locations));
             let Some((slot, _)) = rows.get(PIN_BATCH_LENGTH - 1) else { return Ok(pin) };
             start = *slot;
@@ -127,7 +134,7 @@ impl Pager {
 
     fn plan_read(&self, request: api::ReadRequest) -> Result<ReadPlan> {
         let Reader { node, group, .. } = &*self.reader;
-        node.check_index(tiermem_storage::catch_violation(|| {
+        node.member.check_index(tiermem_storage::catch_violation(|| {
             query::plan_read(&self.snapshot.rows, group, &request)
         }))?
     }
@@ -228,7 +235,7 @@ impl Pager {
         }
         let address = OverrideAddress::Object(self.reader.group.clone(), name.to_owned());
         let overrides = query::get_overrides(&self.snapshot.rows, &address);
-        let overrides = self.reader.node.check_index(overrides)?;
+        let overrides = self.reader.node.member.check_index(overrides)?;
         Ok(overrides.and_then(|overrides| overrides.target).map(Into::into))
     }
 }

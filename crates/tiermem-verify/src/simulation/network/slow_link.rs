@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tiermem_node::peer::Lane;
+use tiermem_transport::Lane;
 use tokio::time::Instant;
 
 use crate::simulation::Cluster;

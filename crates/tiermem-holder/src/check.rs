@@ -1,0 +1,159 @@
+//! Finds missing and corrupt segments, and reports them so that the shard leaders repair them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_proto::api::ScrubCounters;
+use tiermem_proto::{FileId, Result, SegmentId};
+use tiermem_replica::Shard;
+use tiermem_shard::{Command, query};
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::{DirectoryEntry, StorageError};
+
+use crate::store::{PayloadStore, list_references};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The longest pause of the scrub while there is no closed segment.
+const MAX_IDLE_PAUSE: Duration = Duration::from_secs(60);
+/// The longest pause of the scrub before each segment.
+const MAX_SEGMENT_PAUSE: Duration = Duration::from_secs(3600);
+
+/// Compares the references of each shard with the disk, once this boot has rejoined it. From then
+/// on the shard accepts no new reference to a segment of an earlier boot.
+pub(crate) async fn run_restart_check(store: Arc<PayloadStore>) {
+    let mut valid_lengths = BTreeMap::new();
+    loop {
+        let mut is_complete = true;
+        for shard in store.replicas.list_data_shards() {
+            if let Err(error) = check_shard(&store, &shard, &mut valid_lengths).await {
+                tracing::debug!(shard = %shard.id, %error, "cannot finish the segment check");
+                is_complete = false;
+            }
+        }
+        if is_complete {
+            valid_lengths.clear();
+            store.check_request.notified().await;
+        } else {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+async fn check_shard(
+    store: &Arc<PayloadStore>,
+    shard: &Shard,
+    valid_lengths: &mut BTreeMap<SegmentId, u64>,
+) -> Result<()> {
+    let snapshot = shard.take_snapshot();
+    if !snapshot.applied.membership.has_rejoined(store.member.id, store.member.boot) {
+        return Ok(());
+    }
+    let record = store.member.check_index(query::get_shard(&snapshot.rows))?;
+    if record.checked_boots.get(&store.member.id) == Some(&store.member.boot) {
+        return Ok(());
+    }
+    let references = list_references(store, &snapshot)?;
+    drop(snapshot);
+    let mut damaged = Vec::new();
+    for (segment, file) in
+        references.into_iter().filter(|(segment, _)| segment.boot != store.member.boot)
+    {
+        let valid_length = match valid_lengths.get(&segment) {
+            Some(length) => *length,
+            None => measure_valid_length(store, segment).await?,
+        };
+        valid_lengths.insert(segment, valid_length);
+        if valid_length < file.length {
+            damaged.push(segment);
+        }
+    }
+    if !damaged.is_empty() {
+        tracing::warn!(shard = %shard.id, count = damaged.len(), "segments are missing or torn");
+    }
+    let command =
+        Command::FinishSegmentCheck { node: store.member.id, boot: store.member.boot, damaged };
+    store.replicas.propose(shard.id, command).await.map(drop)
+}
+
+/// The end of the last payload that the segment still has.
+async fn measure_valid_length(store: &PayloadStore, segment: SegmentId) -> Result<u64> {
+    match store.segments.read_directory(segment, Priority::Repair).await {
+        Ok(entries) => Ok(find_end_offset(&entries)),
+        Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => Ok(0),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn find_end_offset(entries: &[DirectoryEntry]) -> u64 {
+    let ends = entries.iter().map(|entry| entry.extent.offset + u64::from(entry.extent.size));
+    ends.max().unwrap_or(0)
+}
+
+/// Reads every closed segment once in each `scrub_interval`.
+pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
+    let interval = store.member.config.nvme.scrub_interval;
+    // The valid length of each segment that has not been compared with its references yet.
+    let mut valid_lengths = BTreeMap::new();
+    loop {
+        let mut segments = store.segments.list_segments();
+        segments.retain(|segment| !segment.is_open);
+        // A node that restarts often still covers all segments.
+        let start = store.member.draw_random() as usize % segments.len().max(1);
+        segments.rotate_left(start);
+        let pause = interval / segments.len().max(1) as u32;
+        if segments.is_empty() {
+            tokio::time::sleep(pause.min(MAX_IDLE_PAUSE)).await;
+        }
+        for segment in segments {
+            tokio::time::sleep(pause.min(MAX_SEGMENT_PAUSE)).await;
+            let valid_length = match store.segments.verify(segment.id, Priority::Scrub).await {
+                Ok(entries) => {
+                    update_counters(&store, |c| c.verified_bytes += segment.physical_bytes);
+                    find_end_offset(&entries)
+                }
+                Err(error @ StorageError::Corrupt(_)) => {
+                    tracing::warn!(%error, "the scrub found a corrupt segment");
+                    0
+                }
+                // It has no effect if the segment was released and deleted in the meantime.
+                Err(StorageError::NotFound(_)) => 0,
+                Err(_) => continue,
+            };
+            valid_lengths.insert(FileId::Segment(segment.id), valid_length);
+            if report_damage(&store, &valid_lengths).await.is_ok() {
+                valid_lengths.clear();
+            }
+        }
+        update_counters(&store, |counters| counters.pass_count += 1);
+    }
+}
+
+fn update_counters(store: &PayloadStore, update: impl FnOnce(&mut ScrubCounters)) {
+    store.scrub.update_counters(|status| &mut status.segments, update);
+}
+
+/// Marks the files to which a shard refers beyond their valid length.
+async fn report_damage(
+    store: &Arc<PayloadStore>,
+    valid_lengths: &BTreeMap<FileId, u64>,
+) -> Result<()> {
+    let mut damaged = BTreeSet::new();
+    for shard in store.replicas.list_data_shards() {
+        let mut referenced = Vec::new();
+        for (file, valid_length) in valid_lengths {
+            let record =
+                store.member.check_index(query::get_file(&shard.take_snapshot().rows, *file))?;
+            if record.is_some_and(|record| !record.is_damaged && record.length > *valid_length) {
+                referenced.push(*file);
+            }
+        }
+        if !referenced.is_empty() {
+            tracing::warn!(shard = %shard.id, files = ?referenced, "segments have lost payloads");
+            damaged.extend(referenced.iter().copied());
+            store.replicas.propose(shard.id, Command::MarkDamaged(referenced)).await?;
+        }
+    }
+    update_counters(store, |counters| counters.damaged_file_count += damaged.len() as u64);
+    Ok(())
+}

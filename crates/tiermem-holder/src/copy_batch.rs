@@ -1,0 +1,68 @@
+//! Writes the copies of small commits that reach a shard together with one call for each holder.
+//!
+//! A batch starts once the worker has run its other ready tasks, so an idle node adds no delay.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tiermem_proto::{Error, Location, Result, ShardId};
+use tiermem_replica::Shard;
+use tiermem_storage::segment::SegmentWrite;
+use tokio::sync::oneshot;
+
+use crate::replicate::{get_copy_count, measure_writes};
+use crate::store::PayloadStore;
+
+/// A larger commit gains nothing from a batch, and could make a nearly full tier refuse the others.
+const MAX_BATCHED_BYTES: u64 = 32 << 10;
+
+/// For each write, the locations of its copies.
+type Copies = Vec<Vec<Location>>;
+
+/// The batch of each shard that has not started yet.
+#[derive(Default)]
+pub(crate) struct CopyBatches(Mutex<BTreeMap<ShardId, CopyBatch>>);
+
+#[derive(Default)]
+struct CopyBatch {
+    writes: Vec<SegmentWrite>,
+    /// With the number of writes of each commit.
+    replies: Vec<(usize, oneshot::Sender<Result<Copies>>)>,
+}
+
+impl PayloadStore {
+    /// Writes the durable copies of the payloads of one commit.
+    pub async fn write_copies(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        writes: &[SegmentWrite],
+    ) -> Result<Copies> {
+        if measure_writes(writes) > MAX_BATCHED_BYTES {
+            return self.replicate(shard, writes, get_copy_count(), &[]).await;
+        }
+        let (reply, copies) = oneshot::channel();
+        let is_first = {
+            let mut batches = self.copy_batches.0.lock();
+            let batch = batches.entry(shard.id).or_default();
+            batch.writes.extend_from_slice(writes);
+            batch.replies.push((writes.len(), reply));
+            batch.replies.len() == 1
+        };
+        if is_first {
+            self.member.tasks.spawn(write_batch(self.clone(), shard.clone()));
+        }
+        copies.await.map_err(|_| Error::unavailable("the node is stopping"))?
+    }
+}
+
+async fn write_batch(store: Arc<PayloadStore>, shard: Arc<Shard>) {
+    tokio::task::yield_now().await;
+    let batch = store.copy_batches.0.lock().remove(&shard.id).expect("one task takes each batch");
+    let result = store.replicate(&shard, &batch.writes, get_copy_count(), &[]).await;
+    let mut result = result.map(Vec::into_iter);
+    for (write_count, reply) in batch.replies {
+        let copies = result.as_mut().map(|copies| copies.take(write_count).collect());
+        let _ = reply.send(copies.map_err(|error| error.clone()));
+    }
+}

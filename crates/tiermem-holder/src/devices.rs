@@ -1,0 +1,107 @@
+//! The warnings about the archive and the NVMe tier of this node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tiermem_member::{Warning, Warnings};
+use tiermem_placement::space::Pressure;
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::{ArchiveHealth, ArchiveOperation};
+use tiermem_storage::segment::SegmentStore;
+
+use crate::store::PayloadStore;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A node without any other GET sends a probe after this long, which costs $0.10 a month.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Writers refill the space that compaction frees, so the warning outlasts a short recovery.
+const DISK_FULL_TTL: Duration = Duration::from_secs(10);
+
+/// Each operation with its code, its effect on users and its S3 permission.
+const ARCHIVE_OPERATIONS: [(ArchiveOperation, &str, &str, &str); 4] = [
+    (
+        ArchiveOperation::Read,
+        "archive_read_failing",
+        "reads from the archive fail, so cold data is unavailable",
+        "s3:GetObject",
+    ),
+    (
+        ArchiveOperation::Write,
+        "archive_write_failing",
+        "uploads to the archive fail, so new data stays on NVMe until that is full",
+        "s3:PutObject",
+    ),
+    (
+        ArchiveOperation::Delete,
+        "archive_delete_failing",
+        "deletions in the archive fail, so deleted data is not erased there",
+        "s3:DeleteObject",
+    ),
+    (
+        ArchiveOperation::List,
+        "archive_list_failing",
+        "listings of the archive fail, so missing and orphaned packs are not found",
+        "s3:ListBucket",
+    ),
+];
+
+/// Keeps the warnings of the devices current.
+pub(crate) async fn run_device_checks(store: Arc<PayloadStore>) {
+    let run_checks = async {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            check_archive(store.packs.get_health(), &store.member.warnings);
+            check_disk(&store.segments, store.member.config.nvme.capacity, &store.member.warnings);
+        }
+    };
+    let run_probes = async {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if !store.packs.get_health().has_answered_within(IDLE_PROBE_INTERVAL) {
+                store.packs.probe_availability().await;
+            }
+        }
+    };
+    tokio::join!(biased; run_checks, run_probes);
+}
+
+fn check_archive(health: &ArchiveHealth, warnings: &Warnings) {
+    for (operation, code, effect, permission) in ARCHIVE_OPERATIONS {
+        let Some(error) = health.get_failure(operation) else {
+            warnings.clear(code);
+            continue;
+        };
+        let remedy = match error {
+            StorageError::Full(_) => "raise the capacity of the archive, or delete data".into(),
+            _ => format!(
+                "check that the archive runs and is reachable from the node, and that the node's \
+                 credentials are valid and allow {permission}"
+            ),
+        };
+        warnings.set(Warning::new(code, format!("{effect}: {error}"), remedy));
+    }
+}
+
+fn check_disk(segments: &SegmentStore, capacity: ByteSize, warnings: &Warnings) {
+    let (used, available) = (ByteSize(segments.used_bytes()), ByteSize(segments.available_bytes()));
+    let free_share = available.0 as f64 / (used + available).0.max(1) as f64;
+    if Pressure::classify(1.0 - free_share) < Pressure::Critical {
+        return;
+    }
+    let (cause, remedy) = match segments.is_limited_by_device() {
+        true => (
+            "the file system of the data directory is full",
+            "free space on that file system or enlarge it, or add a node",
+        ),
+        false => (
+            "the NVMe tier has reached nvme.capacity",
+            "resolve any failure of uploads, raise nvme.capacity, add a node, or delete or unpin data",
+        ),
+    };
+    let cause = format!(
+        "{cause} ({used} of {capacity} used, {available} left for commits), and commits fail \
+         once fewer than three nodes of a shard have space"
+    );
+    warnings.set(Warning::new("disk_full", cause, remedy).with_ttl(DISK_FULL_TTL));
+}

@@ -1,0 +1,61 @@
+//! The last step of a pass: rewrites the index and the Raft log without what has been removed.
+
+use std::collections::BTreeMap;
+
+use tiermem_proto::durable_fs::remove_directory;
+use tiermem_proto::{Error, Result};
+use tiermem_replica::has_surplus_keyspaces;
+use tiermem_storage::StorageError;
+use tiermem_storage::log::LogWrite;
+
+use super::wait_until_done;
+use crate::store::PayloadStore;
+
+/// Removes all entries that the replicas have applied, and all rows that they have deleted.
+pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
+    let (state, environment) = (&store.erasure, &store.member.environment);
+    let shards = store.replicas.list_data_shards().into_iter();
+    let floors: BTreeMap<_, _> = shards.map(|s| (s.id, s.get_view().applied.index)).collect();
+    *store.replicas.log_floors.lock() = floors.clone();
+    let mut truncations = Vec::new();
+    let describe_wait = || {
+        truncations.clear();
+        for shard in store.replicas.list_data_shards() {
+            let (Some(floor), first_index) =
+                (floors.get(&shard.id), shard.get_view().first_log_index)
+            else {
+                continue;
+            };
+            if first_index <= *floor {
+                return Ok(Some(format!("truncates the Raft log of shard {}", shard.id)));
+            }
+            store.replicas.log_floors.lock().remove(&shard.id);
+            truncations.push((shard.id, LogWrite::TruncateBefore(first_index - 1)));
+        }
+        let has_surplus =
+            store.member.check_index(has_surplus_keyspaces(&*environment.index.snapshot()))?;
+        Ok(has_surplus
+            .then(|| "waits until it has received, split or removed a replica".to_owned()))
+    };
+    wait_until_done(store, describe_wait).await?;
+
+    state.set_activity("rewrites its index");
+    stop_unless_transient(store, environment.index.purge().await)?;
+    state.set_activity("rewrites its Raft log");
+    // The event loop has queued the same truncations, but they may not have been written yet.
+    stop_unless_transient(store, environment.log.write(&truncations, true).await)?;
+    stop_unless_transient(store, environment.log.purge().await)?;
+
+    let Some(path) = &environment.quarantine_path else { return Ok(()) };
+    let directory = path.clone();
+    let removal = tokio::task::spawn_blocking(move || remove_directory(&directory)).await;
+    (removal.unwrap_or_else(|error| Err(error.into())))
+        .map_err(|error| Error::unavailable(format!("cannot delete {}: {error}", path.display())))
+}
+
+fn stop_unless_transient(store: &PayloadStore, result: Result<(), StorageError>) -> Result<()> {
+    match result {
+        Err(error @ (StorageError::Full(_) | StorageError::Unavailable(_))) => Err(error.into()),
+        result => store.member.check_index(result),
+    }
+}

@@ -1,0 +1,316 @@
+//! Removes the bytes and names of deleted objects, groups and namespaces from this node.
+//!
+//! A pass erases everything that was deleted before it began. Each node runs three within
+//! `erasure.deadline`, and one for each `Admin.Erase`. It does not wait for the archive, which the
+//! shard leaders erase; see `pack_erasure` in `tiermem-migration`.
+//!
+//! Invariants:
+//! - A pass deletes no segment itself. It has the live payloads moved out, and waits until
+//!   `reclaim` has deleted the file under the deletion rule.
+//! - A pass can be interrupted at any step. Only its end is recorded, so the next one repeats it.
+
+mod live_bytes;
+mod metadata;
+mod replicas;
+mod segments;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tiermem_control::NodeState;
+use tiermem_member::node_rows::{ERASURE_TIME_KEY, encode_row, load_row};
+use tiermem_proto::{Result, ShardId, api};
+use tiermem_shard::erasure::get_erasure;
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::store::PayloadStore;
+
+pub use live_bytes::LiveBytes;
+pub use replicas::load_hashes;
+pub use segments::request_evacuation;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The cluster time may jump, so a sleep until the next pass is cut into pieces.
+const MAX_SLEEP: Duration = Duration::from_secs(600);
+/// A token that has not been polled for this long is forgotten.
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The progress of erasure on one node.
+#[derive(Default)]
+pub struct ErasureState {
+    progress: Mutex<Progress>,
+    request: Notify,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The calls of `Admin.Erase`, by token.
+    calls: BTreeMap<u64, Call>,
+    requested_pass: u64,
+    started_pass: u64,
+    finished_pass: u64,
+    /// The start of the last complete pass, if the cluster time was provisional then. Such a time is
+    /// not stored, because the pass would count as overdue after the confirmation.
+    provisional_pass_time: Option<Instant>,
+    /// What the running pass does or waits for.
+    activity: String,
+    /// What the leader of each shard on this node waits for in the archive.
+    archive_activities: BTreeMap<ShardId, String>,
+}
+
+/// What one call of `Admin.Erase` waits for.
+struct Call {
+    pass: u64,
+    /// The `forced_count` of each shard at the first poll after that pass. Later calls raise the
+    /// count, and this one must not wait for their deletions.
+    forced_counts: BTreeMap<ShardId, u64>,
+    poll_time: Instant,
+}
+
+impl ErasureState {
+    /// Publishes what the leader of `shard` waits for in the archive.
+    pub fn set_archive_activity(&self, shard: ShardId, activity: String) {
+        self.progress.lock().archive_activities.insert(shard, activity);
+    }
+
+    /// Returns the number of a new pass and whether it is forced, if it is forced or `is_due`.
+    fn start_pass(&self, is_due: bool) -> Option<(u64, bool)> {
+        let mut progress = self.progress.lock();
+        let is_forced = progress.requested_pass > progress.finished_pass;
+        progress.started_pass += u64::from(is_forced || is_due);
+        (is_forced || is_due).then_some((progress.started_pass, is_forced))
+    }
+
+    fn set_activity(&self, activity: impl Into<String>) {
+        self.progress.lock().activity = activity.into();
+    }
+}
+
+/// Runs the passes of `store`.
+pub(crate) async fn run(store: Arc<PayloadStore>) {
+    let state = &store.erasure;
+    let get_interval = || store.member.policy.get_config().erasure.compute_pass_interval();
+    store.member.clock.wait_for_estimate().await;
+    // A new node has nothing to erase. The offset keeps the passes of all nodes apart.
+    if let Ok(None) = load_pass_time(&store) {
+        let offset_us = store.member.draw_random() % (get_interval().as_micros() as u64 / 2).max(1);
+        store_pass_time(&store, store.member.get_unix_time_us().saturating_sub(offset_us));
+        let is_provisional = store.member.clock.get_confirmed_time_us().is_none();
+        state.progress.lock().provisional_pass_time = is_provisional.then(Instant::now);
+    }
+    let mut retry_delay = POLL_INTERVAL;
+    while let Ok(age) = measure_pass_age(&store) {
+        let interval = get_interval();
+        let Some((number, is_forced)) = state.start_pass(age >= interval) else {
+            let _ = tokio::time::timeout((interval - age).min(MAX_SLEEP), state.request.notified())
+                .await;
+            continue;
+        };
+        let (start_time, start_time_us) =
+            (Instant::now(), store.member.clock.get_confirmed_time_us());
+        let result = run_pass(&store, is_forced).await;
+        store.replicas.log_floors.lock().clear();
+        match result {
+            Ok(()) => {
+                if let Some(time_us) = start_time_us {
+                    store_pass_time(&store, time_us);
+                }
+                let mut progress = state.progress.lock();
+                progress.provisional_pass_time = start_time_us.is_none().then_some(start_time);
+                progress.finished_pass = number;
+                retry_delay = POLL_INTERVAL;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "an erasure pass failed");
+                state.set_activity(format!("retries after an error: {error}"));
+                sleep(retry_delay).await;
+                retry_delay = (2 * retry_delay).min(MAX_SLEEP).min(interval);
+            }
+        }
+    }
+}
+
+async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
+    replicas::synchronize(store, is_forced).await?;
+    let deletions = replicas::Deletions::load(store).await?;
+    replicas::wait_for_collection(store).await?;
+    replicas::redact_results(store).await?;
+    segments::erase_segments(store, &deletions).await?;
+    segments::erase_dram(store, &deletions).await?;
+    // The log keeps its last truncated entry, so that entry must hold no name.
+    replicas::synchronize(store, is_forced).await?;
+    metadata::erase_metadata(store).await?;
+    deletions.confirm(store).await;
+    Ok(())
+}
+
+/// Polls until `describe_wait` returns `None`, and publishes what it returns until then.
+async fn wait_until_done(
+    store: &PayloadStore,
+    mut describe_wait: impl FnMut() -> Result<Option<String>>,
+) -> Result<()> {
+    while let Some(activity) = describe_wait()? {
+        store.erasure.set_activity(activity);
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn load_pass_time(store: &PayloadStore) -> Result<Option<u64>> {
+    store
+        .member
+        .check_index(load_row(&*store.member.environment.index.snapshot(), ERASURE_TIME_KEY))
+}
+
+fn store_pass_time(store: &PayloadStore, time_us: u64) {
+    store.member.environment.index.write(vec![encode_row(ERASURE_TIME_KEY, &time_us)]);
+}
+
+/// The time since the last complete pass began.
+fn measure_pass_age(store: &PayloadStore) -> Result<Duration> {
+    if let Some(start_time) = store.erasure.progress.lock().provisional_pass_time {
+        return Ok(start_time.elapsed());
+    }
+    Ok(measure_age(store, load_pass_time(store)?.unwrap_or_default()))
+}
+
+/// The wall-clock time since `time_us`. A time in the future counts too, so that a clock that was
+/// set back delays no erasure.
+pub fn measure_age(store: &PayloadStore, time_us: u64) -> Duration {
+    Duration::from_micros(store.member.get_unix_time_us().abs_diff(time_us))
+}
+
+fn describe_node_activity(store: &PayloadStore) -> String {
+    let progress = store.erasure.progress.lock();
+    let is_running = progress.started_pass > progress.finished_pass;
+    format!(
+        "node {} {}",
+        store.member.info.name,
+        if is_running { &progress.activity } else { "starts a pass" }
+    )
+}
+
+fn describe_archive_activity(store: &PayloadStore, shard: ShardId) -> String {
+    let progress = store.erasure.progress.lock();
+    let activity = progress
+        .archive_activities
+        .get(&shard)
+        .filter(|_| store.replicas.get_led_shard(shard).is_ok());
+    let detail = activity.map_or(String::new(), |activity| format!(": {activity}"));
+    format!("shard {shard} erases its packs in the archive{detail}")
+}
+
+/// One message for each part of `store` that has missed `erasure.deadline`.
+pub(crate) fn describe_overdue_erasures(store: &PayloadStore) -> Vec<String> {
+    if store.member.clock.get_confirmed_time_us().is_none() {
+        return Vec::new();
+    }
+    let deadline = store.member.policy.get_config().erasure.deadline;
+    let mut activities = Vec::new();
+    if matches!(load_pass_time(store), Ok(Some(_)))
+        && measure_pass_age(store).is_ok_and(|age| age > deadline)
+    {
+        activities.push(describe_node_activity(store));
+    }
+    // The warning `archive_shared` reports a held erasure. Only an operator ends it, so it must not
+    // block `tiermem up` or a rolling restart, which wait until the cluster is healthy.
+    let is_held = store.member.is_archive_shared();
+    for shard in
+        store.replicas.list_data_shards().iter().filter(|shard| !is_held && shard.is_leading())
+    {
+        let record = get_erasure(&shard.take_snapshot().rows).unwrap_or_default();
+        if record.archive_wait_start_us.is_some_and(|time| measure_age(store, time) > deadline) {
+            activities.push(describe_archive_activity(store, shard.id));
+        }
+    }
+    let describe = |activity| format!("erasure is behind its deadline of {deadline:?}: {activity}");
+    activities.into_iter().map(describe).collect()
+}
+
+/// Requests a pass that begins after the first call with `token`, and lists what that pass and the
+/// shards of this node still wait for.
+fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
+    let state = &store.erasure;
+    // It precedes the snapshots, so that they include the entries of a finished pass.
+    let finished_pass = state.progress.lock().finished_pass;
+    let mut records = Vec::new();
+    for shard in store.replicas.list_data_shards() {
+        records
+            .push((shard.id, store.member.check_index(get_erasure(&shard.take_snapshot().rows))?));
+    }
+    let (mut progress, now) = (state.progress.lock(), Instant::now());
+    let Progress { calls, requested_pass, started_pass, .. } = &mut *progress;
+    calls.retain(|_, call| now - call.poll_time < TOKEN_TIMEOUT);
+    let new_call = Call { pass: *started_pass + 1, forced_counts: BTreeMap::new(), poll_time: now };
+    let call = calls.entry(token).or_insert(new_call);
+    call.poll_time = now;
+    *requested_pass = call.pass.max(*requested_pass);
+    let is_finished = finished_pass >= call.pass;
+    records.retain(|(shard, record)| {
+        let forced_count = match is_finished {
+            true => *call.forced_counts.entry(*shard).or_insert(record.forced_count),
+            false => record.forced_count,
+        };
+        record.archive_count < forced_count
+    });
+    drop(progress);
+    let mut pending = Vec::new();
+    if !is_finished {
+        state.request.notify_one();
+        pending.push(describe_node_activity(store));
+    }
+    pending.extend(records.iter().map(|(shard, _)| describe_archive_activity(store, *shard)));
+    Ok(pending)
+}
+
+/// Forces or polls the erasure that `token` names. The reply lists what the node waits for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Erase {
+    token: u64,
+}
+
+impl PeerCall for Erase {
+    const NAME: &str = "Erase";
+    type Reply = Vec<String>;
+}
+
+pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+    store
+        .member
+        .calls
+        .register(store, |store, Erase { token }| async move { poll_node(&store, token) });
+}
+
+/// Polls every node, because a former member of a shard has its bytes too.
+pub async fn poll_erasure(store: &PayloadStore, token: u64) -> api::EraseResponse {
+    let map = store.member.cluster.get_map_with_lost_nodes();
+    let (lost, others): (Vec<_>, Vec<_>) =
+        map.nodes.iter().partition(|(_, peer)| matches!(peer.state, NodeState::Lost { .. }));
+    let polls = others.into_iter().map(|(id, peer)| async move {
+        let name = &peer.info.name;
+        store.member.call(*id, Erase { token }, CALL_TIMEOUT).await.unwrap_or_else(|_| {
+            vec![format!(
+                "node {name} is unreachable; start it, or destroy its disk and run \
+                 `tiermem node declare-lost {name}`"
+            )]
+        })
+    });
+    let pending: BTreeSet<String> = join_all(polls).await.into_iter().flatten().collect();
+    let mut pending = Vec::from_iter(pending);
+    // The message of a leader extends that of its followers.
+    pending.dedup_by(|later, earlier| {
+        let is_extension = later.starts_with(earlier.as_str());
+        if is_extension {
+            std::mem::swap(later, earlier);
+        }
+        is_extension
+    });
+    let lost_nodes = lost.into_iter().map(|(_, peer)| peer.info.name.clone()).collect();
+    api::EraseResponse { pending, lost_nodes }
+}

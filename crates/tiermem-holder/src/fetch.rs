@@ -1,0 +1,256 @@
+//! Fetches payloads from their fastest durable copies, hedging slow ones.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{FileId, GroupKey, Location, NodeId, PackId, SegmentId, codec};
+use tiermem_shard::{Command, PayloadRecord};
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::{Extent, Result, StorageError};
+use tiermem_transport::{Lane, PeerCall};
+use tokio::time::Instant;
+
+use crate::store::PayloadStore;
+use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
+
+const FOREGROUND_HEDGE_DELAY: Duration = Duration::from_millis(40);
+const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// A responsive holder almost always answers before the archive would, so a read from it is hedged
+/// to the archive only after this time; see `journal/recall.md`.
+const ARCHIVE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+
+/// Reads extents of the segments of the recipient. The reply has a result for each segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ReadPayloads {
+    reads: Vec<(SegmentId, Vec<Extent>)>,
+    priority: Priority,
+}
+
+impl PeerCall for ReadPayloads {
+    const NAME: &str = "ReadPayloads";
+    type Reply = Vec<Result<Vec<Bytes>>>;
+
+    fn select_lane(&self) -> Lane {
+        self.priority.into()
+    }
+
+    fn estimate_reply_bytes(&self) -> usize {
+        self.reads.iter().flat_map(|(_, extents)| extents).map(|extent| extent.size as usize).sum()
+    }
+}
+
+pub(crate) fn register_calls(store: &PayloadStore) {
+    store.member.calls.register(
+        &store.segments,
+        |segments, ReadPayloads { reads, priority }| async move {
+            let reads =
+                reads.iter().map(|(segment, extents)| segments.read(*segment, extents, priority));
+            Ok(futures::future::join_all(reads).await)
+        },
+    );
+}
+
+/// Where one request goes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Holder(NodeId),
+    Pack(PackId),
+}
+
+/// The extents to read from each file, with the indexes of their payloads.
+type Reads = BTreeMap<FileId, (Vec<usize>, Vec<Extent>)>;
+
+struct Progress {
+    /// The copies that have not been tried, the best one last.
+    untried: Vec<Location>,
+    /// The holder of the latest request.
+    holder: Option<NodeId>,
+    result: Result<Bytes>,
+}
+
+impl PayloadStore {
+    /// Reads and verifies `payloads`, in order, without using DRAM. Each fails only after all its
+    /// copies have. Missing or corrupt files are reported to the shard of the group for repair.
+    pub async fn fetch_payloads(
+        &self,
+        payloads: &[(&GroupKey, &PayloadRecord)],
+        priority: Priority,
+    ) -> Vec<Result<Bytes>> {
+        let mut progress: Vec<Progress> = (payloads.iter())
+            .map(|(_, payload)| {
+                let mut untried = payload.locations.clone();
+                untried.sort_by_key(|location| {
+                    std::cmp::Reverse(self.rank_location(location, priority))
+                });
+                Progress {
+                    untried,
+                    holder: None,
+                    result: Err(StorageError::NotFound(String::new())),
+                }
+            })
+            .collect();
+        let total_bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let mut hedge_delay = match priority {
+            Priority::Foreground => compute_hedge_delay(FOREGROUND_HEDGE_DELAY, total_bytes),
+            _ => compute_hedge_delay(BACKGROUND_HEDGE_DELAY, total_bytes),
+        };
+        let archive_hedge_time =
+            Instant::now() + compute_hedge_delay(ARCHIVE_HEDGE_DELAY, total_bytes);
+        let mut requests = FuturesUnordered::new();
+        let mut to_request: Vec<usize> = (0..payloads.len()).collect();
+        let mut missing_count = payloads.len();
+        while missing_count > 0 {
+            let mut sources: BTreeMap<Source, Reads> = BTreeMap::new();
+            for index in to_request.drain(..) {
+                let Progress { untried, holder, result: Err(_) } = &mut progress[index] else {
+                    continue;
+                };
+                let Some(location @ Location { file, offset }) = untried.pop() else { continue };
+                *holder = location.holder();
+                let source = match file {
+                    FileId::Segment(segment) => Source::Holder(segment.node),
+                    FileId::Pack(pack) => Source::Pack(pack),
+                };
+                let (indexes, extents) =
+                    sources.entry(source).or_default().entry(file).or_default();
+                let PayloadRecord { size, checksum, .. } = *payloads[index].1;
+                indexes.push(index);
+                extents.push(Extent { offset, size, checksum });
+            }
+            for (source, reads) in sources {
+                requests.push(self.read_source(source, reads, priority));
+            }
+            let results = match tokio::time::timeout(hedge_delay, requests.next()).await {
+                Ok(Some(results)) => results,
+                Ok(None) => break,
+                Err(_) => {
+                    let is_stalled = Instant::now() >= archive_hedge_time;
+                    let is_hedged =
+                        |index: &usize| is_stalled || !self.prefers_holder(&progress[*index]);
+                    to_request.extend((0..payloads.len()).filter(is_hedged));
+                    if to_request.iter().any(|index| progress[*index].result.is_err()) {
+                        hedge_delay *= 2;
+                    }
+                    continue;
+                }
+            };
+            for (file, indexes, result) in results {
+                match result {
+                    Ok(values) => {
+                        for (index, data) in indexes.into_iter().zip(values) {
+                            missing_count -= usize::from(progress[index].result.is_err());
+                            progress[index].result = Ok(data);
+                        }
+                    }
+                    Err(error) => {
+                        if matches!(error, StorageError::Corrupt(_) | StorageError::NotFound(_)) {
+                            self.report_damage(payloads[indexes[0]].0, file, &error);
+                        }
+                        for &index in &indexes {
+                            if let Err(last_error) = &mut progress[index].result {
+                                *last_error = error.clone();
+                            }
+                        }
+                        to_request.extend(indexes);
+                    }
+                }
+            }
+        }
+        progress.into_iter().map(|progress| progress.result).collect()
+    }
+
+    /// Whether the next copy is in the archive, and the holder that has the request is responsive.
+    fn prefers_holder(&self, progress: &Progress) -> bool {
+        progress.untried.last().is_some_and(|location| location.pack().is_some())
+            && progress
+                .holder
+                .is_some_and(|holder| self.member.get_peer_health(holder).is_responsive)
+    }
+
+    /// Lower is faster.
+    fn rank_location(&self, location: &Location, priority: Priority) -> u8 {
+        match location.holder() {
+            Some(holder) if holder == self.member.id => 0,
+            Some(holder) if self.member.get_peer_health(holder).is_responsive => 1,
+            Some(holder) if priority == Priority::Repair && self.is_successor_of(holder) => 1,
+            None => 2,
+            Some(_) => 3,
+        }
+    }
+
+    /// Whether this node replaces `holder` in a shard, and `holder` is running. Followers do not
+    /// hear from each other, so its copies would otherwise be read from the archive.
+    fn is_successor_of(&self, holder: NodeId) -> bool {
+        use tiermem_control::{NodeState, ReplicaMove};
+        let (map, change) =
+            (self.member.get_map(), ReplicaMove { source: holder, target: self.member.id });
+        let state = map.nodes.get(&holder).map(|node| node.state);
+        matches!(state, Some(NodeState::Up | NodeState::Draining))
+            && map.shards.values().any(|shard| shard.moves.contains(&change))
+    }
+
+    async fn read_source(
+        &self,
+        source: Source,
+        reads: Reads,
+        priority: Priority,
+    ) -> Vec<(FileId, Vec<usize>, Result<Vec<Bytes>>)> {
+        let results = match source {
+            Source::Pack(pack) => {
+                vec![self.packs.read(pack, &reads[&FileId::Pack(pack)].1, priority).await]
+            }
+            Source::Holder(holder) => self.read_holder(holder, &reads, priority).await,
+        };
+        let files = reads.into_iter().zip(results);
+        files.map(|((file, (indexes, _)), result)| (file, indexes, result)).collect()
+    }
+
+    async fn read_holder(
+        &self,
+        holder: NodeId,
+        reads: &Reads,
+        priority: Priority,
+    ) -> Vec<Result<Vec<Bytes>>> {
+        let segment_reads: Vec<(SegmentId, Vec<Extent>)> = (reads.iter())
+            .filter_map(|(file, (_, extents))| match file {
+                FileId::Segment(segment) => Some((*segment, extents.clone())),
+                FileId::Pack(_) => None,
+            })
+            .collect();
+        let extents = reads.values().flat_map(|(_, extents)| extents);
+        let timeout = compute_transfer_timeout(extents.map(|e| u64::from(e.size)).sum(), priority);
+        let request = ReadPayloads { reads: segment_reads, priority };
+        let mut results: Vec<Result<Vec<Bytes>>> =
+            match self.member.call(holder, request, timeout).await {
+                Ok(results) => results,
+                Err(error) => {
+                    return vec![Err(StorageError::Unavailable(error.message)); reads.len()];
+                }
+            };
+        // The holder has verified its disk; this check covers the network.
+        for (result, (_, extents)) in results.iter_mut().zip(reads.values()) {
+            let is_intact = |values: &Vec<Bytes>| {
+                let checksums = values.iter().map(|data| codec::compute_checksum(data));
+                checksums.eq(extents.iter().map(|extent| extent.checksum))
+            };
+            if holder != self.member.id && result.as_ref().is_ok_and(|values| !is_intact(values)) {
+                let message = format!("payloads from node {holder} failed their checksum");
+                *result = Err(StorageError::Unavailable(message));
+            }
+        }
+        results
+    }
+
+    /// Has no effect if the shard has released the file in the meantime.
+    fn report_damage(&self, group: &GroupKey, file: FileId, error: &StorageError) {
+        tracing::debug!(?file, %error, "cannot read a copy");
+        let (replicas, shard) =
+            (self.replicas.clone(), self.member.get_map().find_shard(group.as_bytes()));
+        self.member.tasks.spawn(async move {
+            let _ = replicas.propose(shard, Command::MarkDamaged(vec![file])).await;
+        });
+    }
+}

@@ -1,0 +1,45 @@
+//! The payload copies of one node: it writes and fetches them, pins them for long reads, checks
+//! and scrubs its segments, compacts and deletes them, and erases deleted data from its files.
+
+mod check;
+mod compaction;
+mod copy_batch;
+mod devices;
+mod dropped;
+mod erasure;
+mod fetch;
+mod payloads;
+mod pins;
+mod reclaim;
+mod replicate;
+mod scrub;
+mod store;
+mod timeouts;
+
+use std::sync::Arc;
+
+pub use compaction::Evacuate;
+pub use dropped::DroppedPayloads;
+pub use erasure::{
+    ErasureState, LiveBytes, load_hashes, measure_age, poll_erasure, request_evacuation,
+};
+pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive};
+pub use pins::{PackPins, Pin};
+pub use replicate::get_copy_count;
+pub use scrub::{MAX_START_DELAY, ScrubState, get_scrub_status};
+pub use store::PayloadStore;
+
+/// Serves the calls of other nodes to `store`, and starts the maintenance of its files.
+pub fn start_holder(store: &Arc<PayloadStore>) {
+    erasure::register_calls(store);
+    fetch::register_calls(store);
+    pins::register_calls(store);
+    replicate::register_calls(store);
+    let tasks = &store.member.tasks;
+    tasks.spawn(check::run_restart_check(store.clone()));
+    tasks.spawn(check::run_scrub(store.clone()));
+    tasks.spawn(scrub::run_metadata_scrub(store.clone()));
+    tasks.spawn(erasure::run(store.clone()));
+    tasks.spawn(devices::run_device_checks(store.clone()));
+    tasks.spawn(reclaim::run(store.clone()));
+}

@@ -1,0 +1,121 @@
+//! Delays the deletion of files that a long read or upload uses. No guarantee depends on it: an
+//! operation that loses a file fails or restarts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{FileId, Location, NodeId, PackId, SegmentId};
+use tiermem_storage::Tasks;
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+use tokio::time::Instant;
+
+use crate::store::PayloadStore;
+
+/// A file is kept for this long after its last write or hold.
+pub(crate) const HOLD_PERIOD: Duration = Duration::from_secs(4);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Delays the collection of segments of the recipient.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct HoldSegments(Vec<SegmentId>);
+
+impl PeerCall for HoldSegments {
+    const NAME: &str = "HoldSegments";
+    type Reply = ();
+}
+
+pub(crate) fn register_calls(store: &PayloadStore) {
+    store.member.calls.register(&store.segments, |segments, HoldSegments(ids)| async move {
+        segments.hold(&ids);
+        Ok(())
+    });
+}
+
+/// The packs that reads on this node use, with the time of their last hold.
+#[derive(Default)]
+pub struct PackPins(Mutex<BTreeMap<PackId, Instant>>);
+
+impl PackPins {
+    /// Whether a read has held `pack` within `HOLD_PERIOD`.
+    pub fn is_pinned(&self, pack: PackId) -> bool {
+        self.0.lock().get(&pack).is_some_and(|time| time.elapsed() < HOLD_PERIOD)
+    }
+
+    fn hold(&self, packs: Vec<PackId>) {
+        let mut pins = self.0.lock();
+        pins.retain(|_, time| time.elapsed() < HOLD_PERIOD);
+        pins.extend(packs.into_iter().map(|pack| (pack, Instant::now())));
+    }
+}
+
+/// Holds files until it is dropped or expires.
+pub struct Pin {
+    state: Arc<Mutex<PinState>>,
+    tasks: Tasks,
+}
+
+#[derive(Default)]
+struct PinState {
+    files: BTreeSet<FileId>,
+    expiry_time: Option<Instant>,
+}
+
+impl Pin {
+    /// Holds the files of `locations`.
+    pub fn new<'a>(
+        store: &Arc<PayloadStore>,
+        locations: impl IntoIterator<Item = &'a Location>,
+    ) -> Self {
+        let pin = Self { state: Arc::default(), tasks: store.member.tasks.create_child() };
+        pin.add(locations);
+        let (store, state) = (store.clone(), pin.state.clone());
+        pin.tasks.spawn(async move {
+            loop {
+                hold_files(&store, &state.lock());
+                tokio::time::sleep(REFRESH_INTERVAL).await;
+            }
+        });
+        pin
+    }
+
+    /// Holds the files of `locations` too.
+    pub fn add<'a>(&self, locations: impl IntoIterator<Item = &'a Location>) {
+        self.state.lock().files.extend(locations.into_iter().map(|location| location.file));
+    }
+
+    /// Holds the files for `duration` from now, in place of any earlier limit.
+    pub fn expire_after(&self, duration: Duration) {
+        self.state.lock().expiry_time = Some(Instant::now() + duration);
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.tasks.stop();
+    }
+}
+
+fn hold_files(store: &Arc<PayloadStore>, PinState { files, expiry_time }: &PinState) {
+    if expiry_time.is_some_and(|time| time <= Instant::now()) {
+        return;
+    }
+    let mut segments: BTreeMap<NodeId, Vec<SegmentId>> = BTreeMap::new();
+    let mut packs = Vec::new();
+    for file in files {
+        match *file {
+            FileId::Segment(segment) => segments.entry(segment.node).or_default().push(segment),
+            FileId::Pack(pack) => packs.push(pack),
+        }
+    }
+    store.pack_pins.hold(packs);
+    for (holder, segments) in segments {
+        let caller = store.clone();
+        store.member.tasks.spawn(async move {
+            let request = HoldSegments(segments);
+            let _ = caller.member.call(holder, request, CALL_TIMEOUT).await;
+        });
+    }
+}

@@ -1,0 +1,161 @@
+//! Deletes segments under the deletion rule.
+//!
+//! The local replicas only suggest which segments are unreferenced. A segment is deleted once
+//! committed releases cover every key that it may hold: the keys in its directory, or all keys if
+//! the segment is corrupt. The number of releases thus depends on the segment, and not on the size
+//! of the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{KeyRange, Result, SegmentId, ShardId};
+use tiermem_shard::{Command, Outcome, SegmentFence};
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::SegmentSummary;
+use tokio::time::Instant;
+
+use crate::compaction::Compactor;
+use crate::pins::HOLD_PERIOD;
+use crate::store::{PayloadStore, list_references};
+
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// Keeps the cost of the rounds constant as the number of segments grows.
+const SEGMENTS_PER_INTERVAL: usize = 500;
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CANDIDATE_COUNT: usize = 1024;
+
+/// The live bytes of each shard in each referenced segment.
+pub(crate) type References = BTreeMap<SegmentId, BTreeMap<ShardId, u64>>;
+
+pub(crate) fn is_settled(segment: &SegmentSummary) -> bool {
+    !segment.is_open && segment.idle_time >= HOLD_PERIOD
+}
+
+/// An unreferenced segment that has not been deleted yet.
+struct Candidate {
+    /// They cover every key that the segment may hold.
+    ranges: Vec<KeyRange>,
+    attempt_time: Instant,
+}
+
+pub(crate) async fn run(store: Arc<PayloadStore>) {
+    let mut compactor = Compactor::default();
+    let mut candidates = BTreeMap::<SegmentId, Candidate>::new();
+    loop {
+        let segments = store.segments.list_segments();
+        let Ok(references) = collect_references(&store) else {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            continue;
+        };
+        let unreferenced: BTreeSet<SegmentId> = (segments.iter())
+            .filter(|segment| is_settled(segment) && !references.contains_key(&segment.id))
+            .map(|segment| segment.id)
+            .collect();
+        candidates.retain(|id, _| unreferenced.contains(id));
+        let mut selected = BTreeMap::new();
+        for id in unreferenced {
+            let ranges = match candidates.get(&id) {
+                _ if selected.len() == MAX_CANDIDATE_COUNT => break,
+                Some(candidate) if candidate.attempt_time.elapsed() < RETRY_INTERVAL => continue,
+                Some(candidate) => candidate.ranges.clone(),
+                None => list_key_ranges(&store, id).await,
+            };
+            selected.insert(id, Candidate { ranges, attempt_time: Instant::now() });
+        }
+        if !selected.is_empty() {
+            release_and_delete(&store, &segments, &selected).await;
+        }
+        candidates.extend(selected);
+        compactor.run_round(&store, &segments, &references).await;
+        let interval = MIN_ROUND_INTERVAL * (1 + segments.len() / SEGMENTS_PER_INTERVAL) as u32;
+        store.member.activity.sleep_until_tick(interval).await;
+    }
+}
+
+fn collect_references(store: &PayloadStore) -> Result<References> {
+    let mut references = References::new();
+    for shard in store.replicas.list_data_shards() {
+        for (segment, file) in list_references(store, &shard.take_snapshot())? {
+            references.entry(segment).or_default().insert(shard.id, file.live_bytes);
+        }
+    }
+    Ok(references)
+}
+
+/// Lists the ranges of the local replicas, and of the shards that own a key in `segment`.
+async fn list_key_ranges(store: &PayloadStore, segment: SegmentId) -> Vec<KeyRange> {
+    let map = store.member.get_map();
+    let mut shards: BTreeSet<ShardId> =
+        store.replicas.list_data_shards().iter().map(|s| s.id).collect();
+    // A node with a replica of every shard need not read the directory.
+    if map.data_shards().any(|(id, _)| !shards.contains(&id)) {
+        match store.segments.read_directory(segment, Priority::SpaceRelief).await {
+            Ok(entries) => {
+                shards.extend(entries.iter().map(|e| map.find_shard(e.group.as_bytes())))
+            }
+            Err(_) => return vec![KeyRange::default()],
+        }
+    }
+    let selected = map.data_shards().filter(|(id, _)| shards.contains(id));
+    selected.map(|(_, shard)| shard.range.clone()).collect()
+}
+
+async fn release_and_delete(
+    store: &Arc<PayloadStore>,
+    all: &[SegmentSummary],
+    candidates: &BTreeMap<SegmentId, Candidate>,
+) {
+    let own_segments = || all.iter().filter(|segment| segment.id.boot == store.member.boot);
+    let fence = SegmentFence {
+        boot: store.member.boot,
+        below_sequence: own_segments().map(|segment| segment.id.sequence + 1).max().unwrap_or(0),
+        exceptions: own_segments().filter(|s| !is_settled(s)).map(|s| s.id.sequence).collect(),
+    };
+    let map = store.member.get_map();
+    let releases = map.data_shards().filter_map(|(id, shard)| {
+        let overlapping = (candidates.iter())
+            .filter(|(_, candidate)| candidate.ranges.iter().any(|r| r.overlaps(&shard.range)));
+        let required: Vec<SegmentId> = overlapping.map(|(segment, _)| *segment).collect();
+        (!required.is_empty()).then(|| request_release(store, id, &shard.range, &fence, required))
+    });
+    reach_failpoint(store.member.id, "Segment.before_fence").await;
+    let refused: BTreeSet<SegmentId> = join_all(releases).await.into_iter().flatten().collect();
+    let released: BTreeSet<SegmentId> =
+        candidates.keys().copied().filter(|segment| !refused.contains(segment)).collect();
+    if released.is_empty() {
+        return;
+    }
+    reach_failpoint(store.member.id, "Segment.before_delete").await;
+    // A read may have pinned a segment in the meantime.
+    for segment in store.segments.list_segments() {
+        if released.contains(&segment.id)
+            && is_settled(&segment)
+            && let Err(error) = store.segments.delete(segment.id).await
+        {
+            tracing::warn!(segment = ?segment.id, %error, "cannot delete a released segment");
+        }
+    }
+    reach_failpoint(store.member.id, "Segment.after_delete").await;
+}
+
+/// Asks `shard` to release `candidates` for all of `expected_range`. Returns the unreleased ones.
+async fn request_release(
+    store: &Arc<PayloadStore>,
+    shard: ShardId,
+    expected_range: &KeyRange,
+    fence: &SegmentFence,
+    mut candidates: Vec<SegmentId>,
+) -> Vec<SegmentId> {
+    let fence = fence.clone();
+    let command =
+        Command::ReleaseSegments { node: store.member.id, fence, candidates: candidates.clone() };
+    if let Ok(Outcome::Released { range, segments }) = store.replicas.propose(shard, command).await
+        && range == *expected_range
+    {
+        candidates.retain(|segment| !segments.contains(segment));
+    }
+    candidates
+}

@@ -1,0 +1,253 @@
+//! Writes durable local copies of payloads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tiermem_control::NodeState;
+use tiermem_placement::planner::{rank_holder, select_warm_holder};
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
+use tiermem_replica::Shard;
+use tiermem_shard::{LOCAL_COPY_COUNT, PayloadRecord};
+use tiermem_storage::Payload;
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tiermem_transport::{Lane, PeerCall};
+
+use crate::store::PayloadStore;
+use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
+
+const WRITE_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Smaller writes do not use `Lifetime::UntilUpload`, because a further open segment would cost a
+/// turn more in fsyncs than it saves in compaction.
+const MIN_SEPARATED_BYTES: usize = 32 << 10;
+
+/// Writes payloads to the segments of the recipient, which replies after their fsync.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct WritePayloads {
+    writes: Vec<SegmentWrite>,
+    priority: Priority,
+}
+
+impl PeerCall for WritePayloads {
+    const NAME: &str = "WritePayloads";
+    type Reply = Vec<Location>;
+
+    fn select_lane(&self) -> Lane {
+        self.priority.into()
+    }
+}
+
+/// As [`WritePayloads`], for payloads that the recipient fetches from their copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CopyPayloads {
+    payloads: Vec<(GroupKey, PayloadRecord)>,
+    priority: Priority,
+}
+
+impl PeerCall for CopyPayloads {
+    const NAME: &str = "CopyPayloads";
+    type Reply = Vec<Location>;
+
+    fn select_lane(&self) -> Lane {
+        Lane::Background
+    }
+}
+
+pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+    store.member.calls.register(store, |store, WritePayloads { writes, priority }| async move {
+        let locations = store.segments.write(writes, priority).await?;
+        reach_failpoint(store.member.id, "Holder.after_write").await;
+        Ok(locations)
+    });
+    store.member.calls.register(store, |store, CopyPayloads { payloads, priority }| async move {
+        let locations = store.store_copies(payloads, priority).await?;
+        reach_failpoint(store.member.id, "Holder.after_copy").await;
+        Ok(locations)
+    });
+}
+
+impl PayloadStore {
+    /// The members of `shard` that may take new copies, in ID order. Some may be unresponsive or
+    /// full; see `Member::get_peer_health`.
+    pub fn list_holders(&self, shard: &Shard) -> Vec<NodeId> {
+        let (map, lost) = (self.member.get_map(), self.member.cluster.get_lost_nodes());
+        let is_usable = |id: &NodeId| match map.nodes.get(id).map(|node| node.state) {
+            Some(NodeState::Up) => !lost.contains_key(id),
+            // The control group may be unable to record that the node is back.
+            Some(NodeState::Down) => self.member.get_peer_health(*id).is_responsive,
+            _ => false,
+        };
+        let membership = shard.get_membership();
+        let rejoined = membership.members.iter().filter(|(_, member)| member.boot.is_some());
+        rejoined.map(|(id, _)| *id).filter(is_usable).collect()
+    }
+
+    /// The node that should keep the only local copy of the uploaded payloads of `shard`.
+    pub fn find_warm_holder(&self, shard: &Shard) -> Option<NodeId> {
+        let preferred_leader = *self.member.get_map().shards.get(&shard.id)?.replicas.first()?;
+        let available_bytes = self.list_holders(shard).into_iter().filter_map(|holder| {
+            let health = self.member.get_peer_health(holder);
+            health.is_responsive.then_some((holder, health.available_bytes))
+        });
+        select_warm_holder(preferred_leader, &available_bytes.collect())
+    }
+
+    /// Makes `holder` fetch `payloads` from their copies and write them to its own segments.
+    /// Returns the fsynced locations in order, which stay usable for `HOLD_PERIOD`.
+    pub async fn copy_payloads(
+        &self,
+        holder: NodeId,
+        payloads: Vec<(GroupKey, PayloadRecord)>,
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let request = CopyPayloads { payloads, priority };
+        self.member.call(holder, request, compute_transfer_timeout(bytes, priority)).await
+    }
+
+    /// As [`Self::copy_payloads`], for bytes that this node has at hand.
+    pub async fn write_payloads(
+        &self,
+        holder: NodeId,
+        writes: Vec<SegmentWrite>,
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let timeout = compute_transfer_timeout(measure_writes(&writes), priority);
+        self.member.call(holder, WritePayloads { writes, priority }, timeout).await
+    }
+
+    /// Serves [`Self::copy_payloads`].
+    async fn store_copies(
+        &self,
+        payloads: Vec<(GroupKey, PayloadRecord)>,
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let _permit = match priority {
+            Priority::Repair => Some(self.reserve_repair_bytes(bytes).await),
+            _ => None,
+        };
+        let references: Vec<_> = payloads.iter().map(|(group, record)| (group, record)).collect();
+        let values = self.fetch_payloads(&references, priority).await;
+        let mut writes = Vec::with_capacity(payloads.len());
+        for ((group, record), data) in payloads.into_iter().zip(values) {
+            let payload = Payload { id: record.id, checksum: record.checksum, data: data? };
+            writes.push(SegmentWrite { group, lifetime: Lifetime::Long, payload });
+        }
+        Ok(self.segments.write(writes, priority).await?)
+    }
+
+    /// Writes all of `writes` to `copy_count` holders other than `excluded`, and returns the
+    /// locations of each write. A slow or failed holder is replaced by the next one.
+    pub async fn replicate(
+        &self,
+        shard: &Shard,
+        writes: &[SegmentWrite],
+        copy_count: usize,
+        excluded: &[NodeId],
+    ) -> Result<Vec<Vec<Location>>> {
+        let bytes = measure_writes(writes);
+        let mut holders = self.list_holders(shard);
+        holders.retain(|holder| !excluded.contains(holder));
+        // The copies of a commit that is then refused would take the space that relief frees.
+        let has_space =
+            |holder: &&NodeId| self.member.get_peer_health(**holder).available_bytes >= bytes;
+        let eligible_count = holders.iter().filter(has_space).count();
+        if eligible_count < copy_count && holders.len() >= copy_count {
+            let message = format!(
+                "the NVMe tier is full: {eligible_count} nodes of shard {} have \
+                 required_bytes={bytes}, but the write needs {copy_count}",
+                shard.id
+            );
+            return Err(Error::new(ErrorKind::TierFull, message));
+        }
+        self.member.rank_holders(&mut holders);
+        // The leader keeps a copy for its reads.
+        holders.sort_by_cached_key(|holder| {
+            let health = self.member.get_peer_health(*holder);
+            let is_full = health.available_bytes < bytes;
+            (!health.is_responsive, is_full, *holder != self.member.id)
+        });
+        let first_holders = &holders[..copy_count.min(holders.len())];
+        let mut holders = holders.iter().copied();
+        let warm_holder =
+            (bytes >= MIN_SEPARATED_BYTES as u64).then(|| self.find_warm_holder(shard)).flatten();
+        let write_copy = |holder| async move {
+            let writes = assign_lifetimes(writes, holder, first_holders, warm_holder);
+            let locations = self.write_payloads(holder, writes, Priority::Foreground).await?;
+            let membership = shard.get_membership();
+            let mut segments = locations.iter().filter_map(Location::segment);
+            match segments.all(|segment| membership.has_rejoined(holder, segment.boot)) {
+                true => Ok(locations),
+                false => Err(Error::unavailable(format!("node {holder} has not rejoined yet"))),
+            }
+        };
+        let mut requests: FuturesUnordered<_> =
+            holders.by_ref().take(copy_count).map(write_copy).collect();
+        let mut locations = vec![Vec::with_capacity(copy_count); writes.len()];
+        let (mut written_count, mut errors) = (0, Vec::new());
+        let hedge_delay = compute_hedge_delay(WRITE_HEDGE_DELAY, bytes);
+        while written_count < copy_count {
+            if written_count + requests.len() < copy_count {
+                return Err(summarize_errors(shard, errors));
+            }
+            match tokio::time::timeout(hedge_delay, requests.next()).await {
+                Ok(Some(Ok(copies))) => {
+                    written_count += 1;
+                    locations.iter_mut().zip(copies).for_each(|(all, copy)| all.push(copy));
+                    continue;
+                }
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) | Err(_) => {}
+            }
+            requests.extend(holders.next().map(write_copy));
+        }
+        Ok(locations)
+    }
+}
+
+/// Returns `writes` for `holder`, with the copies marked that the upload is expected to drop. A
+/// wrong prediction costs only a compaction.
+fn assign_lifetimes(
+    writes: &[SegmentWrite],
+    holder: NodeId,
+    holders: &[NodeId],
+    warm_holder: Option<NodeId>,
+) -> Vec<SegmentWrite> {
+    let mut writes = writes.to_vec();
+    let is_long = |write: &&mut SegmentWrite| write.lifetime == Lifetime::Long;
+    for run in writes.chunk_by_mut(|left, right| left.group == right.group) {
+        let long_bytes: usize = run.iter_mut().filter(is_long).map(|w| w.payload.data.len()).sum();
+        if long_bytes < MIN_SEPARATED_BYTES {
+            continue;
+        }
+        for SegmentWrite { group, lifetime, payload } in run.iter_mut().filter(is_long) {
+            let get_rank =
+                |node| rank_holder(group, payload.id, payload.data.len() as u32, node, warm_holder);
+            if holders.iter().any(|other| get_rank(*other) < get_rank(holder)) {
+                *lifetime = Lifetime::UntilUpload;
+            }
+        }
+    }
+    writes
+}
+
+pub(crate) fn measure_writes(writes: &[SegmentWrite]) -> u64 {
+    writes.iter().map(|write| write.payload.data.len() as u64).sum()
+}
+
+fn summarize_errors(shard: &Shard, errors: Vec<Error>) -> Error {
+    if let Some(full) = errors.iter().find(|error| error.kind() == ErrorKind::TierFull) {
+        return full.clone();
+    }
+    let causes: Vec<String> = errors.into_iter().map(|error| error.message).collect();
+    Error::unavailable(format!("shard {} cannot write three copies: {causes:?}", shard.id))
+}
+
+/// The number of local copies with which a commit is acknowledged.
+pub fn get_copy_count() -> usize {
+    LOCAL_COPY_COUNT - usize::from(is_planted(Bug::TwoCopies))
+}

@@ -1,0 +1,109 @@
+//! The three tiers of one node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use tiermem_member::Member;
+use tiermem_proto::boundary::compute_namespace_end;
+use tiermem_proto::{KeyRange, PayloadId, Result, SegmentId};
+use tiermem_replica::{ReplicaHost, ShardSnapshot};
+use tiermem_shard::{FileRecord, query};
+use tiermem_storage::dram::DramTier;
+use tiermem_storage::pack::PackStore;
+use tiermem_storage::segment::SegmentStore;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+
+use crate::copy_batch::CopyBatches;
+use crate::dropped::DroppedPayloads;
+use crate::erasure::ErasureState;
+use crate::pins::PackPins;
+use crate::scrub::ScrubState;
+
+const REPAIR_BYTES: u64 = 16 << 20;
+
+/// The tiers of one node, and the way to the copies on the other nodes.
+pub struct PayloadStore {
+    /// The node.
+    pub member: Arc<Member>,
+    /// The replicas, whose rows refer to the copies.
+    pub replicas: Arc<ReplicaHost>,
+    /// The DRAM tier.
+    pub dram: Arc<DramTier>,
+    /// The NVMe tier.
+    pub segments: Arc<SegmentStore>,
+    /// The archive tier.
+    pub packs: PackStore,
+    /// The packs that reads on this node use.
+    pub pack_pins: PackPins,
+    /// The payloads that recent commits have overwritten or deleted.
+    pub dropped_payloads: DroppedPayloads,
+    /// The progress of erasure.
+    pub erasure: ErasureState,
+    pub(crate) copy_batches: CopyBatches,
+    /// The counters and the archive budget of the scrubs.
+    pub scrub: ScrubState,
+    pub(crate) check_request: Notify,
+    /// Each permit is one byte of the copies that this node receives for repairs. A call keeps
+    /// running after its caller has given up and retried, so only the recipient can bound them.
+    repair_bytes: Semaphore,
+    next_payload_sequence: AtomicU64,
+}
+
+impl PayloadStore {
+    /// Creates a store whose tasks are not running yet; see `start_holder`.
+    pub fn new(
+        replicas: Arc<ReplicaHost>,
+        dram: Arc<DramTier>,
+        segments: Arc<SegmentStore>,
+    ) -> Arc<Self> {
+        let member = replicas.member.clone();
+        Arc::new(Self {
+            packs: PackStore::new(member.environment.archive.clone(), member.cluster.cluster_id)
+                .with_scheduler(segments.scheduler().clone()),
+            member,
+            replicas,
+            dram,
+            segments,
+            pack_pins: PackPins::default(),
+            dropped_payloads: DroppedPayloads::default(),
+            erasure: ErasureState::default(),
+            copy_batches: CopyBatches::default(),
+            scrub: ScrubState::default(),
+            check_request: Notify::new(),
+            repair_bytes: Semaphore::new(REPAIR_BYTES as usize),
+            next_payload_sequence: AtomicU64::new(0),
+        })
+    }
+
+    /// Returns an ID that no other payload has.
+    pub fn allocate_payload_id(&self) -> PayloadId {
+        let sequence = self.next_payload_sequence.fetch_add(1, Ordering::Relaxed);
+        PayloadId { boot: self.member.boot, sequence }
+    }
+
+    /// Wakes the segment check, because a replica is new or its members have changed.
+    pub fn request_check(&self) {
+        self.check_request.notify_one();
+    }
+
+    /// Drops the groups of the deleted namespace with the encoded `prefix` from DRAM.
+    pub fn evict_namespace(&self, prefix: &[u8]) {
+        let (start, end) = (Bytes::copy_from_slice(prefix), compute_namespace_end(prefix).into());
+        self.dram.evict_range(&KeyRange { start, end });
+    }
+
+    /// Waits until this node may fetch `bytes` for a repair.
+    pub(crate) async fn reserve_repair_bytes(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let permit = self.repair_bytes.acquire_many(bytes.min(REPAIR_BYTES) as u32).await;
+        permit.expect("the pool is never closed")
+    }
+}
+
+/// Lists the segments of this node to which `snapshot` refers.
+pub(crate) fn list_references(
+    store: &PayloadStore,
+    snapshot: &ShardSnapshot,
+) -> Result<Vec<(SegmentId, FileRecord)>> {
+    store.member.check_index(query::list_segments(&snapshot.rows, store.member.id))
+}

@@ -1,0 +1,85 @@
+//! Reads the clocks of the peers of a node.
+//!
+//! A node asks the members of its own Raft groups. It has connections to them anyway, their number
+//! does not grow with the cluster, and a node that can lead a shard reaches a quorum of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+use tokio::time::{Instant, timeout};
+
+use super::ClockReading;
+use super::estimate::{Estimate, QUORUM_SIZE};
+use crate::member::Member;
+
+/// A monotonic clock with an error of 100 ppm drifts by 1 ms in this time.
+const CONFIRMED_INTERVAL: Duration = Duration::from_secs(10);
+const UNCONFIRMED_INTERVAL: Duration = Duration::from_millis(250);
+/// Rounds overlap, so that an unresponsive peer does not delay the next one.
+const MAX_CONCURRENT_ROUNDS: usize = 16;
+
+/// Reads the clocks of a peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ReadClocks;
+
+impl PeerCall for ReadClocks {
+    const NAME: &str = "ReadClocks";
+    type Reply = ClockReading;
+}
+
+/// Serves the clocks of `member`, and samples those of the nodes that `list_members` returns: the
+/// members of its Raft groups.
+pub fn start_clock_sampling(
+    member: &Arc<Member>,
+    list_members: impl Fn() -> BTreeSet<NodeId> + Send + Sync + 'static,
+) {
+    member
+        .calls
+        .register(member, |member, ReadClocks| async move { Ok(member.clock.read_clocks()) });
+    member.tasks.spawn(run_sampling(member.clone(), list_members));
+}
+
+async fn run_sampling(member: Arc<Member>, list_members: impl Fn() -> BTreeSet<NodeId>) {
+    let delays = futures::stream::repeat(()).then(|()| {
+        let interval = match member.clock.get_estimate() {
+            Some(Estimate::Confirmed { .. }) => CONFIRMED_INTERVAL,
+            _ => UNCONFIRMED_INTERVAL,
+        };
+        timeout(interval, member.clock.sampling_request.notified())
+    });
+    let starts = futures::stream::iter([Ok(())]).chain(delays);
+    starts
+        .for_each_concurrent(MAX_CONCURRENT_ROUNDS, |_| {
+            run_round(&member, list_peers(&member, list_members()))
+        })
+        .await;
+}
+
+fn list_peers(member: &Member, mut peers: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    if peers.len() < VOTER_COUNT {
+        peers.extend(&member.get_map().shards[&ShardId::CONTROL].replicas);
+    }
+    let lost_nodes = member.cluster.get_lost_nodes();
+    peers.retain(|peer| *peer != member.id && !lost_nodes.contains_key(peer));
+    peers
+}
+
+async fn run_round(member: &Member, peers: BTreeSet<NodeId>) {
+    let (clock, call_time) = (&member.clock, Instant::now());
+    // Fewer nodes than a quorum remain only after `declare-lost --accept-data-loss`.
+    let quorum_size = QUORUM_SIZE.min(peers.len() + 1);
+    let mut samples = vec![clock.create_sample(clock.read_clocks(), call_time)];
+    let call_peer = |peer| member.call(peer, ReadClocks, CALL_TIMEOUT);
+    let mut calls: FuturesUnordered<_> = peers.into_iter().map(call_peer).collect();
+    while let Some(result) = calls.next().await {
+        samples.extend(result.map(|reading| clock.create_sample(reading, call_time)));
+        clock.record_samples(&samples, quorum_size, false);
+    }
+    clock.record_samples(&samples, quorum_size, true);
+    super::skew::update_warnings(clock, &member.warnings);
+}

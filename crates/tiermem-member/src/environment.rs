@@ -1,0 +1,56 @@
+//! The devices and settings with which a node starts.
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use tiermem_config::Config;
+use tiermem_control::NodeInfo;
+use tiermem_proto::BootId;
+use tiermem_storage::Tasks;
+use tiermem_storage::disk::Disk;
+use tiermem_storage::index::Index;
+use tiermem_storage::log::LogStore;
+use tiermem_transport::Network;
+
+use crate::directory_identity::DirectoryIdentity;
+
+/// The wall clock of this machine, which may be wrong. It is one input of the cluster time.
+pub trait Clock: Send + Sync {
+    /// Microseconds since the Unix epoch.
+    fn get_unix_time_us(&self) -> u64;
+}
+
+/// Everything through which a node reaches the outside.
+#[derive(Clone)]
+#[allow(missing_docs)]
+pub struct Environment {
+    pub clock: Arc<dyn Clock>,
+    pub network: Arc<dyn Network>,
+    /// The directory of segments.
+    pub disk: Arc<dyn Disk>,
+    pub index: Arc<dyn Index>,
+    pub log: Arc<dyn LogStore>,
+    pub archive: Arc<dyn ObjectStore>,
+    /// The directory with the index and the log that an earlier boot has set aside.
+    pub quarantine_path: Option<std::path::PathBuf>,
+    pub directory_identity: DirectoryIdentity,
+    /// Runs all tasks of the node. A failure stops them: after `Corrupt`, the node can start again
+    /// with an empty index and log.
+    pub tasks: Tasks,
+}
+
+/// The identity and settings of one boot.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// The name and the advertised addresses.
+    pub info: NodeInfo,
+    /// Random, and never used for a second start.
+    pub boot: BootId,
+    /// The peer addresses through which a node without state finds its cluster.
+    pub seed_addresses: Vec<String>,
+    /// The peer addresses that an earlier boot has stored. In a copied directory, they may be those
+    /// of the original cluster.
+    pub stored_addresses: Vec<String>,
+    /// The configuration file.
+    pub config: Config,
+}

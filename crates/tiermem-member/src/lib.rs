@@ -1,0 +1,32 @@
+//! What every subsystem knows of its node and its cluster: the identity, the devices, the cluster
+//! map, the policy, the time, and the way to call other members. [`Member`] holds all of it.
+//!
+//! This crate and those above it use only Tokio time and `Tasks`, and draw random numbers only from
+//! the boot ID, so a seed of the simulation replays them exactly.
+
+mod activity;
+mod addresses;
+mod cluster_time;
+mod directory_identity;
+mod environment;
+mod history;
+mod member;
+pub mod node_rows;
+mod peers;
+mod policy;
+mod view;
+mod warnings;
+
+pub use activity::{Activity, Ticker};
+pub use addresses::{AddressBook, MAX_LEADER_SILENCE};
+pub use cluster_time::{
+    ClusterClock, MAX_STORED_TIME_LEAD, create_unconfirmed_error, start_clock_sampling,
+};
+pub use directory_identity::DirectoryIdentity;
+pub use environment::{Clock, Environment, NodeOptions};
+pub use history::{DirectoryHistory, get_ownership};
+pub use member::{Member, VIOLATION_REMEDY};
+pub use peers::PeerHealth;
+pub use policy::PolicyState;
+pub use view::{ClusterRecord, ClusterView};
+pub use warnings::{Warning, Warnings};

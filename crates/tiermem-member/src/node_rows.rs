@@ -1,0 +1,36 @@
+//! The rows of the index that belong to the node, and to no state machine. Their keys start with 0.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tiermem_proto::{ShardId, codec};
+use tiermem_storage::Result;
+use tiermem_storage::index::IndexRead;
+
+/// The identity of the node and the cluster map.
+pub const CLUSTER_KEY: &[u8] = b"\0c";
+/// When the last complete erasure pass began.
+pub const ERASURE_TIME_KEY: &[u8] = b"\0e";
+/// The fingerprint with which the node was last a member of a running cluster.
+pub(crate) const FINGERPRINT_KEY: &[u8] = b"\0f";
+/// With a shard ID: the keyspaces and the applied position of its replica.
+pub const REPLICA_PREFIX: &[u8] = b"\0r";
+/// With a shard ID: the progress of its pack scrub.
+pub const PACK_SCRUB_PREFIX: &[u8] = b"\0s";
+/// The lowest ID of the shards that are younger than this index.
+pub const YOUNGER_SHARD_KEY: &[u8] = b"\0y";
+
+/// The key of the row of `shard` under `prefix`.
+pub fn encode_shard_key(prefix: &[u8], shard: ShardId) -> Vec<u8> {
+    [prefix, &shard.0.to_be_bytes()].concat()
+}
+
+/// Decodes the row at `key`, if there is one.
+pub fn load_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &[u8]) -> Result<Option<T>> {
+    Ok(index.get(key)?.map(|value| codec::decode(&value)).transpose()?)
+}
+
+/// Returns the element of a `WriteBatch` that sets `key` to `value`.
+pub fn encode_row(key: &[u8], value: &impl Serialize) -> (Bytes, Option<Bytes>) {
+    (Bytes::copy_from_slice(key), Some(codec::encode(value).into()))
+}

@@ -1,0 +1,131 @@
+//! Calls to the other members, the check of their messages, and their responsiveness.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_proto::{Error, NodeId, Result};
+use tiermem_storage::StorageError;
+use tiermem_transport::{PeerCall, PeerRequest, Route, Sender};
+use tokio::time::Instant;
+
+use crate::history::get_ownership;
+use crate::member::Member;
+
+const HOLDER_ROTATION_PERIOD: Duration = Duration::from_millis(250);
+/// A peer that has been silent for longer is the last choice for reads and writes.
+const SILENCE_LIMIT: Duration = Duration::from_millis(300);
+
+/// What the latest Raft batch of a peer has shown.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerHealth {
+    /// The node has been heard from lately. Only a leader hears from all members of its shard.
+    pub is_responsive: bool,
+    /// The space for foreground writes on its NVMe tier.
+    pub available_bytes: u64,
+}
+
+impl Member {
+    /// The header of a message or a call to `recipient`.
+    pub fn get_route(&self, recipient: NodeId) -> Route {
+        Route {
+            cluster_id: self.cluster.cluster_id,
+            from: self.get_sender(recipient),
+            to: recipient,
+        }
+    }
+
+    /// This node, as it identifies itself to `recipient`.
+    pub fn get_sender(&self, recipient: NodeId) -> Sender {
+        let history = self.cluster.history.describe_node(&self.get_map(), recipient);
+        Sender::new(self.id, &self.info.peer_address, history)
+    }
+
+    /// Whether this node may process a message of `sender`.
+    pub fn accept_sender(&self, sender: Sender) -> bool {
+        let map = self.get_map();
+        // A drill calls the previous addresses of its nodes, which must have no effect.
+        if !self.cluster.addresses.is_known_sender(&map, sender) {
+            return false;
+        }
+        let (ownership, own) =
+            (get_ownership(&map), self.cluster.history.describe_node(&map, sender.id));
+        // The Raft logs of two histories have different committed entries at the same indexes.
+        if !ownership.lineage.has_diverged(own, sender.history) {
+            return self.cluster.addresses.accept_sender(&map, sender);
+        }
+        if !self.cluster.addresses.has_logged_divergence.swap(true, Ordering::Relaxed) {
+            tracing::warn!(peer = %sender.id, "refusing a node of another copy of the cluster");
+        }
+        // Only a restored directory stops, and only beside three unchanged ones: one or two may be
+        // members that were down while the cluster moved.
+        let mut peers = self.cluster.addresses.diverged_peers.lock();
+        peers.extend(sender.history.confirmed_fingerprint.map(|_| sender.id));
+        if own.is_resumed && own.confirmed_fingerprint.is_none() && peers.len() > MAX_MISSING_VOTERS
+        {
+            self.tasks.fail(StorageError::Fatal(format!(
+                "the data directory of node {:?} has run in a copy of the cluster, to which the \
+                 nodes {peers:?} do not belong; to join their cluster, move the directory aside, \
+                 and start with an empty one, the same name and --join",
+                self.info.name
+            )));
+        }
+        false
+    }
+
+    /// Records a Raft batch of `peer`. A peer whose replicas are idle may be silent for longer.
+    pub fn record_contact(&self, peer: NodeId, available_bytes: u64, is_idle: bool) {
+        let divisor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
+        let deadline = Instant::now() + SILENCE_LIMIT * divisor;
+        self.peer_contacts.lock().insert(peer, (deadline, available_bytes));
+    }
+
+    /// The state of `peer`, which may be this node.
+    pub fn get_peer_health(&self, peer: NodeId) -> PeerHealth {
+        if peer == self.id {
+            let available_bytes = self.segments.available_bytes();
+            return PeerHealth { is_responsive: true, available_bytes };
+        }
+        let contact = self.peer_contacts.lock().get(&peer).copied();
+        PeerHealth {
+            is_responsive: contact.is_some_and(|(deadline, _)| Instant::now() <= deadline),
+            available_bytes: contact.map_or(self.config.nvme.capacity.as_u64(), |(_, bytes)| bytes),
+        }
+    }
+
+    /// Orders `holders` by preference, with this node last. The order rotates, so that the commits of
+    /// one period share messages and fsyncs, and each member that is not slow serves equally many.
+    pub fn rank_holders(&self, holders: &mut [NodeId]) {
+        holders.sort_by_key(|holder| (*holder == self.id, holder.0.wrapping_sub(self.id.0)));
+        let peer_count = holders.iter().filter(|holder| **holder != self.id).count();
+        let period = self.get_unix_time_us() / HOLDER_ROTATION_PERIOD.as_micros() as u64;
+        holders[..peer_count]
+            .rotate_left(period.checked_rem(peer_count as u64).unwrap_or(0) as usize);
+        self.peer_latencies.move_slow_peers_last(&mut holders[..peer_count]);
+    }
+
+    /// Calls a member of the cluster, which may be this node. After an error, the call may or may
+    /// not have taken effect.
+    pub async fn call<C: PeerCall>(
+        &self,
+        to: NodeId,
+        call: C,
+        timeout: Duration,
+    ) -> Result<C::Reply> {
+        let reply = async {
+            if to == self.id {
+                return self.calls.call_locally(call).await;
+            }
+            let map = self.get_map();
+            let address = self.cluster.addresses.resolve_address(&map, to);
+            let address =
+                address.ok_or_else(|| Error::unavailable(format!("node {to} is unknown")))?;
+            let request = PeerRequest::new(Some(self.get_route(to)), &call);
+            drop(call);
+            self.environment.network.call(&address, request).await?.decode_reply::<C>()
+        };
+        tokio::time::timeout(timeout, reply).await.map_err(|_| {
+            Error::unavailable(format!("node {to} did not answer within {timeout:?}"))
+        })?
+    }
+}

@@ -1,0 +1,162 @@
+//! The stored identity of this node and its copy of the cluster map.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::quorum::LostNodes;
+use tiermem_control::{ClusterMap, NodeState};
+use tiermem_proto::codec::version::check_readable;
+use tiermem_proto::{BootId, NodeId, codec};
+use tiermem_storage::Result;
+use tiermem_storage::index::{Index, IndexRead};
+
+use crate::addresses::AddressBook;
+use crate::history::{DirectoryHistory, get_ownership};
+use crate::node_rows::{CLUSTER_KEY, encode_row};
+
+/// A zero byte and the version of the row. A row of format 3 starts with a node ID, which is not 0.
+const ROW_HEADER: [u8; 2] = [0, 4];
+
+/// The row that makes a node a member of a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    /// The ID of this node in `map`.
+    pub node_id: NodeId,
+    /// The newest map that this node has seen.
+    pub map: Arc<ClusterMap>,
+    /// Declarations reach a node directly, because the control group may be waiting for them.
+    pub lost: Arc<LostNodes>,
+}
+
+impl ClusterRecord {
+    /// Creates the record of a new member.
+    pub fn new(node_id: NodeId, map: ClusterMap) -> Self {
+        let mut record = Self { node_id, map: Arc::new(map), lost: Arc::default() };
+        record.add_lost_nodes([]);
+        record
+    }
+
+    /// Reads the stored record, if the node has ever been a member.
+    pub fn load(index: &dyn IndexRead) -> Result<Option<Self>> {
+        let Some(row) = index.get(CLUSTER_KEY)? else { return Ok(None) };
+        if let Some(record) = row.strip_prefix(&ROW_HEADER) {
+            return Ok(Some(codec::decode(record)?));
+        }
+        let (node_id, remainder) = codec::decode_prefix(&row)?;
+        let (map, remainder) = ClusterMap::decode_format_3_prefix(remainder)?;
+        Ok(Some(Self { node_id, map: Arc::new(map), lost: codec::decode(remainder)? }))
+    }
+
+    /// The element of a `WriteBatch` that stores this record.
+    pub fn to_row(&self) -> (Bytes, Option<Bytes>) {
+        encode_row(CLUSTER_KEY, &(ROW_HEADER, self))
+    }
+
+    /// Adds `declared` and the lost nodes of the map.
+    fn add_lost_nodes(&mut self, declared: impl IntoIterator<Item = (NodeId, bool)>) {
+        let recorded = self.map.nodes.iter().filter_map(|(id, node)| match node.state {
+            NodeState::Lost { accept_data_loss } => Some((*id, accept_data_loss)),
+            _ => None,
+        });
+        for (node, accept_data_loss) in recorded.chain(declared) {
+            *Arc::make_mut(&mut self.lost).entry(node).or_default() |= accept_data_loss;
+        }
+    }
+}
+
+/// What one node knows of its cluster. It stores each change of the map in the index.
+pub struct ClusterView {
+    /// The ID that `init` has given the cluster.
+    pub cluster_id: BootId,
+    /// The announced addresses, which overrule the map.
+    pub addresses: AddressBook,
+    /// Why a map was not adopted. Storing it would have dropped the fields that this build lacks.
+    pub version_refusal: OnceLock<String>,
+    /// Whether the data directory may be a copy.
+    pub history: DirectoryHistory,
+    record: RwLock<ClusterRecord>,
+    index: Arc<dyn Index>,
+}
+
+impl ClusterView {
+    pub(crate) fn new(
+        record: ClusterRecord,
+        history: DirectoryHistory,
+        index: Arc<dyn Index>,
+    ) -> Self {
+        Self {
+            history,
+            cluster_id: record.map.cluster_id,
+            addresses: AddressBook::default(),
+            version_refusal: OnceLock::new(),
+            record: RwLock::new(record),
+            index,
+        }
+    }
+
+    /// The newest map that this node has seen.
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.record.read().map.clone()
+    }
+
+    /// The nodes that an operator has declared lost, recorded in the map or not.
+    pub fn get_lost_nodes(&self) -> Arc<LostNodes> {
+        self.record.read().lost.clone()
+    }
+
+    /// The map, with the declarations that the control group has not recorded yet.
+    pub fn get_map_with_lost_nodes(&self) -> ClusterMap {
+        let record = self.record.read();
+        let mut map = ClusterMap::clone(&record.map);
+        for (id, node) in &mut map.nodes {
+            if let Some(&accept_data_loss) = record.lost.get(id) {
+                node.state = NodeState::Lost { accept_data_loss };
+            }
+        }
+        map
+    }
+
+    /// Replaces the map if `map` is newer, and of the same history or of a copy of it.
+    pub fn adopt_map(&self, mut map: ClusterMap) {
+        let mut record = self.record.write();
+        let position = get_ownership(&record.map).lineage.position;
+        if map.cluster_id == self.cluster_id
+            && map.version > record.map.version
+            && get_ownership(&map).lineage.find_history(position).is_some()
+        {
+            if let Err(refusal) = check_readable(map.extension.cluster_version) {
+                return drop(self.version_refusal.set(refusal));
+            }
+            map.merge_shards(&record.map);
+            record.map = Arc::new(map);
+            record.add_lost_nodes([]);
+            let mut rows = vec![record.to_row()];
+            // After a crash, the directory must not appear to have been copied from the new history.
+            if get_ownership(&record.map).lineage.position.generation != position.generation {
+                rows.push(self.history.to_row());
+            }
+            self.index.write(rows);
+        }
+    }
+
+    /// Adds a shard that a committed split has created, which the control group may not know yet.
+    pub fn learn_shard(&self, id: tiermem_proto::ShardId, start_key: &Bytes) {
+        let mut record = self.record.write();
+        if !record.map.shards.contains_key(&id) {
+            Arc::make_mut(&mut record.map).insert_shard(id, start_key);
+            self.index.write(vec![record.to_row()]);
+        }
+    }
+
+    /// Durably records a declaration.
+    pub async fn add_lost_nodes(&self, declared: LostNodes) -> Result<()> {
+        {
+            let mut record = self.record.write();
+            record.add_lost_nodes(declared);
+            self.index.write(vec![record.to_row()]);
+        }
+        self.index.flush().await
+    }
+}

@@ -1,0 +1,202 @@
+//! Runs batches of jobs as migration attempts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::stream::{self, StreamExt};
+use tiermem_placement::{Action, Attempt, Job, JobOutcome, Purpose, split_into_batches};
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
+use tiermem_proto::{Epoch, Error, GroupKey, Result};
+use tiermem_shard::{Command, DurableTier, Outcome};
+
+use crate::copy::Copier;
+use crate::engine::Engine;
+use crate::planted::delete_vacated_segments;
+
+/// The groups and epochs of the running attempts.
+#[derive(Default)]
+pub(crate) struct Claims {
+    /// The latest batch that claimed each group.
+    groups: BTreeMap<GroupKey, (u64, Purpose)>,
+    pub epochs: BTreeSet<Epoch>,
+    batch_count: u64,
+}
+
+impl Claims {
+    pub fn contains(&self, group: &GroupKey) -> bool {
+        self.groups.contains_key(group)
+    }
+
+    pub fn list_groups(&self) -> Vec<GroupKey> {
+        self.groups.keys().cloned().collect()
+    }
+}
+
+/// Releases the claims of a batch, and counts its jobs, however the attempt ends.
+struct ClaimGuard<'a> {
+    engine: &'a Engine,
+    batch_id: u64,
+    groups: Vec<GroupKey>,
+    epoch: Option<Epoch>,
+    completed_count: usize,
+}
+
+impl Drop for ClaimGuard<'_> {
+    fn drop(&mut self) {
+        let mut claims = self.engine.claims.lock();
+        for group in &self.groups {
+            if claims.groups.get(group).is_some_and(|(batch_id, _)| *batch_id == self.batch_id) {
+                claims.groups.remove(group);
+            }
+        }
+        claims.epochs.retain(|epoch| Some(*epoch) != self.epoch);
+        drop(claims);
+        let abandoned_count = self.groups.len() - self.completed_count;
+        self.engine.migrator.counters.record_jobs(self.completed_count, abandoned_count);
+    }
+}
+
+/// What some jobs have left undone.
+#[derive(Debug, Default)]
+pub(crate) struct Remainder {
+    /// Groups that did not start, because another attempt has them or uploads are paused.
+    pub deferred: Vec<GroupKey>,
+    /// The number of jobs that started and did not complete.
+    pub failed_count: usize,
+    /// The first failure of a copy or of an entry.
+    pub error: Option<Error>,
+}
+
+impl Remainder {
+    pub fn is_empty(&self) -> bool {
+        self.deferred.is_empty() && self.failed_count == 0
+    }
+}
+
+impl Engine {
+    /// Runs `jobs`, which have one purpose and distinct groups, in up to `concurrency` attempts.
+    pub(crate) async fn run_jobs(&self, jobs: Vec<Job>, concurrency: usize) -> Remainder {
+        // Jobs without an upload must not wait for one, or fail because the archive is full.
+        let (uploads, others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(Job::needs_upload);
+        let batches = split_into_batches(others).into_iter().chain(split_into_batches(uploads));
+        let mut results =
+            stream::iter(batches).map(|batch| self.run_batch(batch)).buffer_unordered(concurrency);
+        let mut total = Remainder::default();
+        while let Some(remainder) = results.next().await {
+            total.deferred.extend(remainder.deferred);
+            total.failed_count += remainder.failed_count;
+            total.error = total.error.or(remainder.error);
+        }
+        total
+    }
+
+    /// Runs `jobs`, which have one purpose and distinct groups, in one attempt.
+    pub(crate) async fn run_batch(&self, mut jobs: Vec<Job>) -> Remainder {
+        let mut remainder = Remainder::default();
+        let mut guard = self.claim_groups(&mut jobs, &mut remainder.deferred);
+        if !jobs.is_empty() {
+            match self.run_attempt(jobs, &mut guard).await {
+                Ok(copy_error) => remainder.error = copy_error,
+                Err(error) => remainder.error = Some(error),
+            }
+        }
+        remainder.failed_count = guard.groups.len() - guard.completed_count;
+        remainder
+    }
+
+    fn claim_groups(&self, jobs: &mut Vec<Job>, deferred: &mut Vec<GroupKey>) -> ClaimGuard<'_> {
+        let are_uploads_paused = self.upload_backoff.is_active();
+        let mut claims = self.claims.lock();
+        claims.batch_count += 1;
+        let batch_id = claims.batch_count;
+        let is_blocked = |job: &mut Job| {
+            let running = claims.groups.get(&job.group);
+            running.is_some_and(|(_, purpose)| !job.purpose.preempts(*purpose))
+                || (are_uploads_paused && job.needs_upload() && job.purpose != Purpose::Move)
+        };
+        deferred.extend(jobs.extract_if(.., is_blocked).map(|job| job.group));
+        claims.groups.extend(jobs.iter().map(|job| (job.group.clone(), (batch_id, job.purpose))));
+        let groups = jobs.iter().map(|job| job.group.clone()).collect();
+        ClaimGuard { engine: self, batch_id, groups, epoch: None, completed_count: 0 }
+    }
+
+    /// Returns the first failure of a copy. Housekeeping closes the attempt afterwards.
+    async fn run_attempt(
+        &self,
+        jobs: Vec<Job>,
+        guard: &mut ClaimGuard<'_>,
+    ) -> Result<Option<Error>> {
+        let purpose = jobs[0].purpose;
+        let reach_step = |side: &str, step: &str| {
+            reach_failpoint(self.member.id, format_args!("{purpose:?}.{side}_{step}"))
+        };
+        reach_step("before", "begin").await;
+        let epoch = match self.shard.propose(&Command::BeginMigration(guard.groups.clone())).await?
+        {
+            Outcome::Began(epoch) => epoch,
+            other => {
+                return Err(Error::internal(format!("BeginMigration had the outcome {other:?}")));
+            }
+        };
+        self.claims.lock().epochs.insert(epoch);
+        guard.epoch = Some(epoch);
+        reach_step("after", "begin").await;
+        let demotions = jobs.iter().filter(|job| job.target == Some(DurableTier::Archive));
+        let demoted_groups: Vec<GroupKey> = demotions.map(|job| job.group.clone()).collect();
+        let mut attempt = Attempt::new(epoch, jobs);
+        let copier = Copier::new(self, epoch, purpose);
+        loop {
+            attempt.record_touches(|group| self.touches.pending.contains(group));
+            let (action, topology) = {
+                let view = self.take_view()?;
+                let action = attempt.plan_step(&view.rows, &view.get_context());
+                (self.member.check_index(action)?, view.topology)
+            };
+            match action {
+                Action::Copy(tasks) => {
+                    attempt.record_copies(copier.copy_payloads(tasks, &topology).await);
+                    reach_step("after", "copy").await;
+                }
+                Action::Relocate(entry) => {
+                    let step = attempt.name_proposed_entry();
+                    if is_planted(Bug::EarlyRelease) {
+                        delete_vacated_segments(&self.migrator, &self.shard, &entry).await;
+                    }
+                    let change_count = entry.groups.iter().map(|group| group.changes.len()).sum();
+                    reach_step("before", step).await;
+                    match self.shard.propose(&Command::Relocate(entry)).await? {
+                        Outcome::Relocated(results) => attempt.record_relocation(results),
+                        other => {
+                            return Err(Error::internal(format!(
+                                "Relocate had the outcome {other:?}"
+                            )));
+                        }
+                    }
+                    reach_step("after", step).await;
+                    self.pace_entry(purpose, change_count).await;
+                }
+                Action::Yield => self.pace_step(purpose).await,
+                Action::Finish => break,
+            }
+        }
+        for (group, outcome) in attempt.list_outcomes() {
+            match outcome {
+                JobOutcome::Completed => guard.completed_count += 1,
+                _ => tracing::debug!(?group, ?purpose, ?outcome, "a migration did not complete"),
+            }
+        }
+        self.evict_archived_groups(&demoted_groups)?;
+        Ok(copier.finish())
+    }
+
+    /// Drops those of `groups` from DRAM whose serving tier is now the archive.
+    fn evict_archived_groups(&self, groups: &[GroupKey]) -> Result<()> {
+        let rows = self.shard.take_snapshot().rows;
+        for group in groups.iter().filter(|group| self.store.dram.is_resident(group)) {
+            let record = self.get_group(&rows, group)?;
+            if record.is_some_and(|record| record.placement.tier == DurableTier::Archive) {
+                self.store.dram.evict_group(group);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,362 @@
+//! Makes the copies of an attempt. A failure affects only the payloads that it concerns.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use tiermem_holder::{Pin, is_cacheable, is_only_in_archive};
+use tiermem_placement::planner::Topology;
+use tiermem_placement::{CopyReport, CopyTask, PACK_BYTES, Purpose};
+use tiermem_proto::{
+    Epoch, Error, ErrorKind, FileId, GroupKey, Location, NodeId, PackId, PayloadId, Result, Tier,
+};
+use tiermem_shard::PayloadRecord;
+use tiermem_storage::Payload;
+use tiermem_storage::pack::PackBuilder;
+use tiermem_storage::scheduler::{CHUNK_BYTES, Priority};
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tiermem_transport::split_by_size;
+use tokio::time::Instant;
+
+use crate::engine::{Engine, TICK};
+
+/// The payload bytes of one peer call, which shares its connection with foreground calls.
+const TRANSFER_BYTES: u64 = 1 << 20;
+const TRANSFER_CONCURRENCY: usize = 3;
+/// A call to a holder that has been silent for this long is given up.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn get_source_tier(topology: &Topology, payload: &PayloadRecord) -> Tier {
+    let is_holder_silent = topology.needs_rebuild(payload);
+    if is_only_in_archive(payload) || is_holder_silent { Tier::Archive } else { Tier::Nvme }
+}
+
+impl Engine {
+    /// Reads `payloads`, in order, from DRAM or else from their best durable copy.
+    pub(crate) async fn load_payloads(
+        &self,
+        payloads: &[(&GroupKey, &PayloadRecord)],
+        priority: Priority,
+    ) -> Vec<Result<Bytes>> {
+        let mut cached = Vec::with_capacity(payloads.len());
+        for run in payloads.chunk_by(|left, right| left.0 == right.0) {
+            let ids: Vec<_> = run.iter().map(|(_, payload)| payload.id).collect();
+            cached.extend(self.store.dram.get(run[0].0, &ids, None));
+        }
+        let missing = (0..payloads.len()).filter(|index| cached[*index].is_none());
+        let (archived, local): (Vec<_>, Vec<_>) =
+            missing.partition(|index| is_only_in_archive(payloads[*index].1));
+        // One fetch of all archived payloads lets neighbors share a GET.
+        let mut runs = vec![archived];
+        runs.extend(split_by_size(local, TRANSFER_BYTES, |index| payloads[*index].1.size));
+        let mut results: Vec<_> =
+            cached.into_iter().map(|data| Ok(data.unwrap_or_default())).collect();
+        let fetch_run = |indexes: Vec<usize>| async move {
+            let run: Vec<_> = indexes.iter().map(|index| payloads[*index]).collect();
+            match run.first() {
+                Some((_, first)) if is_only_in_archive(first) => {
+                    (self.salvage_payloads(&run, priority).await, indexes)
+                }
+                _ => (self.store.fetch_payloads(&run, priority).await, indexes),
+            }
+        };
+        let mut fetches = stream::iter(runs).map(fetch_run).buffer_unordered(TRANSFER_CONCURRENCY);
+        while let Some((values, indexes)) = fetches.next().await {
+            for (index, value) in indexes.into_iter().zip(values) {
+                results[index] = value.map_err(Error::from);
+            }
+        }
+        results
+    }
+}
+
+/// A task, its bytes if the leader has loaded them, and its new copies.
+struct Item {
+    task: CopyTask,
+    data: Option<Bytes>,
+    added: Vec<Location>,
+}
+
+impl Item {
+    /// Holders copy the other payloads among themselves.
+    fn passes_through_leader(&self) -> bool {
+        self.task.additions.upload || is_only_in_archive(&self.task.payload)
+    }
+
+    fn get_payload(&self) -> Option<Payload> {
+        let PayloadRecord { id, checksum, .. } = self.task.payload;
+        self.data.clone().map(|data| Payload { id, checksum, data })
+    }
+}
+
+/// The I/O of one attempt.
+pub(crate) struct Copier<'a> {
+    engine: &'a Engine,
+    epoch: Epoch,
+    purpose: Purpose,
+    pack_count: AtomicU32,
+    /// Keeps the holders from fencing the new segments before an entry refers to them.
+    pin: OnceLock<Pin>,
+    first_error: OnceLock<Error>,
+    /// Payloads that a read may have left in DRAM only for this promotion.
+    transient_copies: Mutex<Vec<(GroupKey, PayloadId)>>,
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(engine: &'a Engine, epoch: Epoch, purpose: Purpose) -> Self {
+        let (pack_count, pin, first_error, transient_copies) = Default::default();
+        Self { engine, epoch, purpose, pack_count, pin, first_error, transient_copies }
+    }
+
+    /// Ends the attempt, and returns the first failure of a copy.
+    pub fn finish(self) -> Option<Error> {
+        for (group, id) in self.transient_copies.into_inner() {
+            self.engine.store.dram.remove_payloads(&group, &[id]);
+        }
+        self.first_error.into_inner()
+    }
+
+    fn record_error(&self, error: Error) {
+        let (shard, purpose) = (self.engine.shard.id, self.purpose);
+        if self.first_error.set(error.clone()).is_ok() {
+            tracing::info!(%shard, ?purpose, %error, "a migration cannot copy a payload");
+        }
+    }
+
+    fn select_priority(&self, topology: &Topology) -> Priority {
+        match self.purpose {
+            Purpose::Repair => Priority::Repair,
+            Purpose::Move | Purpose::Promotion => Priority::Promotion,
+            Purpose::SpaceRelief => Priority::SpaceRelief,
+            Purpose::SegmentCompaction if !topology.full.is_empty() => Priority::SpaceRelief,
+            Purpose::Demotion => Priority::Demotion,
+            Purpose::SegmentCompaction | Purpose::PackCompaction => Priority::Compaction,
+        }
+    }
+
+    /// `topology` is the one for which `tasks` were planned.
+    pub async fn copy_payloads(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
+        let chunks = split_by_size(tasks, PACK_BYTES, |task| task.payload.size);
+        let mut total = CopyReport::default();
+        for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, topology))).await {
+            total.copies.extend(report.copies);
+            total.pack_sizes.extend(report.pack_sizes);
+        }
+        total
+    }
+
+    /// Reads back the archive copies that `tasks` must verify, and plans an upload for each that
+    /// is corrupt or unreadable.
+    async fn verify_packs(&self, tasks: &mut [CopyTask], priority: Priority) {
+        let select_archive_copy = |task: &CopyTask| {
+            let mut payload = task.payload.clone();
+            payload.locations.retain(|copy| copy.pack().is_some());
+            payload
+        };
+        let tasks: Vec<_> = tasks.iter_mut().filter(|task| task.verifies_pack).collect();
+        if tasks.is_empty() {
+            return;
+        }
+        let records: Vec<_> = tasks.iter().map(|task| select_archive_copy(task)).collect();
+        let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
+        let migrator = &self.engine.migrator;
+        let total_bytes = records.iter().map(|payload| payload.size).sum();
+        let permit = migrator.memory.uploads.acquire_many(total_bytes).await;
+        let _permit = permit.expect("the pool is never closed");
+        let results = migrator.store.fetch_payloads(&payloads, priority).await;
+        for (task, result) in tasks.into_iter().zip(results) {
+            task.additions.upload |= result.is_err();
+        }
+    }
+
+    /// Copies at most one pack of payloads.
+    async fn copy_chunk(&self, mut tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
+        let (migrator, priority) = (&self.engine.migrator, self.select_priority(topology));
+        self.verify_packs(&mut tasks, priority).await;
+        let mut items: Vec<Item> =
+            tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();
+        let loaded = || items.iter().filter(|item| item.passes_through_leader());
+        let has_upload = loaded().any(|item| item.task.additions.upload);
+        // Before the memory is reserved, so that urgent uploads do not wait for these.
+        let _upload_permit = match has_upload && priority >= Priority::Demotion {
+            true => Some(migrator.store.packs.acquire_upload_permit().await),
+            false => None,
+        };
+        let pool = match has_upload {
+            true => &migrator.memory.uploads,
+            false => &migrator.memory.promotions,
+        };
+        let loaded_bytes = loaded().map(|item| item.task.payload.size).sum();
+        let _permit = pool.acquire_many(loaded_bytes).await.expect("the pool is never closed");
+        let payloads: Vec<_> =
+            loaded().map(|item| (&item.task.group, &item.task.payload)).collect();
+        let is_local = !payloads.is_empty() && !payloads.iter().any(|(_, p)| is_only_in_archive(p));
+        let read_guard = match is_local && self.purpose == Purpose::Demotion {
+            true => Some(migrator.memory.pack_read_lock.lock().await),
+            false => None,
+        };
+        let values = self.engine.load_payloads(&payloads, priority).await;
+        drop(read_guard);
+        for (item, value) in
+            items.iter_mut().filter(|item| item.passes_through_leader()).zip(values)
+        {
+            item.data = value.map_err(|error| self.record_error(error)).ok();
+        }
+        self.write_local_copies(&mut items, priority).await;
+        let pack_sizes = self.upload_pack(&mut items).await.into_iter().collect();
+        for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
+            for location in added {
+                let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
+                migrator.counters.record_flow(
+                    get_source_tier(topology, payload),
+                    target,
+                    payload.size,
+                );
+            }
+            // A compaction on a node that is being replaced writes to its successor.
+            let is_relocated = |location: &&Location| {
+                let is_new_holder =
+                    payload.locations.iter().all(|l| l.holder() != location.holder());
+                self.purpose == Purpose::Repair
+                    || self.purpose == Purpose::SegmentCompaction && is_new_holder
+            };
+            let relocated_count = added.iter().filter(is_relocated).count() as u64;
+            migrator.counters.record_relocation(relocated_count * u64::from(payload.size));
+            if self.purpose == Purpose::Promotion && !is_cacheable(payload.kind, payload.size) {
+                self.transient_copies.lock().push((group.clone(), payload.id));
+            }
+        }
+        let copies = items.into_iter().map(|item| (item.task, item.added)).collect();
+        CopyReport { copies, pack_sizes }
+    }
+
+    async fn upload_pack(&self, items: &mut [Item]) -> Option<(PackId, u64)> {
+        let Engine { migrator, shard, upload_backoff, .. } = self.engine;
+        let (mut builder, mut offsets, mut yield_offset) = (PackBuilder::default(), Vec::new(), 0);
+        for (index, item) in items.iter_mut().enumerate().filter(|(_, i)| i.task.additions.upload) {
+            let Some(payload) = item.get_payload() else { continue };
+            item.data = None;
+            match builder.add(&item.task.group, payload) {
+                Ok(offset) => offsets.push((index, offset)),
+                Err(error) => self.record_error(error.into()),
+            }
+            if builder.payload_bytes() > yield_offset + CHUNK_BYTES {
+                yield_offset = builder.payload_bytes();
+                self.engine.pace_step(self.purpose).await;
+            }
+        }
+        if offsets.is_empty() {
+            return None;
+        }
+        let ordinal = self.pack_count.fetch_add(1, Ordering::Relaxed);
+        let pack =
+            PackId { shard: shard.id, epoch: self.epoch, boot: migrator.member.boot, ordinal };
+        let result = self.engine.upload_pack(pack, builder).await;
+        upload_backoff.record_upload(result.is_ok());
+        let size = result.map_err(|error| self.record_error(error)).ok()?;
+        for (index, offset) in offsets {
+            items[index].added.push(Location { file: FileId::Pack(pack), offset });
+        }
+        Some((pack, size))
+    }
+
+    async fn write_local_copies(&self, items: &mut [Item], priority: Priority) {
+        let mut targets: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
+        for (index, item) in items.iter().enumerate() {
+            if item.data.is_some() || !item.passes_through_leader() {
+                for holder in &item.task.additions.holders {
+                    targets.entry((*holder, item.data.is_some())).or_default().push(index);
+                }
+            }
+        }
+        let shared: &[Item] = items;
+        let write_to_holder = |((holder, _), indexes): ((NodeId, bool), Vec<usize>)| async move {
+            let runs =
+                split_by_size(indexes, TRANSFER_BYTES, |index| shared[*index].task.payload.size);
+            let writes =
+                stream::iter(runs).map(|run| self.write_run(holder, shared, run, priority));
+            writes.buffer_unordered(TRANSFER_CONCURRENCY).concat().await
+        };
+        let written = join_all(targets.into_iter().map(write_to_holder)).await;
+        for (index, location) in written.into_iter().flatten() {
+            items[index].added.push(location);
+        }
+    }
+
+    /// A repair retries a failed run in halves, so that an unreadable payload blocks no other.
+    async fn write_run(
+        &self,
+        holder: NodeId,
+        items: &[Item],
+        indexes: Vec<usize>,
+        priority: Priority,
+    ) -> Vec<(usize, Location)> {
+        let (mut runs, mut written) = (vec![&indexes[..]], Vec::new());
+        let mut retry_budget = if self.purpose == Purpose::Repair { 32 } else { 0 };
+        while let Some(run) = runs.pop() {
+            let run_items: Vec<&Item> = run.iter().map(|index| &items[*index]).collect();
+            match self.call_holder(holder, &run_items, priority).await {
+                Ok(locations) => {
+                    self.pin.get_or_init(|| Pin::new(&self.engine.store, [])).add(&locations);
+                    written.extend(run.iter().copied().zip(locations));
+                }
+                Err(error) => {
+                    let is_responsive = self.engine.member.get_peer_health(holder).is_responsive;
+                    let may_succeed = is_responsive && error.kind() != ErrorKind::TierFull;
+                    if may_succeed && retry_budget > 0 && run.len() > 1 {
+                        retry_budget -= 1;
+                        runs.extend(run.chunks(run.len().div_ceil(2)));
+                    }
+                    self.record_error(error);
+                }
+            }
+        }
+        written
+    }
+
+    /// Either all of `items` have their bytes, or none has.
+    async fn call_holder(
+        &self,
+        holder: NodeId,
+        items: &[&Item],
+        priority: Priority,
+    ) -> Result<Vec<Location>> {
+        let migrator = &self.engine.migrator;
+        let build_write = |item: &&Item| {
+            let (group, payload) = (item.task.group.clone(), item.get_payload()?);
+            Some(SegmentWrite { group, lifetime: Lifetime::Long, payload })
+        };
+        let writes: Option<Vec<_>> = items.iter().map(build_write).collect();
+        let payloads = match writes {
+            Some(_) => Vec::new(),
+            None => items.iter().map(|i| (i.task.group.clone(), i.task.payload.clone())).collect(),
+        };
+        let call = async {
+            match writes {
+                Some(writes) => migrator.store.write_payloads(holder, writes, priority).await,
+                None => migrator.store.copy_payloads(holder, payloads, priority).await,
+            }
+        };
+        let wait_for_silence = async {
+            let mut contact_time = Instant::now();
+            while contact_time.elapsed() < SILENCE_TIMEOUT {
+                tokio::time::sleep(TICK).await;
+                if migrator.member.get_peer_health(holder).is_responsive {
+                    contact_time = Instant::now();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = call => result,
+            () = wait_for_silence => {
+                Err(Error::unavailable(format!("node {holder} was silent for {SILENCE_TIMEOUT:?}")))
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Promotions to DRAM. They load payloads and charge the replicated move budget, and need no
+//! migration attempt, because DRAM is never a durable home.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use tiermem_holder::is_only_in_archive;
+use tiermem_placement::PACK_BYTES;
+use tiermem_placement::dram::{
+    CANDIDATE_ROW_COUNT, compute_residency, is_dram_allowed, select_payloads,
+};
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{AgingTime, GroupKey, Result, Tier};
+use tiermem_shard::{Command, PayloadRecord, Slot, query};
+use tiermem_storage::scheduler::Priority;
+use tiermem_transport::split_by_size;
+
+use crate::engine::{Engine, PAGE_LENGTH};
+use crate::touches::BATCH_DELAY;
+
+const LOAD_CONCURRENCY: usize = 8;
+
+impl Engine {
+    pub(crate) async fn run_dram_promotions(self: Arc<Self>) {
+        tokio::join!(biased; self.serve_dram_loads(), self.serve_dram_entries());
+    }
+
+    async fn serve_dram_loads(&self) {
+        let load_group = |(group, touch_time): (GroupKey, AgingTime)| async move {
+            if let Err(error) = self.load_touched_group(&group, touch_time).await {
+                tracing::debug!(?group, %error, "a promotion to DRAM failed");
+            }
+            tokio::task::yield_now().await;
+        };
+        let groups = self.dram_promotions.stream_pages(PAGE_LENGTH).flat_map(stream::iter);
+        groups.for_each_concurrent(LOAD_CONCURRENCY, load_group).await;
+    }
+
+    /// Takes one page at a time, so that each sees the budget that the previous one has spent.
+    async fn serve_dram_entries(&self) {
+        loop {
+            self.touches.dram_entries.wait_for_groups().await;
+            for page in self.touches.dram_entries.take_all().chunks(PAGE_LENGTH) {
+                if let Err(error) = self.complete_dram_promotions(page.to_vec()).await {
+                    tracing::debug!(shard = %self.shard.id, %error, "cannot record DRAM entries");
+                }
+            }
+            tokio::time::sleep(BATCH_DELAY).await;
+        }
+    }
+
+    /// Commits write through meanwhile, so the promotion needs no catch-up round.
+    async fn load_touched_group(&self, group: &GroupKey, touch_time: AgingTime) -> Result<()> {
+        if self.plan_dram_residency(group, touch_time)?.is_none() {
+            return Ok(());
+        }
+        let candidates = self.list_newest_payloads(group, CANDIDATE_ROW_COUNT)?;
+        let selected = select_payloads(candidates, self.member.config.dram.capacity.as_u64());
+        // The group is served from the archive until its promotion to NVMe has found space.
+        let missing = self.list_missing_payloads(group, selected);
+        if !missing.iter().any(is_only_in_archive) {
+            self.load_into_dram(group, missing, touch_time).await?;
+            self.touches.dram_entries.record_time(group.clone(), touch_time);
+        }
+        Ok(())
+    }
+
+    /// Charges the move budgets of loaded groups, then makes DRAM their serving tier. Reads use
+    /// the loaded payloads meanwhile, so none waits for the entry.
+    async fn complete_dram_promotions(&self, page: Vec<(GroupKey, AgingTime)>) -> Result<()> {
+        let mut admitted = Vec::new();
+        for (group, touch_time) in page {
+            let residency = self.plan_dram_residency(&group, touch_time)?;
+            admitted.extend(residency.map(|residency| (group, touch_time, residency)));
+        }
+        if admitted.is_empty() {
+            return Ok(());
+        }
+        let groups = admitted.iter().map(|(group, ..)| group.clone()).collect();
+        let time = self.member.get_aging_time();
+        self.shard.propose(&Command::RecordDramEntries { groups, time }).await?;
+        let (rows, hot_window) = (self.shard.take_snapshot().rows, self.policy.lock().hot_window());
+        for (group, touch_time, residency) in admitted {
+            // An explicit move, a new target or a deletion may have come after the touch.
+            if self.get_group(&rows, &group)?.as_ref().is_some_and(is_dram_allowed) {
+                self.store.dram.mark_resident(&group, touch_time);
+                self.store.dram.retain_until(&group, touch_time + residency - hot_window);
+            }
+        }
+        Ok(())
+    }
+
+    /// The time for which a touch at `touch_time` keeps `group` in DRAM, if it promotes the group.
+    fn plan_dram_residency(
+        &self,
+        group: &GroupKey,
+        touch_time: AgingTime,
+    ) -> Result<Option<Duration>> {
+        let (now, hot_window) = (self.member.get_aging_time(), self.policy.lock().hot_window());
+        if now.duration_since(touch_time) >= hot_window || self.store.dram.is_resident(group) {
+            return Ok(None);
+        }
+        let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
+        Ok(record.filter(is_dram_allowed).and_then(|record| {
+            let entry_count = record.placement.dram_entries.count_recent(now);
+            compute_residency(entry_count, hot_window, self.member.policy.get_config().damping)
+        }))
+    }
+
+    pub(crate) fn list_newest_payloads(
+        &self,
+        group: &GroupKey,
+        limit: usize,
+    ) -> Result<Vec<(Slot, PayloadRecord)>> {
+        let rows = self.shard.take_snapshot().rows;
+        let Some(record) = self.get_group(&rows, group)? else { return Ok(Vec::new()) };
+        self.member.check_index(query::list_newest_payloads(
+            &rows,
+            group,
+            record.created_version,
+            limit,
+        ))
+    }
+
+    /// The payloads of `rows` that are not in DRAM.
+    pub(crate) fn list_missing_payloads(
+        &self,
+        group: &GroupKey,
+        rows: Vec<(Slot, PayloadRecord)>,
+    ) -> Vec<PayloadRecord> {
+        let ids: Vec<_> = rows.iter().map(|(_, payload)| payload.id).collect();
+        let rows = rows.into_iter().zip(self.store.dram.get(group, &ids, None));
+        rows.filter(|(_, data)| data.is_none()).map(|((_, payload), _)| payload).collect()
+    }
+
+    /// Copies `payloads` into DRAM. One that has been overwritten meanwhile may be unreadable.
+    pub(crate) async fn load_into_dram(
+        &self,
+        group: &GroupKey,
+        payloads: Vec<PayloadRecord>,
+        time: AgingTime,
+    ) -> Result<()> {
+        for run in split_by_size(payloads, PACK_BYTES / 4, |payload| payload.size) {
+            let references: Vec<_> = run.iter().map(|payload| (group, payload)).collect();
+            reach_failpoint(self.member.id, "Dram.before_load").await;
+            let values = self.load_payloads(&references, Priority::Promotion).await;
+            reach_failpoint(self.member.id, "Dram.after_load").await;
+            let mut copies = Vec::with_capacity(run.len());
+            for (payload, value) in run.iter().zip(values) {
+                copies.push((payload.id, value?));
+                self.migrator.counters.record_flow(Tier::Nvme, Tier::Dram, payload.size);
+            }
+            self.store.dram.insert(group, copies, time);
+            reach_failpoint(self.member.id, "Dram.after_insert").await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Keeps the groups in DRAM whose target needs it at every idle time, or that a move holds there.
+//!
+//! DRAM residency is local to the leader, but the shard indexes these groups, so a new leader loads
+//! them without a touch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_placement::dram::{
+    FULL_LOAD_ROW_COUNT, compute_group_limit, compute_reservation_limit, estimate_dram_bytes,
+    select_all_payloads,
+};
+use tiermem_proto::{AgingTime, GroupKey, Result};
+use tiermem_shard::{Target, query};
+
+use crate::engine::{Engine, PAGE_LENGTH};
+use crate::promotion::lacks_local_copies;
+
+/// Bounds the CPU share of a pass over many groups.
+const PAGE_DELAY: Duration = Duration::from_millis(20);
+
+/// The groups with a reservation or a hold, and the version up to which each has been loaded, or 0.
+pub(crate) type LoadedVersions = BTreeMap<GroupKey, u64>;
+
+impl Engine {
+    pub(crate) async fn run_dram_targets(self: Arc<Self>) {
+        loop {
+            let result = self.reconcile_dram_index().await;
+            self.pause_after("DRAM targets", result.map(|()| true)).await;
+        }
+    }
+
+    async fn reconcile_dram_index(&self) -> Result<()> {
+        let mut unlisted: BTreeSet<_> = self.dram_targets.lock().await.keys().cloned().collect();
+        let mut cursor = None;
+        loop {
+            let rows = self.shard.take_snapshot().rows;
+            let page = query::list_dram_groups(&rows, cursor.as_ref(), PAGE_LENGTH);
+            drop(rows);
+            let mut groups = self.member.check_index(page)?;
+            cursor = groups.get(PAGE_LENGTH - 1).cloned();
+            for group in &groups {
+                unlisted.remove(group);
+            }
+            if cursor.is_none() {
+                groups.extend(std::mem::take(&mut unlisted));
+            }
+            self.reconcile_dram_groups(&mut *self.dram_targets.lock().await, groups).await;
+            if cursor.is_none() {
+                return Ok(());
+            }
+            tokio::time::sleep(PAGE_DELAY).await;
+        }
+    }
+
+    /// Reserves and loads, or releases, each group. The next pass repeats a failed load.
+    pub(crate) async fn reconcile_dram_groups(
+        &self,
+        loaded: &mut LoadedVersions,
+        groups: Vec<GroupKey>,
+    ) {
+        for group in groups {
+            if let Err(error) = self.reconcile_dram_group(loaded, &group).await {
+                tracing::debug!(?group, %error, "a load for a DRAM target failed");
+            }
+        }
+    }
+
+    /// Loads a held group once for each leader. An eviction for capacity ends the hold in DRAM.
+    async fn reconcile_dram_hold(
+        &self,
+        loaded: &mut LoadedVersions,
+        group: &GroupKey,
+    ) -> Result<()> {
+        if !loaded.contains_key(group) {
+            self.load_held_group(group).await?;
+            self.retain_held_group(loaded, group);
+        }
+        match self.store.dram.is_resident(group) {
+            true => Ok(()),
+            false => self.set_dram_hold(group, false).await,
+        }
+    }
+
+    async fn reconcile_dram_group(
+        &self,
+        loaded: &mut LoadedVersions,
+        group: &GroupKey,
+    ) -> Result<()> {
+        let (dram, now) = (&self.store.dram, self.member.get_aging_time());
+        let Some(record) = self.get_group(&self.shard.take_snapshot().rows, group)? else {
+            loaded.remove(group);
+            dram.evict_group(group);
+            return Ok(());
+        };
+        let placement = &record.placement;
+        let is_pin = placement.requirement.get_target() == Some(Target::PinDram);
+        if !placement.requirement.needs_dram() || (placement.hold_time.is_some() && !is_pin) {
+            dram.unpin_group(group, placement.last_access_time);
+            if placement.is_held_in_dram() {
+                return self.reconcile_dram_hold(loaded, group).await;
+            }
+            loaded.remove(group);
+            dram.retain_until(group, AgingTime::default());
+            return Ok(());
+        }
+        let is_intact = dram.get_reservation(group) > 0 && dram.is_resident(group);
+        let loaded_version = loaded.get(group).copied().filter(|_| is_intact).unwrap_or(0);
+        if loaded_version == record.version {
+            return Ok(());
+        }
+        let capacity_bytes = self.member.config.dram.capacity.as_u64();
+        let bytes = estimate_dram_bytes(&record).min(compute_group_limit(capacity_bytes)).max(1);
+        let limit_bytes = compute_reservation_limit(capacity_bytes, is_pin);
+        // A group that has grown beyond the limit keeps its earlier reservation.
+        if !dram.pin_group(group, bytes, limit_bytes, now) && !is_intact {
+            return Ok(());
+        }
+        loaded.insert(group.clone(), loaded_version);
+        if lacks_local_copies(&record) {
+            return Ok(());
+        }
+        let min_version = record.created_version.max(loaded_version + 1);
+        let rows = self.shard.take_snapshot().rows;
+        let newest = query::list_newest_payloads(&rows, group, min_version, FULL_LOAD_ROW_COUNT);
+        drop(rows);
+        let selected = select_all_payloads(self.member.check_index(newest)?, capacity_bytes);
+        self.load_into_dram(group, self.list_missing_payloads(group, selected), now).await?;
+        dram.mark_resident(group, now);
+        loaded.insert(group.clone(), record.version);
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! The placement loop: evaluates the groups that the due-time index lists.
+//!
+//! A group stays due until its work is done, so a pass may skip or fail any job.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
+use tiermem_proto::{AgingTime, GroupKey, Result};
+use tiermem_shard::{Command, Touch, query};
+
+use crate::engine::{Engine, PAGE_LENGTH, STEP_GROUP_COUNT};
+use crate::job_limits::{JobLimits, sum_estimated_bytes};
+
+const UPLOAD_CONCURRENCY: usize = 3;
+const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
+/// The status counts at most this many due groups of a shard.
+const MAX_COUNTED_GROUPS: usize = 1 << 16;
+
+impl Engine {
+    pub(crate) async fn run_due_loop(self: Arc<Self>) {
+        loop {
+            let result = self.recompute_due_times().await;
+            let result = match result {
+                Ok(()) => self.process_due_groups().await,
+                Err(error) => Err(error),
+            };
+            self.has_upload_backlog.store(false, Ordering::Relaxed);
+            self.pause_after("due groups", result).await;
+        }
+    }
+
+    /// Returns whether it has left nothing due.
+    async fn process_due_groups(&self) -> Result<bool> {
+        let pass_time = self.member.get_aging_time();
+        let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
+        let mut collected_groups = BTreeSet::new();
+        loop {
+            let rows = self.shard.take_snapshot().rows;
+            let page = query::list_due_groups(&rows, cursor.as_ref(), pass_time, PAGE_LENGTH);
+            drop(rows);
+            let page = self.member.check_index(page)?;
+            cursor = page.get(PAGE_LENGTH - 1).cloned();
+            // A commit may move a group within the index, so a pass can meet it twice.
+            let groups = page.into_iter().map(|(_, group)| group);
+            let groups: Vec<_> =
+                groups.filter(|group| collected_groups.insert(group.clone())).collect();
+            if !groups.is_empty() {
+                is_complete &= self.evaluate_groups(groups, &mut jobs).await?;
+            }
+            if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
+                collected_groups.clear();
+                let has_backlog =
+                    sum_estimated_bytes(&jobs) > PACK_BYTES && !self.upload_backoff.is_active();
+                self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
+                let remainder = self.run_jobs(std::mem::take(&mut jobs), UPLOAD_CONCURRENCY).await;
+                is_complete &= remainder.is_empty();
+            }
+            if cursor.is_none() {
+                return Ok(is_complete);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Stores new due times, hands promotions to their loop, and adds the other jobs to `jobs`.
+    /// Returns whether there was no promotion.
+    async fn evaluate_groups(&self, groups: Vec<GroupKey>, jobs: &mut Vec<Job>) -> Result<bool> {
+        let (mut schedules, mut has_no_promotion) = (Vec::new(), true);
+        let view = self.take_view()?;
+        for (index, group) in groups.into_iter().enumerate() {
+            if (index + 1) % STEP_GROUP_COUNT == 0 {
+                self.pace_step(Purpose::Demotion).await;
+            }
+            if self.claims.lock().contains(&group) || self.touches.pending.contains(&group) {
+                continue;
+            }
+            let Some(record) = self.get_group(&view.rows, &group)? else { continue };
+            let placement = &record.placement;
+            if !placement.requirement.allows_dram() && placement.hold_time.is_none() {
+                self.store.dram.evict_group(&group);
+            }
+            let decision = evaluate_group(&view.rows, &group, &record, &view.get_context());
+            match self.member.check_index(decision)? {
+                Decision::Wait(schedule) => schedules.push(schedule),
+                Decision::Migrate(job) if job.purpose == Purpose::Promotion => {
+                    self.restorations.push(group);
+                    has_no_promotion = false;
+                }
+                Decision::Migrate(job) => jobs.push(job),
+            }
+        }
+        drop(view);
+        if !schedules.is_empty() {
+            self.shard.propose(&Command::Schedule(schedules)).await?;
+        }
+        Ok(has_no_promotion)
+    }
+
+    /// After a change of the policy, lowers each due time that is now too late.
+    async fn recompute_due_times(&self) -> Result<()> {
+        let fingerprint = self.policy.lock().compute_fingerprint();
+        let shard = self.get_shard_record()?;
+        if shard.policy_fingerprint == fingerprint {
+            return Ok(());
+        }
+        let mut cursor = None;
+        loop {
+            let (view, mut touches) = (self.take_view()?, Vec::new());
+            for (group, record) in self.read_group_page(&view, &mut cursor)? {
+                let decision = evaluate_group(&view.rows, &group, &record, &view.get_context());
+                let due_time = match self.member.check_index(decision)? {
+                    Decision::Wait(schedule) => schedule.due_time,
+                    Decision::Migrate(_) => view.now,
+                };
+                if due_time < record.placement.due_time {
+                    // A touch at time 0 changes only the due time.
+                    touches.push(Touch { group, time: AgingTime(0), due_time });
+                }
+            }
+            drop(view);
+            if !touches.is_empty() {
+                self.shard.propose(&Command::Touch(touches)).await?;
+            }
+            if cursor.is_none() {
+                return self
+                    .shard
+                    .propose(&Command::SetPolicyFingerprint(fingerprint))
+                    .await
+                    .map(drop);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub(crate) fn count_pending_migrations(&self) -> Result<u64> {
+        let (rows, now) = (self.shard.take_snapshot().rows, self.member.get_aging_time());
+        let due = self.member.check_index(query::list_due_groups(
+            &rows,
+            None,
+            now,
+            MAX_COUNTED_GROUPS,
+        ))?;
+        let mut running: BTreeSet<GroupKey> =
+            self.claims.lock().list_groups().into_iter().collect();
+        for (_, group) in &due {
+            running.remove(group);
+        }
+        Ok((due.len() + running.len() + self.evacuations.count_groups()) as u64)
+    }
+}

@@ -1,0 +1,221 @@
+//! The state and the helpers that the loops of one leader share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_holder::PayloadStore;
+use tiermem_member::Member;
+use tiermem_placement::{Policy, Purpose};
+use tiermem_proto::{AgingTime, FileId, GroupKey, Result};
+use tiermem_replica::{ReplicaHost, Shard};
+use tiermem_shard::{FileRecord, GroupRecord, ShardRecord, query};
+use tiermem_storage::index::Keyspace;
+use tiermem_storage::scheduler::Budget;
+use tokio::time::Instant;
+
+use crate::attempt::Claims;
+use crate::dram_targets::LoadedVersions;
+use crate::migrator::Migrator;
+use crate::queue::GroupQueue;
+use crate::rebuild::SilenceTimes;
+use crate::touches::Touches;
+use crate::view::View;
+
+/// The period of the loops that poll.
+pub(crate) const TICK: Duration = Duration::from_millis(200);
+/// The pause after a pass that has left work undone.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The rows that a loop reads before it lets other tasks run.
+pub(crate) const PAGE_LENGTH: usize = 128;
+/// The groups that a paced loop evaluates in one step.
+pub(crate) const STEP_GROUP_COUNT: usize = 8;
+/// The charge for the index work of one uploaded payload, on all replicas. The default
+/// `scheduler.rate` then permits 1,700 a second. See `journal/wave.md`.
+const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
+/// It is lower, because compaction must keep up with the commits that overwrite small payloads.
+const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
+const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
+
+/// Pauses automatic uploads after a failure, for twice as long after each further one.
+#[derive(Default)]
+pub(crate) struct UploadBackoff(Mutex<Option<(Instant, Duration)>>);
+
+impl UploadBackoff {
+    pub fn is_active(&self) -> bool {
+        self.0.lock().is_some_and(|(failure_time, delay)| failure_time.elapsed() < delay)
+    }
+
+    pub fn record_upload(&self, has_succeeded: bool) {
+        let mut state = self.0.lock();
+        let delay = state.map_or(TICK, |(_, delay)| (delay * 2).min(MAX_UPLOAD_BACKOFF));
+        *state = (!has_succeeded).then(|| (Instant::now(), delay));
+    }
+}
+
+/// The migration engine of one shard during one term.
+pub(crate) struct Engine {
+    pub member: Arc<Member>,
+    pub replicas: Arc<ReplicaHost>,
+    pub store: Arc<PayloadStore>,
+    pub migrator: Arc<Migrator>,
+    pub shard: Arc<Shard>,
+    pub policy: Mutex<Policy>,
+    pub claims: Mutex<Claims>,
+    pub touches: Touches,
+    pub upload_backoff: UploadBackoff,
+    /// The placement loop is uploading more than one pack.
+    pub has_upload_backlog: AtomicBool,
+    /// The bytes in the packs of this shard that are known to be live in other shards.
+    pub foreign_pack_bytes: AtomicU64,
+    /// Touched groups that have payloads without a local copy, with the time of the touch.
+    pub nvme_promotions: GroupQueue<AgingTime>,
+    /// As `nvme_promotions`, for groups that no client waits for.
+    pub restorations: GroupQueue<AgingTime>,
+    /// Touched groups that are not in DRAM, with the time of the touch.
+    pub dram_promotions: GroupQueue<AgingTime>,
+    /// The sparse segments that each group must leave.
+    pub evacuations: GroupQueue<BTreeSet<FileId>>,
+    /// Groups whose warm copy a repair may have dropped.
+    pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
+    /// Locked while reservations of DRAM are checked or changed.
+    pub dram_targets: tokio::sync::Mutex<LoadedVersions>,
+    /// When the archive is listed next, to find packs without a row.
+    pub sweep_time: Mutex<Instant>,
+    pub silence_times: SilenceTimes,
+    /// The damaged files, and when they were listed.
+    pub damaged_files: Mutex<(BTreeSet<FileId>, Instant)>,
+}
+
+impl Engine {
+    pub fn new(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Self {
+        let mut policy = Policy::new(&migrator.member.policy.get_config());
+        if let Ok(record) =
+            migrator.member.check_index(query::get_shard(&shard.take_snapshot().rows))
+        {
+            policy.recover_archive_p99(record.policy_fingerprint);
+        }
+        Self {
+            policy: Mutex::new(policy),
+            member: migrator.member.clone(),
+            replicas: migrator.replicas.clone(),
+            store: migrator.store.clone(),
+            migrator,
+            shard,
+            claims: Mutex::default(),
+            touches: Touches::default(),
+            upload_backoff: UploadBackoff::default(),
+            has_upload_backlog: AtomicBool::new(false),
+            foreign_pack_bytes: AtomicU64::new(0),
+            nvme_promotions: GroupQueue::default(),
+            restorations: GroupQueue::default(),
+            dram_promotions: GroupQueue::default(),
+            evacuations: GroupQueue::default(),
+            repaired_groups: Mutex::default(),
+            dram_targets: tokio::sync::Mutex::default(),
+            sweep_time: Mutex::new(Instant::now() + crate::packs::ORPHAN_SWEEP_DELAY),
+            silence_times: SilenceTimes::default(),
+            damaged_files: Mutex::new((BTreeSet::new(), Instant::now())),
+        }
+    }
+
+    pub fn get_shard_record(&self) -> Result<ShardRecord> {
+        self.member.check_index(query::get_shard(&self.shard.take_snapshot().rows))
+    }
+
+    pub fn get_group(&self, rows: &Keyspace, group: &GroupKey) -> Result<Option<GroupRecord>> {
+        let record = self.member.check_index(query::get_group(rows, group))?;
+        Ok(record.filter(|_| self.shard.owns(group.as_bytes())))
+    }
+
+    /// Reads the file table above `after`, up to the first file that is not `is_included`.
+    pub fn list_files_while(
+        &self,
+        rows: &Keyspace,
+        mut after: Option<FileId>,
+        is_included: impl Fn(FileId) -> bool,
+    ) -> Result<Vec<(FileId, FileRecord)>> {
+        let mut files = Vec::new();
+        loop {
+            let page = self.member.check_index(query::list_files(rows, after, PAGE_LENGTH))?;
+            let previous_count = files.len();
+            files.extend(page.into_iter().take_while(|(file, _)| is_included(*file)));
+            if files.len() < previous_count + PAGE_LENGTH {
+                return Ok(files);
+            }
+            after = files.last().map(|(file, _)| *file);
+        }
+    }
+
+    /// Reads the next groups in key order, and advances `cursor`. It is `None` after the last.
+    pub fn read_group_page(
+        &self,
+        view: &View,
+        cursor: &mut Option<GroupKey>,
+    ) -> Result<Vec<(GroupKey, GroupRecord)>> {
+        let page = query::list_group_records(&view.rows, cursor.as_ref(), PAGE_LENGTH);
+        let page = self.member.check_index(page)?;
+        *cursor = page.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
+        Ok(page)
+    }
+
+    /// Visits the groups whose key starts with `prefix`. Each page is from its own snapshot.
+    pub async fn visit_groups(
+        &self,
+        prefix: &[u8],
+        mut visit: impl FnMut(GroupKey, GroupRecord),
+    ) -> Result<()> {
+        let mut cursor = None;
+        loop {
+            let rows = self.shard.take_snapshot().rows;
+            let page = query::list_groups_with_prefix(&rows, prefix, cursor.as_ref(), PAGE_LENGTH);
+            drop(rows);
+            let page = self.member.check_index(page)?;
+            cursor = page.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
+            page.into_iter().for_each(|(group, record)| visit(group, record));
+            if cursor.is_none() {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Ends a step of index work: lets other tasks run, and charges the step to the scheduler if
+    /// only the cost of storage depends on it.
+    pub async fn pace_step(&self, purpose: Purpose) {
+        if matches!(
+            purpose,
+            Purpose::Demotion | Purpose::SegmentCompaction | Purpose::PackCompaction
+        ) {
+            self.store.segments.scheduler().acquire_cpu_step().await;
+        }
+        tokio::task::yield_now().await;
+    }
+
+    /// As [`Self::pace_step`], after an entry that has changed the locations of `change_count`
+    /// payloads.
+    pub async fn pace_entry(&self, purpose: Purpose, change_count: usize) {
+        let charge_bytes = match purpose {
+            Purpose::Demotion | Purpose::PackCompaction => UPLOAD_CHANGE_CHARGE_BYTES,
+            Purpose::SegmentCompaction => COMPACTION_CHANGE_CHARGE_BYTES,
+            _ => 0,
+        } * change_count as u64;
+        if charge_bytes > 0 {
+            self.store.segments.scheduler().acquire_budget(Budget::IndexChange, charge_bytes).await;
+        }
+        self.pace_step(purpose).await;
+    }
+
+    /// Sleeps between two passes of a loop: longer if the pass has failed or left work undone.
+    pub async fn pause_after(&self, pass_name: &str, is_complete: Result<bool>) {
+        if let Err(error) = &is_complete {
+            tracing::debug!(shard = %self.shard.id, pass_name, %error, "a migration pass failed");
+        }
+        match is_complete {
+            Ok(true) => self.member.activity.sleep_until_tick(TICK).await,
+            _ => tokio::time::sleep(RETRY_DELAY).await,
+        }
+    }
+}

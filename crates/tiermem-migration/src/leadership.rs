@@ -1,0 +1,104 @@
+//! The handle of the engine of one led shard.
+
+use std::sync::Arc;
+
+use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
+use tiermem_replica::Shard;
+use tiermem_shard::GroupRecord;
+use tiermem_storage::Tasks;
+
+use crate::engine::Engine;
+use crate::migrator::Migrator;
+use crate::time_repair;
+
+/// The engine of one shard during one term. The Raft event loop calls `start` and `stop`, so they
+/// must not block. `record_touch` and `record_commit` are on the path of every turn.
+pub struct Leadership {
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) tasks: Tasks,
+}
+
+impl Leadership {
+    /// The replica has applied an entry of its term, so its state includes all earlier terms.
+    pub(crate) fn start(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Arc<Self> {
+        let tasks = migrator.member.tasks.create_child();
+        let engine = Arc::new(Engine::new(migrator, shard));
+        let (waiting_engine, loop_tasks) = (engine.clone(), tasks.clone());
+        tasks.spawn(async move {
+            // The monotonic clock of a machine that was suspended is behind until the next samples.
+            waiting_engine.member.clock.request_sampling();
+            waiting_engine.member.clock.wait_for_estimate().await;
+            Self::spawn_loops(&waiting_engine, &loop_tasks);
+        });
+        Arc::new(Self { engine, tasks })
+    }
+
+    fn spawn_loops(engine: &Arc<Engine>, tasks: &Tasks) {
+        tasks.spawn(engine.clone().run_with_policy(Engine::run_housekeeping));
+        tasks.spawn_background(engine.clone().run_with_policy(Engine::run_due_loop));
+        tasks.spawn(engine.clone().run_touch_loop());
+        tasks.spawn(engine.clone().run_nvme_promotions());
+        tasks.spawn(engine.clone().run_dram_promotions());
+        tasks.spawn_background(engine.clone().run_repairs());
+        tasks.spawn_background(engine.clone().run_warm_rebuilds());
+        tasks.spawn_background(engine.clone().run_warm_relocations());
+        tasks.spawn_background(engine.clone().run_segment_compaction());
+        tasks.spawn_background(engine.clone().run_with_policy(Engine::run_space_relief));
+        tasks.spawn_background(engine.clone().run_pack_loop());
+        tasks.spawn_background(engine.clone().run_pack_listing());
+        tasks.spawn_background(engine.clone().run_pack_scrub());
+        tasks.spawn(engine.clone().run_latency_probes());
+        tasks.spawn(engine.clone().run_dram_targets());
+        tasks.spawn(engine.clone().run_expiry());
+        tasks.spawn(time_repair::run_time_repair(engine.migrator.clone(), engine.shard.clone()));
+    }
+
+    pub(crate) fn stop(&self) {
+        self.tasks.stop();
+    }
+
+    /// A read has touched the group, and has put what it fetched into DRAM.
+    pub fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {
+        self.engine.record_touch(group, record, time);
+    }
+
+    /// A commit that is no import has been applied and written through to DRAM.
+    pub fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {
+        self.engine.record_commit(group, is_new_group, time);
+    }
+
+    /// The latest touch, persisted or not.
+    pub fn get_last_access_time(&self, group: &GroupKey, record: &GroupRecord) -> AgingTime {
+        record.placement.last_access_time.max(self.engine.touches.get_recent_time(group))
+    }
+
+    /// Serves `Memory.Move`. It fails with `NotLeader` when the engine stops.
+    pub async fn move_group(&self, group: GroupKey, tier: Tier) -> Result<()> {
+        let result = self.tasks.bind(self.engine.move_group(&group, tier)).await;
+        result.unwrap_or_else(|| Err(Error::not_leader(None)))
+    }
+
+    /// A holder asks to move the live payloads of `groups` out of its sparse segment `file`, into
+    /// a new segment on the same node. It repeats the request while references remain.
+    pub fn evacuate(&self, file: FileId, groups: Vec<GroupKey>) {
+        for group in groups {
+            self.engine.evacuations.update(group, |files| files.extend([file]));
+        }
+    }
+
+    /// The groups that are due, queued or running.
+    pub fn count_pending_migrations(&self) -> u64 {
+        self.engine.count_pending_migrations().unwrap_or(0)
+    }
+
+    /// The files whose copies must be replaced, and the groups whose warm copy is being rebuilt.
+    pub fn count_pending_repairs(&self) -> u64 {
+        self.engine.count_pending_repairs().unwrap_or(1)
+    }
+}
+
+impl Drop for Leadership {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,75 @@
+//! The placement loop and migration engine of a shard leader. `tiermem_placement` decides, and
+//! this crate performs the I/O.
+//!
+//! Each kind of work has its own loop, so a slow archive delays only the loops that need it. All
+//! loops run their jobs through `Engine::run_batch`.
+//!
+//! | Module | Wakes on | Work |
+//! |---|---|---|
+//! | `due` | The due-time index | Uploads and demotions; new due times after a policy change |
+//! | `touches` | Reads and commits | Persists touches |
+//! | `promotion` | Touches | Promotions to NVMe |
+//! | `dram_promotion` | Touches | Promotions to DRAM |
+//! | `moves` | Clients | Explicit moves |
+//! | `explain` | Clients | Reports the decision for one group |
+//! | `prefetch` | Clients | Touches groups before they are read |
+//! | `pins` | Clients | Refuses a pin to a full tier |
+//! | `dram_targets` | The index of DRAM targets | Keeps those groups in DRAM |
+//! | `expiry` | The expiry index | Deletes groups whose TTL has ended |
+//! | `evacuation` | Holders | Empties sparse files, and those with erased groups |
+//! | `relief` | Nearly full holders | Uploads and demotes early |
+//! | `repair` | The file table | Repair and drain |
+//! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
+//! | `relocation` | A moved leadership | Moves the warm copies to the leader |
+//! | `upload` | An abandoned upload | Fences its PUT with a tombstone |
+//! | `packs` | Garbage in packs | Compacts and deletes packs |
+//! | `pack_erasure` | Deletions of groups | Empties the packs that name them |
+//! | `pack_scrub` | A timer | Finds missing and corrupt packs |
+//! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
+//!
+//! Invariants:
+//! - All state here may be lost at any time: the next leader derives the work from the index.
+//! - A group is in at most one unfenced attempt, and an attempt fences only less urgent ones.
+
+mod attempt;
+mod copy;
+mod description;
+mod dram_promotion;
+mod dram_targets;
+mod due;
+mod engine;
+mod evacuation;
+mod expiry;
+mod explain;
+mod housekeeping;
+mod job_limits;
+mod leadership;
+mod lineage;
+mod migrator;
+mod moves;
+mod ownership;
+mod pack_erasure;
+mod pack_scrub;
+mod packs;
+mod pins;
+mod planted;
+mod prefetch;
+mod promotion;
+mod queue;
+mod rebuild;
+mod relief;
+mod relocation;
+mod repair;
+mod resources;
+mod salvage;
+mod shared_packs;
+mod time_repair;
+mod touches;
+mod upload;
+mod view;
+
+pub use description::{create_absent_group_error, describe_group, get_serving_tier};
+pub use leadership::Leadership;
+pub use migrator::Migrator;
+pub use ownership::ClaimManager;
+pub use resources::Counters;

@@ -1,0 +1,105 @@
+//! What the engines of all led shards of one node share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tiermem_holder::{Evacuate, PayloadStore};
+use tiermem_member::Member;
+use tiermem_placement::Policy;
+use tiermem_proto::{AgingTime, Error, Result, ShardId};
+use tiermem_replica::{ReplicaHost, Shard};
+
+use crate::engine::TICK;
+use crate::leadership::Leadership;
+use crate::ownership::{ClaimManager, SweepForeignPacks};
+use crate::resources::{Counters, MemoryBudget};
+use crate::salvage::UnreadablePayloads;
+
+/// The placement and migration work of one node.
+pub struct Migrator {
+    pub(crate) member: Arc<Member>,
+    pub(crate) replicas: Arc<ReplicaHost>,
+    pub(crate) store: Arc<PayloadStore>,
+    /// The claim of this cluster on the archive.
+    pub ownership: Arc<ClaimManager>,
+    /// The totals of all engines.
+    pub counters: Counters,
+    pub(crate) memory: MemoryBudget,
+    pub(crate) unreadable_payloads: UnreadablePayloads,
+    leaderships: RwLock<BTreeMap<ShardId, Arc<Leadership>>>,
+}
+
+impl Migrator {
+    /// Creates a migrator that leads no shard yet.
+    pub fn new(store: Arc<PayloadStore>) -> Arc<Self> {
+        Arc::new(Self {
+            member: store.member.clone(),
+            replicas: store.replicas.clone(),
+            ownership: ClaimManager::new(store.clone()),
+            store,
+            counters: Counters::default(),
+            memory: MemoryBudget::default(),
+            unreadable_payloads: UnreadablePayloads::default(),
+            leaderships: RwLock::default(),
+        })
+    }
+
+    /// Serves the calls of other nodes, and starts to drop idle groups from DRAM.
+    pub fn start(self: &Arc<Self>) {
+        crate::lineage::register_calls(self);
+        self.member.calls.register(self, |migrator, Evacuate { shard, file, groups }| async move {
+            migrator
+                .get_leadership(&*migrator.replicas.get_led_shard(shard)?)?
+                .evacuate(file, groups);
+            Ok(())
+        });
+        self.member.calls.register(self, |migrator, SweepForeignPacks(shard)| async move {
+            migrator
+                .get_leadership(&*migrator.replicas.get_led_shard(shard)?)?
+                .sweep_foreign_packs()
+                .await
+        });
+        let (member, dram) = (self.member.clone(), self.store.dram.clone());
+        self.member.tasks.spawn(async move {
+            member.clock.wait_for_estimate().await;
+            loop {
+                member.activity.sleep_until_tick(TICK).await;
+                let hot_window = Policy::new(&member.policy.get_config()).hot_window();
+                dram.evict_idle(member.get_aging_time() - hot_window);
+            }
+        });
+    }
+
+    /// Starts the engine of `shard` for its new term. It does not block.
+    pub fn start_leading(self: &Arc<Self>, shard: &Arc<Shard>) {
+        let leadership = Leadership::start(self.clone(), shard.clone());
+        self.leaderships.write().insert(shard.id, leadership);
+    }
+
+    /// Stops the engine of `shard`, which also ends its reference to this migrator.
+    pub fn stop_leading(&self, shard: &Shard) {
+        let leadership = self.leaderships.write().remove(&shard.id);
+        leadership.inspect(|leadership| leadership.stop());
+    }
+
+    /// The engine of `shard` in the current term, or `NotLeader`.
+    pub fn get_leadership(&self, shard: &Shard) -> Result<Arc<Leadership>> {
+        let leadership = self.leaderships.read().get(&shard.id).cloned();
+        // A task may still have the handle of a replica that was removed and created again.
+        let leadership =
+            leadership.filter(|leadership| std::ptr::eq(&*leadership.engine.shard, shard));
+        leadership.ok_or_else(|| Error::not_leader(shard.get_leader()))
+    }
+
+    /// One message for each of the first damaged packs of each led shard.
+    pub fn describe_damaged_packs(&self) -> Vec<String> {
+        let leaderships: Vec<_> = self.leaderships.read().values().cloned().collect();
+        leaderships.iter().flat_map(|leadership| leadership.describe_damaged_packs()).collect()
+    }
+
+    /// The latest time at which a group that was written at `time` is evaluated.
+    pub fn compute_commit_due_time(&self, time: AgingTime) -> AgingTime {
+        Policy::new(&self.member.policy.get_config()).compute_due_time_after_write(time)
+    }
+}

@@ -1,0 +1,146 @@
+//! Explicit moves. They fence automatic migrations, and are exempt from damping.
+
+use std::time::Duration;
+
+use tiermem_placement::Job;
+use tiermem_placement::dram::{FULL_LOAD_ROW_COUNT, select_all_payloads};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
+use tiermem_shard::{Command, DurableTier, GroupRecord, Target};
+
+use crate::description::create_absent_group_error;
+use crate::dram_targets::LoadedVersions;
+use crate::engine::Engine;
+
+const MAX_FAILURE_COUNT: u32 = 5;
+/// The pause while a repair or another move has the group. It grows with each failure.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Refuses a move to a slower tier than an object of the group is pinned to.
+fn check_pins(group: &GroupKey, record: &GroupRecord, tier: Tier) -> Result<()> {
+    let requirement = record.placement.requirement;
+    let pinned_tier = match tier {
+        Tier::Nvme | Tier::Archive if requirement.get_target() == Some(Target::PinDram) => "DRAM",
+        Tier::Archive if requirement.has_local_pin => "NVMe",
+        _ => return Ok(()),
+    };
+    let message = format!("cannot move {group:?} to tier {tier:?}: it is pinned to {pinned_tier}");
+    Err(Error::new(ErrorKind::Conflict, message))
+}
+
+impl Engine {
+    pub(crate) async fn move_group(&self, group: &GroupKey, tier: Tier) -> Result<()> {
+        if tier == Tier::Archive && !self.take_view()?.policy.is_archive_durable() {
+            let message = format!(
+                "cannot move {group:?} to the archive: archive.durable is false, so the loss of \
+                 one machine would lose the group"
+            );
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+        // No touch from before the request may be persisted after it and end the hold.
+        self.touches.pending.remove(group);
+        drop(self.touches.flush_lock.lock().await);
+        let request_time = self.member.get_aging_time();
+        let durable_tier =
+            if tier == Tier::Archive { DurableTier::Archive } else { DurableTier::Nvme };
+        let mut failure_count = 0;
+        loop {
+            let job = {
+                let rows = self.shard.take_snapshot().rows;
+                let record = self
+                    .get_group(&rows, group)?
+                    .ok_or_else(|| create_absent_group_error(group))?;
+                check_pins(group, &record, tier)?;
+                if tier == Tier::Dram {
+                    self.check_dram_capacity(group, &record)?;
+                }
+                self.member.check_index(Job::plan_move(
+                    &rows,
+                    group,
+                    &record,
+                    durable_tier,
+                    request_time,
+                ))?
+            };
+            let remainder = self.run_batch(vec![job]).await;
+            if remainder.is_empty() {
+                break;
+            }
+            failure_count += remainder.failed_count as u32;
+            match remainder.error {
+                Some(error)
+                    if matches!(error.kind(), ErrorKind::TierFull | ErrorKind::NotLeader) =>
+                {
+                    return Err(error);
+                }
+                // A move is idempotent, so the client may retry even after an unknown outcome.
+                error if failure_count >= MAX_FAILURE_COUNT => {
+                    let cause =
+                        error.map_or("the attempt was refused".into(), |error| error.message);
+                    let message = format!("cannot move {group:?} to tier {tier:?}: {cause}");
+                    return Err(Error::unavailable(message));
+                }
+                _ => tokio::time::sleep(POLL_INTERVAL * (1 << failure_count)).await,
+            }
+        }
+        if tier == Tier::Dram {
+            return self.hold_in_dram(group).await;
+        }
+        let _loaded = self.dram_targets.lock().await;
+        let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
+        if record.is_some_and(|record| record.placement.has_dram_hold) {
+            self.set_dram_hold(group, false).await?;
+        }
+        self.store.dram.evict_group(group);
+        Ok(())
+    }
+
+    fn check_dram_capacity(&self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
+        if record.logical_bytes < self.member.config.dram.capacity.as_u64() {
+            return Ok(());
+        }
+        Err(self.create_dram_full_error(group, record.logical_bytes))
+    }
+
+    fn create_dram_full_error(&self, group: &GroupKey, required_bytes: u64) -> Error {
+        let message = format!(
+            "the DRAM tier is full: group {group:?} has required_bytes={required_bytes}, \
+             capacity_bytes={}",
+            self.member.config.dram.capacity.as_u64()
+        );
+        Error::new(ErrorKind::TierFull, message)
+    }
+
+    /// The group then stays in DRAM until a touch or an eviction for capacity.
+    async fn hold_in_dram(&self, group: &GroupKey) -> Result<()> {
+        let required_bytes = self.load_held_group(group).await?;
+        let mut loaded = self.dram_targets.lock().await;
+        if !self.retain_held_group(&mut loaded, group) {
+            return Err(self.create_dram_full_error(group, required_bytes));
+        }
+        self.set_dram_hold(group, true).await
+    }
+
+    /// Loads the newest payloads of `group`, and returns their size.
+    pub(crate) async fn load_held_group(&self, group: &GroupKey) -> Result<u64> {
+        let rows = self.list_newest_payloads(group, FULL_LOAD_ROW_COUNT)?;
+        let selected = select_all_payloads(rows, self.member.config.dram.capacity.as_u64());
+        let required_bytes = selected.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let missing = self.list_missing_payloads(group, selected);
+        self.load_into_dram(group, missing, self.member.get_aging_time()).await?;
+        Ok(required_bytes)
+    }
+
+    /// Exempts `group` from idle eviction until `dram_targets` finds that its hold has ended.
+    /// Returns whether it fits.
+    pub(crate) fn retain_held_group(&self, loaded: &mut LoadedVersions, group: &GroupKey) -> bool {
+        let dram = &self.store.dram;
+        loaded.entry(group.clone()).or_default();
+        dram.mark_resident(group, self.member.get_aging_time());
+        dram.retain_until(group, AgingTime::NEVER);
+        dram.is_resident(group)
+    }
+
+    pub(crate) async fn set_dram_hold(&self, group: &GroupKey, is_held: bool) -> Result<()> {
+        self.shard.propose(&Command::SetDramHold { group: group.clone(), is_held }).await.map(drop)
+    }
+}

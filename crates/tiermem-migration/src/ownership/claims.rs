@@ -1,0 +1,320 @@
+//! The control leader's requests for the claims in the archive.
+//!
+//! Invariant: a claim ID is committed before its object is written, and a replaced claim is deleted
+//! only after its successor exists. So a cluster always has a claim, and recognizes all its own.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_control::{ArchiveOwnership, ClusterMap, OwnershipCommand};
+use tiermem_proto::{Error, ShardId};
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::{Claim, format_claim_id};
+use tiermem_transport::PeerCall;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    DELETION_BATCH_LENGTH, TICK_INTERVAL, authorize_deletions, get_ownership, propose_command,
+};
+use crate::ownership::ClaimManager;
+
+/// How often the leader checks with a GET that its claim exists.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A copy that looks identical deletes the claim of its original as its own previous claim. It then
+/// deletes no pack for this time, within which a running original writes a new claim.
+pub(super) const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
+/// The bounds of the time between two listings. Only deletions cause the shorter one.
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(30);
+/// A snapshot of a running cluster does not know the claim that the archive has after this time.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(300);
+/// Covers the listing of all packs of a shard.
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Makes the leader of a shard register the packs that a forgotten cluster has left.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SweepForeignPacks(pub ShardId);
+
+impl PeerCall for SweepForeignPacks {
+    const NAME: &str = "SweepForeignPacks";
+    type Reply = ();
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum ClaimError {
+    /// A request to the archive failed.
+    #[error(transparent)]
+    Archive(#[from] StorageError),
+    /// This node cannot act as the control leader, or it refuses an operator's command.
+    #[error(transparent)]
+    Cluster(#[from] Error),
+}
+
+/// The state of the claim requests of one boot.
+#[derive(Default)]
+pub(super) struct ClaimKeeper {
+    /// When this boot last drew a claim, and the content for it. `None` asks for a new claim.
+    replacement: Option<(Instant, Claim)>,
+    /// The start time and the result of the latest listing.
+    listing: Option<(Instant, Result<(), ClaimError>)>,
+    has_claim: bool,
+}
+
+/// The highest ID of an existing or reserved shard.
+fn find_last_shard_id(map: &ClusterMap) -> u32 {
+    let reserved = map.split_requests.values().map(|request| &request.child);
+    map.shards.keys().chain(reserved).max().map_or(0, |id| id.0)
+}
+
+/// The content of a claim of the cluster with `map`, without a time.
+fn describe_cluster(map: &ClusterMap) -> Claim {
+    let mut replicas = map.shards[&ShardId::CONTROL].replicas.clone();
+    replicas.sort_unstable();
+    Claim {
+        is_copy: map.extension.ownership.as_deref().is_some_and(|ownership| ownership.is_copy),
+        write_time_us: 0,
+        endpoints: replicas.iter().map(|id| map.nodes[id].info.endpoint.clone()).collect(),
+        last_shard_id: find_last_shard_id(map),
+    }
+}
+
+/// Whether `foreign_claims` show that a history without a listed claim is not the owner. An original
+/// of format 3 has never had a claim, so the claims of its copies cannot have replaced one.
+async fn has_superseding_claim(
+    manager: &ClaimManager,
+    ownership: &ArchiveOwnership,
+    foreign_claims: &[u64],
+) -> Result<bool, StorageError> {
+    if ownership.published_claim.is_some() {
+        return Ok(!foreign_claims.is_empty());
+    }
+    let claims =
+        try_join_all(foreign_claims.iter().map(|id| manager.store.packs.read_claim(*id))).await?;
+    Ok(may_include_owner(&claims))
+}
+
+/// `None` is a claim that was deleted after the listing, so its role is unknown.
+fn may_include_owner(claims: &[Option<Claim>]) -> bool {
+    claims.iter().any(|claim| claim.as_ref().is_none_or(|claim| !claim.is_copy))
+}
+
+impl ClaimKeeper {
+    /// Whether this boot has seen a claim of its history in the archive.
+    pub fn has_claim(&self) -> bool {
+        self.has_claim
+    }
+
+    /// Makes the map reflect a listing that began after `call_time`. Waiting callers share one.
+    pub async fn refresh_claims(
+        &mut self,
+        manager: &ClaimManager,
+        call_time: Instant,
+    ) -> Result<(), ClaimError> {
+        if !manager.has_compared_fingerprints.load(Ordering::Relaxed) {
+            return Err(Error::unavailable("too few control replicas have answered").into());
+        }
+        match &self.listing {
+            Some((start_time, result)) if *start_time > call_time => return result.clone(),
+            Some((start_time, _)) => sleep_until(*start_time + MIN_LISTING_INTERVAL).await,
+            None => {}
+        }
+        let start_time = Instant::now();
+        let result = self.reconcile_claims(manager).await;
+        self.listing = Some((start_time, result.clone()));
+        result
+    }
+
+    /// Lists the claims, replaces that of this cluster if it is due, and records the others.
+    async fn reconcile_claims(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
+        manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        let mut listed = manager.store.packs.list_claims().await?;
+        let previous = get_ownership(manager);
+        let own_count = listed.iter().filter(|id| previous.has_claim(**id)).count();
+        let has_listed_claim = own_count > 0;
+        let is_superseded =
+            !has_listed_claim && has_superseding_claim(manager, &previous, &listed).await?;
+        let mut content = describe_cluster(&manager.member.get_map());
+        content.is_copy |= is_superseded;
+        let is_current = |id: &u64| {
+            self.replacement.as_ref().is_some_and(|(time, written)| {
+                // Claims must not accumulate while the archive refuses their deletion.
+                let is_expired = time.elapsed() >= CLAIM_LIFETIME && own_count == 1;
+                previous.published_claim != Some(*id)
+                    || listed.contains(id) && !is_expired && *written == content
+            })
+        };
+        let claim = match previous.claim.filter(is_current) {
+            Some(id) => id,
+            None => {
+                let id = manager.member.draw_random();
+                propose_command(manager, OwnershipCommand::ReplaceClaim(id)).await?;
+                self.replacement = Some((Instant::now(), content.clone()));
+                id
+            }
+        };
+        if !listed.contains(&claim) {
+            content.write_time_us = manager.member.get_unix_time_us();
+            match manager.store.packs.write_claim(claim, content).await {
+                // Only deletions make space in a full archive, so the previous claim stays valid.
+                Err(StorageError::Full(_)) if has_listed_claim => {}
+                Err(error) => return Err(error.into()),
+                // Of two clusters that write and then list, at least one sees the other.
+                Ok(()) => listed = manager.store.packs.list_claims().await?,
+            }
+        }
+
+        let (ownership, is_published) = (get_ownership(manager), listed.contains(&claim));
+        let (own_claims, foreign_claims): (Vec<u64>, Vec<u64>) =
+            listed.into_iter().partition(|id| ownership.has_claim(*id));
+        // `previous` lacks any successor of `claim` that a later leader has drawn in the meantime.
+        for id in own_claims {
+            if is_published && id != claim && previous.has_claim(id) {
+                // A failure must not stop uploads. The next listing repeats the request.
+                let _ = manager.store.packs.delete_claim(id).await;
+            }
+        }
+        let mut last_foreign_shard = 0;
+        for id in &foreign_claims {
+            if !ownership.foreign_claims.contains(id) {
+                let foreign = manager.store.packs.read_claim(*id).await?.unwrap_or_default();
+                last_foreign_shard = last_foreign_shard.max(foreign.last_shard_id);
+            }
+        }
+        let command = OwnershipCommand::RecordListing {
+            claim,
+            is_published,
+            is_superseded: is_superseded && !foreign_claims.is_empty(),
+            foreign_claims,
+            last_foreign_shard,
+        };
+        let mut updated = ownership.clone();
+        updated.apply(command.clone());
+        if updated != ownership {
+            propose_command(manager, command).await?;
+        }
+        if get_ownership(manager).claim != Some(claim) {
+            return Err(Error::not_leader(None).into());
+        }
+        self.has_claim = true;
+        Ok(())
+    }
+
+    /// Removes the foreign claim `selected`. Without one, it removes all and takes the ownership.
+    pub async fn forget_claims(
+        &mut self,
+        manager: &ClaimManager,
+        selected: Option<u64>,
+    ) -> Result<(), ClaimError> {
+        self.refresh_claims(manager, Instant::now()).await?;
+        let ownership = get_ownership(manager);
+        let refuse = |message: String| Err(Error::invalid_argument(message).into());
+        let claims = match selected {
+            None => ownership.foreign_claims,
+            Some(_) if ownership.is_copy => {
+                return refuse(
+                    "this cluster is a copy; run `tiermem archive forget` on the original, or \
+                     `tiermem archive take-ownership` here if the original never runs again"
+                        .to_owned(),
+                );
+            }
+            Some(id) if ownership.foreign_claims.contains(&id) => vec![id],
+            Some(id) => {
+                return refuse(format!(
+                    "no other cluster has the claim {}; a cluster that still runs replaces its \
+                     claim, so stop it and see `tiermem archive claims`",
+                    format_claim_id(id)
+                ));
+            }
+        };
+        try_join_all(claims.iter().map(|id| manager.store.packs.delete_claim(*id))).await?;
+        let takes_ownership = selected.is_none();
+        Ok(propose_command(manager, OwnershipCommand::ForgetClaims { claims, takes_ownership })
+            .await?)
+    }
+
+    /// Lists the claims if that is due, or if the claim of this cluster is outdated or gone.
+    async fn check_claim(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
+        if let (Some((time, Ok(()))), Some((_, content))) = (&self.listing, &self.replacement)
+            && time.elapsed() < MAX_LISTING_INTERVAL
+            && *content == describe_cluster(&manager.member.get_map())
+            && let Some(id) = get_ownership(manager).published_claim
+            && manager.store.packs.read_claim(id).await?.is_some()
+        {
+            return Ok(());
+        }
+        self.refresh_claims(manager, Instant::now()).await
+    }
+}
+
+pub(super) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
+    let check_claims = async {
+        loop {
+            manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
+            if manager.replicas.is_control_leader() {
+                let result = manager.keeper.lock().await.check_claim(&manager).await;
+                let _ = result.inspect_err(|error| tracing::debug!(%error, "cannot check a claim"));
+                sleep(CHECK_INTERVAL).await;
+            }
+        }
+    };
+    let sweep_shards = async {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if manager.replicas.is_control_leader()
+                && let Err(error) = sweep_foreign_shards(&manager).await
+            {
+                tracing::debug!(%error, "cannot delete the packs of a forgotten cluster");
+            }
+        }
+    };
+    futures::future::join(check_claims, sweep_shards).await;
+}
+
+/// Deletes the packs that a forgotten history has written.
+async fn sweep_foreign_shards(manager: &Arc<ClaimManager>) -> Result<(), ClaimError> {
+    let ownership = get_ownership(manager);
+    if ownership.is_shared() || ownership.last_foreign_shard == 0 {
+        return Ok(());
+    }
+    for shard_id in
+        1..=ownership.last_foreign_shard.max(find_last_shard_id(&manager.member.get_map()))
+    {
+        if shard_id <= find_last_shard_id(&manager.member.get_map()) {
+            let request = SweepForeignPacks(ShardId(shard_id));
+            manager.replicas.call_leader_within(ShardId(shard_id), request, SWEEP_TIMEOUT).await?;
+            continue;
+        }
+        let packs = manager.store.packs.list_packs(ShardId(shard_id)).await?;
+        // A shard that is not reserved after the listing has written none of the listed packs.
+        manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        if shard_id <= find_last_shard_id(&manager.member.get_map()) {
+            return Err(Error::unavailable(format!("shard {shard_id} is being created")).into());
+        }
+        for batch in packs.chunks(DELETION_BATCH_LENGTH) {
+            authorize_deletions(manager).await?;
+            try_join_all(batch.iter().map(|(pack, _)| manager.store.packs.delete(*pack))).await?;
+        }
+    }
+    if get_ownership(manager) == ownership {
+        propose_command(manager, OwnershipCommand::FinishForeignSweep).await?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claims_of_copies_include_no_owner() {
+        let [owner, copy] =
+            [false, true].map(|is_copy| Some(Claim { is_copy, ..Claim::default() }));
+        assert!(!may_include_owner(&[]));
+        assert!(!may_include_owner(&[copy.clone(), copy.clone()]));
+        assert!(may_include_owner(&[copy.clone(), owner]));
+        assert!(may_include_owner(&[copy, None]));
+    }
+}

@@ -1,0 +1,113 @@
+//! Notices that the control group runs on copied directories or at other addresses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_control::{OwnershipCommand, detect_copy};
+use tiermem_member::Member;
+use tiermem_proto::{BootId, NodeId, Result, ShardId};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+
+use super::{TICK_INTERVAL, propose_command};
+use crate::ownership::ClaimManager;
+
+/// Asks a control replica for the identity of its directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GetFingerprint;
+
+impl PeerCall for GetFingerprint {
+    const NAME: &str = "GetFingerprint";
+    type Reply = Fingerprint;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Fingerprint {
+    boot: BootId,
+    hash: u64,
+    may_be_copy: bool,
+}
+
+pub(super) fn register_calls(member: &Arc<Member>) {
+    member.calls.register(member, |member, GetFingerprint| async move {
+        let identity = &member.environment.directory_identity;
+        Ok(Fingerprint {
+            boot: member.boot,
+            hash: identity.compute_hash(&member.info.peer_address),
+            may_be_copy: identity.may_be_copy || member.cluster.addresses.has_new_address(),
+        })
+    });
+}
+
+pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {
+    let (mut answers, mut flushed_state) = (BTreeMap::new(), (0, false));
+    loop {
+        manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
+        // The index must show in which history the directory has run, also after a crash.
+        let history = &manager.member.cluster.history;
+        let generation =
+            history.describe_node(&manager.member.get_map(), manager.member.id).position.generation;
+        let state = (generation, history.has_written_row());
+        if state != flushed_state && manager.member.environment.index.flush().await.is_ok() {
+            flushed_state = state;
+        }
+        if manager.replicas.is_control_leader()
+            && let Err(error) = compare_fingerprints(&manager, &mut answers).await
+        {
+            tracing::debug!(%error, "cannot record the fingerprints of the control replicas");
+        }
+    }
+}
+
+/// Asks the control replicas whose current boot is not in `answers`, and records any change.
+async fn compare_fingerprints(
+    manager: &Arc<ClaimManager>,
+    answers: &mut BTreeMap<NodeId, Fingerprint>,
+) -> Result<()> {
+    let control = manager.replicas.get_led_shard(ShardId::CONTROL)?;
+    let is_first_comparison = !manager.has_compared_fingerprints.load(Ordering::Relaxed);
+    if is_first_comparison {
+        // The map must include the decisions of earlier leaders.
+        control.take_linearizable_snapshot().await?;
+    }
+    let (membership, lost) = (control.get_membership(), manager.member.cluster.get_lost_nodes());
+    let members = &membership.members;
+    answers.retain(|id, answer| members.get(id).is_some_and(|m| m.boot == Some(answer.boot)));
+    let is_unknown = |id: &NodeId| !answers.contains_key(id) && !lost.contains_key(id);
+    let unknown: Vec<NodeId> = members.keys().copied().filter(is_unknown).collect();
+    let responsive = unknown.iter().filter(|id| manager.member.get_peer_health(**id).is_responsive);
+    let calls = responsive.map(|&id| async move {
+        let call = manager.member.call(id, GetFingerprint, CALL_TIMEOUT);
+        Some((id, call.await.ok()?))
+    });
+    answers.extend(join_all(calls).await.into_iter().flatten());
+
+    let map = manager.member.get_map();
+    let recorded = map.extension.ownership.as_deref().map(|ownership| &ownership.fingerprints);
+    let mut is_new_copy = false;
+    // A copy has only new boots, so later changes are replacements of single nodes.
+    if is_first_comparison {
+        let has_changed = |(id, answer): &(&NodeId, &Fingerprint)| match recorded {
+            Some(recorded) => recorded.get(id).is_some_and(|hash| *hash != answer.hash),
+            None => answer.may_be_copy,
+        };
+        let changed_count = answers.iter().filter(has_changed).count();
+        let unknown_count = unknown.iter().filter(|id| !answers.contains_key(id)).count();
+        match detect_copy(changed_count, answers.len() - changed_count, unknown_count) {
+            Some(is_copy) => is_new_copy = is_copy,
+            None => return Ok(()),
+        }
+    }
+    let mut fingerprints = recorded.filter(|_| !is_new_copy).cloned().unwrap_or_default();
+    fingerprints.retain(|id, _| members.contains_key(id));
+    fingerprints.extend(answers.iter().map(|(id, answer)| (*id, answer.hash)));
+    if recorded != Some(&fingerprints) {
+        let new_history_id = is_new_copy.then(|| manager.member.draw_random());
+        let command = OwnershipCommand::RecordFingerprints { fingerprints, new_history_id };
+        propose_command(manager, command).await?;
+    }
+    manager.has_compared_fingerprints.store(true, Ordering::Relaxed);
+    Ok(())
+}

@@ -1,0 +1,208 @@
+//! Keeps a cluster and the copies of its directories from deleting each other's packs.
+//!
+//! Invariants:
+//! - A node uploads no pack before the archive has a claim of its history.
+//! - A node deletes or overwrites a pack only if a listing of the claims, which began after it had
+//!   selected that pack, shows no other history, and the cluster is not a copy.
+//!
+//! The control leader sends all requests for claims, so their number does not grow with the
+//! cluster. See `journal/archive-ownership.md`.
+
+mod claims;
+mod fingerprints;
+mod operator;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tiermem_control::{ArchiveOwnership, Command, OwnershipCommand};
+use tiermem_holder::PayloadStore;
+use tiermem_member::Member;
+use tiermem_proto::{Error, Result, ShardId};
+use tiermem_replica::ReplicaHost;
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::ArchiveOperation;
+use tiermem_transport::PeerCall;
+use tokio::time::{Instant, sleep};
+
+use self::operator::describe_sharing;
+
+pub(crate) use self::claims::SweepForeignPacks;
+
+/// The most packs that one call of [`authorize_deletions`] covers, so that its listing is recent.
+pub(crate) const DELETION_BATCH_LENGTH: usize = 64;
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Exceeds the time after which a request to an unreachable archive fails.
+const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long the first upload of a boot waits for the election of a control leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A call to the control leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum OwnershipCall {
+    /// Succeeds once the archive has a claim of this history.
+    ConfirmClaim,
+    /// Lists the claims.
+    ListClaims,
+    /// Lists the claims unless the archive is known to be shared.
+    AuthorizeDeletions,
+    /// Removes the claim of another history.
+    ForgetClaim(u64),
+    /// Removes the claims of all other histories.
+    TakeOwnership,
+}
+
+impl PeerCall for OwnershipCall {
+    const NAME: &str = "Ownership";
+    type Reply = OwnershipReply;
+}
+
+/// The state after an [`OwnershipCall`], or the error of the archive.
+pub(crate) type OwnershipReply = Result<ArchiveOwnership, StorageError>;
+
+/// What one boot knows about the claim of its cluster.
+pub struct ClaimManager {
+    member: Arc<Member>,
+    replicas: Arc<ReplicaHost>,
+    store: Arc<PayloadStore>,
+    /// The control leader has confirmed the claim to this boot.
+    is_claim_confirmed: AtomicBool,
+    /// This boot, as the control leader, has decided whether the cluster is a copy.
+    has_compared_fingerprints: AtomicBool,
+    /// From this time on, another cluster that had the same claim has written a new one.
+    first_deletion_time: OnceLock<Instant>,
+    keeper: tokio::sync::Mutex<claims::ClaimKeeper>,
+}
+
+impl ClaimManager {
+    pub(crate) fn new(store: Arc<PayloadStore>) -> Arc<Self> {
+        Arc::new(Self {
+            member: store.member.clone(),
+            replicas: store.replicas.clone(),
+            store,
+            is_claim_confirmed: AtomicBool::new(false),
+            has_compared_fingerprints: AtomicBool::new(false),
+            first_deletion_time: OnceLock::new(),
+            keeper: Default::default(),
+        })
+    }
+
+    /// `is_founding_boot` means that `init` has named this boot, which thus cannot run on a copy.
+    pub fn start(self: &Arc<Self>, is_founding_boot: bool) {
+        let Member { calls, tasks, .. } = &*self.member;
+        calls.register(self, |manager, call| async move { serve_call(&manager, call).await });
+        fingerprints::register_calls(&self.member);
+        tasks.spawn(fingerprints::run_comparisons(self.clone()));
+        tasks.spawn(claims::run_claim_maintenance(self.clone()));
+        tasks.spawn(operator::run_warning_updates(self.clone()));
+        tasks.spawn(run_first_confirmation(self.clone(), is_founding_boot));
+    }
+
+    /// Whether this node is the control leader, and its map shows whether the cluster is a new copy.
+    pub fn has_decided_history(&self) -> bool {
+        self.has_compared_fingerprints.load(Ordering::Relaxed) && self.replicas.is_control_leader()
+    }
+}
+
+/// The state in the map of `manager`.
+fn get_ownership(manager: &ClaimManager) -> ArchiveOwnership {
+    manager.member.get_map().extension.ownership.as_deref().cloned().unwrap_or_default()
+}
+
+/// Why the archive may keep packs with deleted data, whatever an erasure pass does.
+pub(crate) fn describe_erasure_hold(manager: &ClaimManager) -> Option<String> {
+    let ownership = get_ownership(manager);
+    match describe_sharing(&ownership) {
+        Some((cause, remedy)) => Some(format!("{cause}; {remedy}")),
+        None => (ownership.last_foreign_shard > 0)
+            .then(|| "the packs of a forgotten cluster are being deleted".to_owned()),
+    }
+}
+
+async fn propose_command(manager: &ClaimManager, command: OwnershipCommand) -> Result<()> {
+    manager
+        .replicas
+        .get_led_shard(ShardId::CONTROL)?
+        .propose_control(&Command::Ownership(command))
+        .await
+}
+
+async fn call_control_leader(
+    manager: &ClaimManager,
+    call: OwnershipCall,
+) -> Result<OwnershipReply> {
+    manager.replicas.call_leader_within(ShardId::CONTROL, call, LEADER_CALL_TIMEOUT).await
+}
+
+/// Asks for the confirmation at the start, so that later uploads do not need the control group.
+async fn run_first_confirmation(manager: Arc<ClaimManager>, is_founding_boot: bool) {
+    while confirm_claim(&manager).await.is_err() {
+        sleep(claims::CHECK_INTERVAL).await;
+    }
+    let delay = if is_founding_boot { Duration::ZERO } else { claims::TAKEOVER_DELAY };
+    manager.first_deletion_time.get_or_init(|| Instant::now() + delay);
+}
+
+/// Must succeed before an upload. Without a claim, another history would delete the new pack as an
+/// orphan.
+pub(crate) async fn authorize_upload(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
+    let result = confirm_claim(manager).await;
+    result
+        .or_else(|error| manager.store.packs.record_blocked_request(ArchiveOperation::Write, error))
+}
+
+async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
+    let deadline = Instant::now() + ELECTION_TIMEOUT;
+    while !manager.is_claim_confirmed.load(Ordering::Relaxed) {
+        match call_control_leader(manager, OwnershipCall::ConfirmClaim).await {
+            Ok(reply) => {
+                reply?;
+                manager.is_claim_confirmed.store(true, Ordering::Relaxed);
+            }
+            Err(_) if Instant::now() < deadline => sleep(TICK_INTERVAL).await,
+            Err(error) => {
+                return Err(StorageError::Unavailable(format!(
+                    "cannot confirm the claim of this cluster on the archive: {error}"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Must succeed between the selection of up to [`DELETION_BATCH_LENGTH`] packs and their deletion
+/// or replacement by tombstones.
+pub(crate) async fn authorize_deletions(manager: &Arc<ClaimManager>) -> Result<()> {
+    let reply = call_control_leader(manager, OwnershipCall::AuthorizeDeletions).await?;
+    let ownership = reply.or_else(|error| {
+        manager.store.packs.record_blocked_request(ArchiveOperation::Delete, error)
+    })?;
+    describe_sharing(&ownership).map_or(Ok(()), |(cause, _)| Err(Error::unavailable(cause)))
+}
+
+async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<OwnershipReply> {
+    let call_time = Instant::now();
+    manager.replicas.get_led_shard(ShardId::CONTROL)?;
+    if matches!(call, OwnershipCall::AuthorizeDeletions)
+        && manager.first_deletion_time.get().is_none_or(|time| call_time < *time)
+    {
+        return Err(Error::unavailable("pack deletions wait for the claims of other clusters"));
+    }
+    let mut keeper = manager.keeper.lock().await;
+    let result = match call {
+        OwnershipCall::ConfirmClaim if keeper.has_claim() => Ok(()),
+        OwnershipCall::AuthorizeDeletions if get_ownership(manager).is_shared() => Ok(()),
+        OwnershipCall::ConfirmClaim
+        | OwnershipCall::ListClaims
+        | OwnershipCall::AuthorizeDeletions => keeper.refresh_claims(manager, call_time).await,
+        OwnershipCall::ForgetClaim(id) => keeper.forget_claims(manager, Some(id)).await,
+        OwnershipCall::TakeOwnership => keeper.forget_claims(manager, None).await,
+    };
+    match result {
+        Ok(()) => Ok(Ok(get_ownership(manager))),
+        Err(claims::ClaimError::Archive(error)) => Ok(Err(error)),
+        Err(claims::ClaimError::Cluster(error)) => Err(error),
+    }
+}

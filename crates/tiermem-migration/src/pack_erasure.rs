@@ -1,0 +1,237 @@
+//! Removes the bytes and names of deleted data from the archive.
+//!
+//! The index does not know where the dead payloads of a group are, but it has the hashes of the groups
+//! in each pack. The leader reads the directories of the packs that match a deletion, and once in its
+//! term those of the packs without hashes. It has the live payloads moved out of each pack that has a
+//! dead payload of a group with a deletion, and waits until `packs` has deleted it under the deletion
+//! rule. Only the end of a pass is recorded, so a new leader repeats it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use tiermem_holder::{LiveBytes, load_hashes, measure_age, request_evacuation};
+use tiermem_proto::{FileId, KeyRange, PackId, Result};
+use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
+use tiermem_shard::uploads::find_oldest_uploading_epoch;
+use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
+use tiermem_shard::{Command, Lineage};
+use tiermem_storage::{DirectoryEntry, StorageError};
+use tokio::time::{Instant, sleep};
+
+use crate::engine::{Engine, RETRY_DELAY};
+use crate::ownership::describe_erasure_hold;
+use crate::packs::REQUEST_CONCURRENCY;
+
+const MAX_RUNNING_COUNT: usize = 128;
+const MAX_POLLED_COUNT: usize = 4096;
+/// The bounds of the time between two requests to empty one pack, each of which costs a GET.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
+/// The longest pause before a poll or a failed pass is repeated. The first is `RETRY_DELAY`.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// What the directories of packs without recorded contents say; `None` for a corrupt or missing one.
+type Contents = BTreeMap<PackId, Option<PackContents>>;
+
+impl Engine {
+    pub(crate) async fn run_pack_erasure(&self) {
+        let (mut contents, mut delay) = (Contents::new(), RETRY_DELAY);
+        loop {
+            sleep(delay).await;
+            delay = match self.erase_packs_if_due(&mut contents).await {
+                Ok(()) => RETRY_DELAY,
+                Err(error) => {
+                    self.report_activity(format!("retries after an error: {error}"));
+                    (2 * delay).min(MAX_RETRY_DELAY)
+                }
+            };
+        }
+    }
+
+    fn report_activity(&self, activity: String) {
+        self.store.erasure.set_archive_activity(self.shard.id, activity);
+    }
+
+    async fn propose_erasure_step(&self, step: ErasureStep) -> Result<()> {
+        self.shard.propose(&Command::Erasure(step)).await.map(drop)
+    }
+
+    async fn erase_packs_if_due(&self, contents: &mut Contents) -> Result<()> {
+        let (migrator, rows) = (&self.migrator, self.shard.take_snapshot().rows);
+        let ErasureRecord {
+            deletion_count,
+            forced_count,
+            archive_count,
+            archive_wait_start_us,
+            ..
+        } = migrator.member.check_index(get_erasure(&rows))?;
+        if archive_count == deletion_count {
+            return Ok(());
+        }
+        let start_time_us = migrator.member.get_unix_time_us();
+        let Some(wait_start_us) = archive_wait_start_us else {
+            let step = ErasureStep::StartArchiveWait { time_us: start_time_us };
+            return self.propose_erasure_step(step).await;
+        };
+        let is_due = measure_age(&migrator.store, wait_start_us)
+            >= migrator.member.policy.get_config().erasure.compute_pass_interval();
+        if !is_due && forced_count <= archive_count {
+            return Ok(());
+        }
+        if let Some(reason) = describe_erasure_hold(&self.migrator.ownership) {
+            self.report_activity(format!("waits, because {reason}"));
+            return Ok(());
+        }
+        let hashes = load_hashes(&migrator.store, &rows, archive_count..deletion_count).await?;
+        drop(rows);
+
+        // An attempt that begins after a deletion does not see its group.
+        let last_epoch = self.get_shard_record()?.counter;
+        let find_oldest_epoch = || {
+            migrator
+                .member
+                .check_index(find_oldest_uploading_epoch(&self.shard.take_snapshot().rows))
+        };
+        while find_oldest_epoch()?.is_some_and(|epoch| epoch.0 <= last_epoch)
+            || migrator.has_ancestor_attempt(&self.get_shard_record()?).await?
+        {
+            self.report_activity("waits for running migrations".to_owned());
+            sleep(RETRY_DELAY).await;
+            // The pack loop does this too, but does not report its errors.
+            self.fence_abandoned_uploads().await?;
+        }
+        self.report_activity("reads their directories".to_owned());
+        self.complete_inventory().await?;
+        let record = self.get_shard_record()?;
+        let Lineage { root_range, split_counter } =
+            record.lineage.unwrap_or(Lineage { root_range: record.range, split_counter: 0 });
+        let query = InventoryQuery { shard: self.shard.id, last_epoch, split_counter, after: None };
+        let candidates = self.find_candidate_packs(&root_range, query, &hashes, contents).await?;
+        self.evacuate_packs(&root_range, self.select_packs(candidates, &hashes).await?).await?;
+        let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
+        self.propose_erasure_step(step).await
+    }
+
+    /// Selects the `candidates` that may have a dead payload of the deletions with `hashes`.
+    async fn select_packs(
+        &self,
+        candidates: BTreeSet<PackId>,
+        hashes: &BTreeSet<u64>,
+    ) -> Result<Vec<PackId>> {
+        let is_affected = |content: &[u64]| content.iter().any(|hash| hashes.contains(hash));
+        let mut directories = self.read_directories(candidates);
+        let (mut packs, mut live_bytes) = (Vec::new(), LiveBytes::default());
+        while let Some((pack, directory)) = directories.next().await {
+            if let Ok(entries) = directory {
+                let groups = entries.iter().map(|entry| &entry.group);
+                let groups = Vec::from_iter(groups.filter(|g| is_affected(&hash_group_scopes(g))));
+                let file = FileId::Pack(pack);
+                if !live_bytes.has_dead_payload(&self.store, file, &entries, groups).await? {
+                    continue;
+                }
+            }
+            packs.push(pack);
+        }
+        Ok(packs)
+    }
+
+    fn read_directories(
+        &self,
+        packs: BTreeSet<PackId>,
+    ) -> impl Stream<Item = (PackId, Result<Vec<DirectoryEntry>, StorageError>)> {
+        let read = move |pack| async move { (pack, self.store.packs.read_directory(pack).await) };
+        stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY)
+    }
+
+    /// Finds the packs of `query`, among the rows of the shards in `range`, that may have a group of the
+    /// deletions with `hashes`.
+    async fn find_candidate_packs(
+        &self,
+        range: &KeyRange,
+        query: InventoryQuery,
+        hashes: &BTreeSet<u64>,
+        contents: &mut Contents,
+    ) -> Result<BTreeSet<PackId>> {
+        let hashes = BTreeSet::from_iter(hashes.iter().map(|hash| *hash as u32));
+        let is_affected =
+            |content: &PackContents| content.0.iter().any(|hash| hashes.contains(hash));
+        let (mut candidates, mut unknown_packs) = (BTreeSet::new(), BTreeSet::new());
+        let visit = |(pack, content)| match content {
+            Some(content) => candidates.extend(is_affected(&content).then_some(pack)),
+            None => drop(unknown_packs.insert(pack)),
+        };
+        self.migrator.scan_inventories(range, query, visit).await?;
+        contents.retain(|pack, _| unknown_packs.remove(pack));
+        let mut directories = self.read_directories(unknown_packs);
+        while let Some((pack, directory)) = directories.next().await {
+            let content = match directory {
+                Ok(entries) => {
+                    Some(PackContents::from_groups(entries.iter().map(|entry| &entry.group)))
+                }
+                Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => None,
+                Err(error) => return Err(error.into()),
+            };
+            contents.insert(pack, content);
+            self.store.segments.scheduler().acquire_cpu_step().await;
+        }
+        let affected =
+            contents.iter().filter(|(_, content)| content.as_ref().is_none_or(is_affected));
+        candidates.extend(affected.map(|(pack, _)| *pack));
+        Ok(candidates)
+    }
+
+    /// Returns once `packs` are deleted: no shard in `range` has a row of them.
+    async fn evacuate_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
+        // When each request is repeated, and the pause after that.
+        let first_request = (Instant::now(), MIN_REQUEST_INTERVAL);
+        let mut remaining =
+            BTreeMap::from_iter(packs.into_iter().map(|pack| (pack, first_request)));
+        let mut progress_time = Instant::now();
+        while !remaining.is_empty() {
+            self.report_activity(format!("{} must be rewritten or deleted", remaining.len()));
+            let mut due_packs = Vec::new();
+            for (pack, (time, interval)) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
+                if *time <= Instant::now() {
+                    due_packs.push(*pack);
+                    (*time, *interval) =
+                        (Instant::now() + *interval, (2 * *interval).min(MAX_REQUEST_INTERVAL));
+                }
+            }
+            let requests = stream::iter(due_packs.clone()).map(|pack| self.evacuate_pack(pack));
+            let results: Vec<_> = requests.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+            let is_present = BTreeMap::from_iter(due_packs.into_iter().zip(results));
+            sleep((progress_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
+            let polled = Vec::from_iter(remaining.keys().copied().take(MAX_POLLED_COUNT));
+            let (live_bytes, previous_count) =
+                (self.migrator.sum_pack_rows(range, &polled).await?, remaining.len());
+            for (pack, live_bytes) in polled.into_iter().zip(live_bytes) {
+                // A lost pack keeps its row while it has live payloads. A released one that is absent
+                // may still have versions in the bucket, so only the removal of its row counts.
+                if live_bytes.is_none_or(|bytes| bytes > 0 && is_present.get(&pack) == Some(&false))
+                {
+                    remaining.remove(&pack);
+                }
+            }
+            if remaining.len() < previous_count {
+                progress_time = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts to empty `pack`, and returns whether the archive has it.
+    async fn evacuate_pack(&self, pack: PackId) -> Result<bool> {
+        let file = FileId::Pack(pack);
+        match self.store.packs.read_directory(pack).await {
+            Ok(entries) => request_evacuation(&self.store, file, entries).await,
+            Err(StorageError::NotFound(_)) => return Ok(false),
+            // Repair finds the groups in a file without its directory.
+            Err(StorageError::Corrupt(_)) => {
+                self.shard.propose(&Command::MarkDamaged(vec![file])).await?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,210 @@
+//! The scrub of the packs of a shard, by its leader.
+//!
+//! A listing finds missing, truncated and orphaned packs at a thousandth of a request each. A slower
+//! pass reads every pack. A damaged pack is marked, and repair then replaces its copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tiermem_holder::{MAX_START_DELAY, measure_age};
+use tiermem_member::node_rows::{PACK_SCRUB_PREFIX, encode_row, encode_shard_key, load_row};
+use tiermem_proto::api::ScrubCounters;
+use tiermem_proto::{FileId, PackId, Result, ShardId};
+use tiermem_shard::{Command, FileRecord, query};
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::format_pack_path;
+use tiermem_storage::scheduler::Priority;
+use tiermem_transport::split_by_size;
+use tokio::time::sleep;
+
+use crate::engine::{Engine, PAGE_LENGTH};
+use crate::leadership::Leadership;
+
+/// The payload bytes of one GET. Each is admitted by the scheduler and the budget.
+const READ_BYTES: u64 = 4 << 20;
+/// The most that the first GET of a directory downloads.
+const DIRECTORY_BYTES: u64 = 256 << 10;
+const LISTED_PACKS_PER_REQUEST: usize = 1000;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const MAX_REPORTED_PACK_COUNT: usize = 4;
+
+/// The pass that this node has last run over a shard. It is not replicated: another leader reads
+/// packs again, and skips none.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Progress {
+    start_time_us: u64,
+    /// The last verified pack of an unfinished pass.
+    cursor: Option<PackId>,
+}
+
+impl Leadership {
+    /// One message for each of the first damaged packs that still hold live payloads.
+    pub fn describe_damaged_packs(&self) -> Vec<String> {
+        let Ok(view) = self.engine.take_view() else { return Vec::new() };
+        let describe_pack = |file: &FileId| {
+            let FileId::Pack(pack) = file else { return None };
+            let live_bytes = query::get_file(&view.rows, *file).ok()??.live_bytes;
+            Some(format!(
+                "archive object {} is damaged or missing, with {live_bytes} live bytes; payloads \
+                 with an intact copy are repaired, and those that remain cannot be read: \
+                 restore the object from a backup, or delete their groups",
+                format_pack_path(self.engine.member.cluster.cluster_id, *pack)
+            ))
+        };
+        view.topology
+            .damaged
+            .iter()
+            .filter_map(describe_pack)
+            .take(MAX_REPORTED_PACK_COUNT)
+            .collect()
+    }
+}
+
+impl Engine {
+    fn update_pack_counters(&self, update: impl FnOnce(&mut ScrubCounters)) {
+        self.store.scrub.update_counters(|status| &mut status.packs, update);
+    }
+
+    async fn acquire_scrub_budget(&self, request_count: u64, bytes: u64) {
+        let migrator = &self.migrator;
+        migrator
+            .store
+            .scrub
+            .acquire_archive_budget(&migrator.member.config.scrub, request_count, bytes)
+            .await;
+        migrator.store.segments.scheduler().acquire(Priority::Scrub, bytes).await;
+    }
+
+    /// Reads the next page of packs above `cursor` and advances it. It is `None` after the last.
+    /// Packs without live payloads or with known damage are left out.
+    fn read_pack_page(&self, cursor: &mut Option<PackId>) -> Result<Vec<(PackId, FileRecord)>> {
+        let page = query::list_packs(&self.shard.take_snapshot().rows, *cursor, PAGE_LENGTH);
+        let mut packs = self.member.check_index(page)?;
+        *cursor = packs.get(PAGE_LENGTH - 1).map(|(pack, _)| *pack);
+        packs.retain(|(_, record)| record.live_bytes > 0 && !record.is_damaged);
+        Ok(packs)
+    }
+
+    pub(crate) async fn run_pack_listing(self: Arc<Self>) {
+        let interval = self.member.config.scrub.metadata_interval;
+        let mut delay = interval.min(MAX_START_DELAY);
+        loop {
+            sleep(delay).await;
+            let result = self.compare_listing_with_rows().await;
+            delay = if result.is_ok() { interval } else { interval.min(MAX_START_DELAY) };
+        }
+    }
+
+    async fn list_packs_within_budget(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
+        let listed = self.store.packs.list_packs(shard).await?;
+        self.acquire_scrub_budget((1 + listed.len() / LISTED_PACKS_PER_REQUEST) as u64, 0).await;
+        Ok(listed)
+    }
+
+    /// Registers the orphans, and verifies the packs that the archive does not list with their size.
+    /// The listing alone is no proof, because a pack may be newer than it.
+    async fn compare_listing_with_rows(&self) -> Result<()> {
+        let own_packs = self.list_packs_within_budget(self.shard.id).await?;
+        self.register_orphans(&own_packs).await?;
+        let (mut cursor, mut sizes) = (None, BTreeMap::from_iter(own_packs));
+        let mut listed_shards = BTreeSet::from([self.shard.id]);
+        loop {
+            for (pack, record) in self.read_pack_page(&mut cursor)? {
+                if listed_shards.insert(pack.shard) {
+                    sizes.extend(self.list_packs_within_budget(pack.shard).await?);
+                }
+                if sizes.get(&pack) != Some(&record.length) {
+                    self.scrub_pack(pack, record.length).await?;
+                }
+            }
+            if cursor.is_none() {
+                return Ok(());
+            }
+            self.store.segments.scheduler().acquire_cpu_step().await;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub(crate) async fn run_pack_scrub(self: Arc<Self>) {
+        let interval = self.member.config.scrub.pack_interval;
+        // A short term, as during a restart of the preferred leader, costs no requests.
+        sleep(interval.min(MAX_START_DELAY)).await;
+        loop {
+            match self.continue_pass().await {
+                Ok(delay) => sleep(delay.min(interval)).await,
+                Err(error) => {
+                    tracing::debug!(shard = %self.shard.id, %error, "the pack scrub was interrupted");
+                    sleep(interval.min(MAX_RETRY_DELAY)).await;
+                }
+            }
+        }
+    }
+
+    /// Completes the stored pass, or a new one that is due. Returns the time until the next.
+    async fn continue_pass(&self) -> Result<Duration> {
+        let (migrator, index) = (&self.migrator, &self.member.environment.index);
+        let key = encode_shard_key(PACK_SCRUB_PREFIX, self.shard.id);
+        let stored = load_row(&*index.snapshot(), &key);
+        let mut progress: Progress = migrator.member.check_index(stored)?.unwrap_or_default();
+        let store = |progress: Progress| index.write(vec![encode_row(&key, &progress)]);
+        let compute_delay = |progress: Progress| {
+            let age = measure_age(&migrator.store, progress.start_time_us);
+            migrator.member.config.scrub.pack_interval.saturating_sub(age)
+        };
+        if progress.cursor.is_none() {
+            if !compute_delay(progress).is_zero() {
+                return Ok(compute_delay(progress));
+            }
+            progress.start_time_us = migrator.member.get_unix_time_us();
+        }
+        loop {
+            for (pack, record) in self.read_pack_page(&mut progress.cursor)? {
+                self.scrub_pack(pack, record.length).await?;
+                store(Progress { cursor: Some(pack), ..progress });
+            }
+            if progress.cursor.is_none() {
+                store(progress);
+                self.update_pack_counters(|counters| counters.pass_count += 1);
+                return Ok(compute_delay(progress));
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Reads `pack`, and marks it if it is damaged. It fails if the archive does not answer.
+    async fn scrub_pack(&self, pack: PackId, length: u64) -> Result<()> {
+        match self.verify_pack(pack, length).await {
+            Ok(()) => self.update_pack_counters(|counters| counters.verified_bytes += length),
+            Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) => {
+                // A pack is deleted after its last reference, which a deposed leader may still see.
+                let snapshot = self.shard.take_linearizable_snapshot().await?;
+                let record = query::get_file(&snapshot.rows, FileId::Pack(pack));
+                if self
+                    .member
+                    .check_index(record)?
+                    .is_some_and(|r| r.live_bytes > 0 && !r.is_damaged)
+                {
+                    tracing::error!(shard = %self.shard.id, %error, "the scrub found a damaged pack");
+                    self.shard.propose(&Command::MarkDamaged(vec![FileId::Pack(pack)])).await?;
+                    self.update_pack_counters(|counters| counters.damaged_file_count += 1);
+                }
+            }
+            Err(error @ StorageError::Fatal(_)) => tracing::warn!(%error, "cannot scrub a pack"),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    async fn verify_pack(&self, pack: PackId, length: u64) -> Result<(), StorageError> {
+        self.acquire_scrub_budget(1, length.min(DIRECTORY_BYTES)).await;
+        let entries = self.store.packs.read_directory(pack).await?;
+        let extents = entries.into_iter().map(|entry| entry.extent).collect();
+        for extents in split_by_size(extents, READ_BYTES, |extent| extent.size) {
+            self.acquire_scrub_budget(1, extents.iter().map(|e| u64::from(e.size)).sum()).await;
+            self.store.packs.read(pack, &extents, Priority::Scrub).await?;
+        }
+        Ok(())
+    }
+}

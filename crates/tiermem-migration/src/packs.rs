@@ -1,0 +1,228 @@
+//! The life cycle of packs: deletion of released ones, and compaction.
+//!
+//! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state, and the
+//! shards that share it since a split have released it too. That stays
+//! true for ever, so a deposed leader or a late DELETE cannot remove live data.
+//! Each deletion also needs the authorization of `ownership`, because a copy of the cluster may need
+//! the pack.
+
+mod orphans;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use tiermem_config::Prices;
+use tiermem_placement::packs::{count_excess_bytes, count_garbage_bytes, does_compaction_pay};
+use tiermem_placement::{PACK_BYTES, Purpose};
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{FileId, GroupKey, PackId, Result};
+use tiermem_shard::uploads::needs_tombstone;
+use tiermem_shard::{Command, FileRecord, is_pack_released, query};
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::PROBE_INTERVAL;
+
+use crate::engine::{Engine, PAGE_LENGTH};
+use crate::ownership::{DELETION_BATCH_LENGTH, authorize_deletions};
+use crate::shared_packs::SharedPacks;
+
+/// The time from a change of leader to the first listing of a shard that has had none.
+/// The entry that records the listing wakes an idle shard, once in its life, so it comes early.
+pub(crate) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const REQUEST_CONCURRENCY: usize = 8;
+/// The limits of one round of compaction.
+const COMPACTED_BYTES: u64 = 6 * PACK_BYTES;
+const COMPACTED_PACK_COUNT: usize = 64;
+/// The pause after each page of the file table, which bounds the CPU share of a scan.
+const PAGE_DELAY: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct PackState {
+    /// The garbage bytes at the last scan that left nothing to do.
+    settled_garbage_bytes: u64,
+    /// The bytes of all payloads of a pack, dead or live. The rest of it is its directory.
+    payload_bytes: BTreeMap<PackId, u64>,
+    shared: SharedPacks,
+}
+
+impl PackState {
+    fn is_sparse(&self, pack: PackId, record: &FileRecord, prices: &Prices) -> bool {
+        let payload_bytes = *self.payload_bytes.get(&pack).unwrap_or(&record.length);
+        let live_bytes = record.live_bytes + self.shared.get_foreign_bytes(pack);
+        does_compaction_pay(live_bytes, payload_bytes, prices)
+    }
+}
+
+impl Engine {
+    pub(crate) async fn run_pack_loop(self: Arc<Self>) {
+        futures::future::join4(
+            self.run_pack_collection(),
+            self.run_pack_erasure(),
+            self.run_first_listing(),
+            self.run_tombstone_checks(),
+        )
+        .await;
+    }
+
+    async fn run_pack_collection(&self) {
+        let mut state = PackState::default();
+        loop {
+            if self.member.is_archive_shared() {
+                // Compaction would only add packs while none may be deleted.
+                self.pause_after("packs", self.fence_abandoned_uploads().await.map(|()| true))
+                    .await;
+                continue;
+            }
+            let mut result = self.process_packs(&mut state).await;
+            result = self.fence_abandoned_uploads().await.and(result);
+            self.pause_after("packs", result).await;
+        }
+    }
+
+    /// Without probes, a node that reads nothing from the archive would never learn its latency.
+    pub(crate) async fn run_latency_probes(self: Arc<Self>) {
+        let mut after = None;
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            // Each probe takes the next pack, so that the archive does not answer from a cache.
+            let page = query::list_packs(&self.shard.take_snapshot().rows, after.take(), 2);
+            if let Ok([(pack, _), rest @ ..]) = self.member.check_index(page).as_deref() {
+                after = (!rest.is_empty()).then_some(*pack);
+                self.store.packs.probe_latency(*pack).await;
+            }
+        }
+    }
+
+    /// Scans the pack rows if the garbage has changed. Returns whether nothing is left to do.
+    async fn process_packs(&self, state: &mut PackState) -> Result<bool> {
+        let (initial, prices) = (self.get_shard_record()?, &self.member.policy.get_config().prices);
+        let garbage_bytes = count_garbage_bytes(&initial);
+        if state.shared.expire_figures(&initial) {
+            state.settled_garbage_bytes = 0;
+        }
+        if garbage_bytes == state.settled_garbage_bytes {
+            return Ok(true);
+        }
+        let (mut released, mut sparse, mut is_settled) = (Vec::new(), Vec::new(), true);
+        // A pack gets its row before its references, so that of an open attempt is no garbage yet.
+        let (mut after, mut pending_bytes) = (None, 0);
+        loop {
+            let rows = self.shard.take_snapshot().rows;
+            let shard = self.member.check_index(query::get_shard(&rows))?;
+            let page = self.member.check_index(query::list_packs(&rows, after, PAGE_LENGTH))?;
+            drop(rows);
+            for &(pack, ref record) in &page {
+                if is_pack_released(&shard, pack, Some(record))
+                    && !self.store.pack_pins.is_pinned(pack)
+                {
+                    released.push(pack);
+                } else if record.live_bytes == 0 || shard.open_attempts.contains(&pack.epoch) {
+                    is_settled = false;
+                    pending_bytes += record.length.saturating_sub(record.live_bytes);
+                } else if !record.is_damaged && state.is_sparse(pack, record, prices) {
+                    sparse.push((pack, *record));
+                }
+            }
+            let Some((last_pack, _)) = page.get(PAGE_LENGTH - 1) else { break };
+            after = Some(*last_pack);
+            tokio::time::sleep(PAGE_DELAY).await;
+        }
+        for packs in released.chunks(PAGE_LENGTH) {
+            reach_failpoint(self.member.id, "Pack.before_delete").await;
+            self.delete_packs(packs.to_vec()).await?;
+            reach_failpoint(self.member.id, "Pack.after_delete").await;
+            self.shard.propose(&Command::ForgetPacks(packs.to_vec())).await?;
+            reach_failpoint(self.member.id, "Pack.after_forget").await;
+            for pack in packs {
+                state.payload_bytes.remove(pack);
+                state.shared.remove_pack(*pack);
+            }
+        }
+        let shard = self.get_shard_record()?;
+        if shard.range != initial.range {
+            return Ok(false);
+        }
+        let packs = sparse.iter().map(|(pack, _)| *pack);
+        let foreign_bytes = self.measure_shared_packs(&shard, packs, &mut state.shared).await?;
+        sparse.retain(|(pack, record)| state.is_sparse(*pack, record, prices));
+        let excess_bytes =
+            count_excess_bytes(&shard, prices).saturating_sub(foreign_bytes + pending_bytes);
+        if excess_bytes > 0 && !sparse.is_empty() {
+            return self.compact_packs(sparse, excess_bytes, state).await;
+        }
+        if is_settled {
+            // After a deletion, new garbage of the same size must not pass for the old.
+            state.settled_garbage_bytes = if released.is_empty() { garbage_bytes } else { 0 };
+        }
+        Ok(is_settled)
+    }
+
+    /// `packs` must be released. Those that another shard still needs are left to that shard.
+    async fn delete_packs(&self, packs: Vec<PackId>) -> Result<()> {
+        let packs = self.migrator.select_deletable_packs(&self.shard, packs).await?;
+        for batch in packs.chunks(DELETION_BATCH_LENGTH) {
+            authorize_deletions(&self.migrator.ownership).await?;
+            let deletions = stream::iter(batch.to_vec()).map(|pack| self.delete_pack(pack));
+            let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
+            results.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
+    }
+
+    async fn delete_pack(&self, pack: PackId) -> Result<()> {
+        let keeps_name = needs_tombstone(&self.shard.take_snapshot().rows, pack);
+        match self.member.check_index(keeps_name)? {
+            true => Ok(self.store.packs.replace_with_tombstone(pack).await?),
+            false => Ok(self.store.packs.delete(pack).await?),
+        }
+    }
+
+    /// Rewrites the sparsest packs until they account for `excess_bytes`. Returns whether it could.
+    async fn compact_packs(
+        &self,
+        mut sparse: Vec<(PackId, FileRecord)>,
+        excess_bytes: u64,
+        state: &mut PackState,
+    ) -> Result<bool> {
+        if self.upload_backoff.is_active() {
+            return Ok(false);
+        }
+        sparse.sort_by_key(|(_, record)| record.live_bytes * 1000 / record.length.max(1));
+        let (mut garbage_bytes, mut live_bytes) = (0, 0);
+        let selected = sparse.into_iter().take(COMPACTED_PACK_COUNT).take_while(|(_, record)| {
+            // Going beyond the excess leaves slack, so that rounds are few and packs are large.
+            let is_needed = garbage_bytes < 2 * excess_bytes || live_bytes < PACK_BYTES / 2;
+            let is_selected = is_needed && live_bytes < COMPACTED_BYTES;
+            garbage_bytes += record.length.saturating_sub(record.live_bytes);
+            live_bytes += record.live_bytes;
+            is_selected
+        });
+        let read_directory = |(pack, record): (PackId, FileRecord)| async move {
+            (pack, record, self.store.packs.read_directory(pack).await)
+        };
+        let selected: Vec<_> = selected.collect();
+        let mut directories =
+            stream::iter(selected).map(read_directory).buffered(REQUEST_CONCURRENCY);
+        let mut requests: BTreeMap<GroupKey, BTreeSet<FileId>> = BTreeMap::new();
+        while let Some((pack, record, directory)) = directories.next().await {
+            let entries = match directory {
+                Ok(entries) => entries,
+                // Its payloads may still be readable, and a failed read reports the damage.
+                Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) => {
+                    tracing::warn!(?pack, %error, "cannot compact a pack without its directory");
+                    Vec::new()
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let payload_bytes = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
+            state.payload_bytes.insert(pack, payload_bytes);
+            if state.is_sparse(pack, &record, &self.member.policy.get_config().prices) {
+                for entry in entries {
+                    requests.entry(entry.group).or_default().insert(FileId::Pack(pack));
+                }
+            }
+        }
+        Ok(self.evacuate_files(&requests, Purpose::PackCompaction).await?.is_empty())
+    }
+}

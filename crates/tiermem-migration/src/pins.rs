@@ -1,0 +1,144 @@
+//! Admission of pins. A pin to a full tier is refused before it is proposed.
+
+use tiermem_placement::dram::{
+    compute_group_limit, compute_reservation_limit, estimate_dram_bytes,
+};
+use tiermem_placement::space::Pressure;
+use tiermem_placement::{Job, PACK_BYTES};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
+use tiermem_shard::{GroupRecord, OverrideAddress, Target};
+
+use crate::engine::{Engine, PAGE_LENGTH};
+use crate::leadership::Leadership;
+
+/// A pin to the archive uploads up to this much first, which shows whether the archive is full.
+const PROBE_BYTES: u64 = 2 * PACK_BYTES;
+
+impl Leadership {
+    /// Runs `propose`, which sets `target` at `address`, unless that is a pin to a full tier.
+    pub async fn admit_target(
+        &self,
+        address: &OverrideAddress,
+        target: Option<Target>,
+        propose: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let engine = &self.engine;
+        let mut reservation = None;
+        let check = async {
+            match target {
+                Some(Target::PinDram) => {
+                    let loaded = engine.dram_targets.lock().await;
+                    reservation = Some((loaded, engine.check_dram_space(address).await?));
+                    engine.check_nvme_space(address, false).await
+                }
+                Some(Target::PinNvme) => engine.check_nvme_space(address, true).await,
+                Some(Target::PinArchive) => engine.check_archive_space(address).await,
+                Some(Target::Latency(_)) | None => Ok(()),
+            }
+        };
+        self.tasks.bind(check).await.unwrap_or_else(|| Err(Error::not_leader(None)))?;
+        propose.await?;
+        // The next pin must see these reservations.
+        if let Some((mut loaded, groups)) = reservation {
+            self.tasks.bind(engine.reconcile_dram_groups(&mut loaded, groups)).await;
+        }
+        Ok(())
+    }
+}
+
+fn create_full_error(tier_name: &str, detail: std::fmt::Arguments<'_>) -> Error {
+    Error::new(ErrorKind::TierFull, format!("cannot pin: the {tier_name} tier is full: {detail}"))
+}
+
+impl Engine {
+    /// Visits the groups to which a target at `address` applies.
+    async fn visit_affected_groups(
+        &self,
+        address: &OverrideAddress,
+        mut visit: impl FnMut(GroupKey, GroupRecord),
+    ) -> Result<()> {
+        let is_namespace = matches!(address, OverrideAddress::Namespace { .. });
+        let prefix = address.encode_prefix();
+        let visit_affected = |group, record: GroupRecord| {
+            if !is_namespace || record.overrides.own.target.is_none() {
+                visit(group, record);
+            }
+        };
+        self.visit_groups(&prefix, visit_affected).await
+    }
+
+    /// Returns the groups to load.
+    async fn check_dram_space(&self, address: &OverrideAddress) -> Result<Vec<GroupKey>> {
+        let (dram, capacity_bytes) = (&self.store.dram, self.member.config.dram.capacity.as_u64());
+        let free_bytes =
+            compute_reservation_limit(capacity_bytes, true).saturating_sub(dram.reserved_bytes());
+        let (mut groups, mut required_bytes, mut largest_bytes) = (Vec::new(), 0, 0);
+        let add_group = |group, record: GroupRecord| {
+            let bytes = estimate_dram_bytes(&record);
+            largest_bytes = bytes.max(largest_bytes);
+            required_bytes += bytes.saturating_sub(dram.get_reservation(&group));
+            if required_bytes <= free_bytes {
+                groups.push(group);
+            }
+        };
+        self.visit_affected_groups(address, add_group).await?;
+        let limit_bytes = compute_group_limit(capacity_bytes);
+        if largest_bytes > limit_bytes {
+            let detail = format_args!(
+                "a group has required_bytes={largest_bytes}, but one group may pin \
+                 limit_bytes={limit_bytes}, a fifth of dram.capacity"
+            );
+            return Err(create_full_error("DRAM", detail));
+        }
+        if required_bytes > free_bytes {
+            let detail = format_args!(
+                "required_bytes={required_bytes}, but pins, which may use half of dram.capacity, \
+                 have free_bytes={free_bytes}"
+            );
+            return Err(create_full_error("DRAM", detail));
+        }
+        Ok(groups)
+    }
+
+    /// Unless NVMe `is_pinned_tier`, it needs space only for payloads without a local copy.
+    async fn check_nvme_space(
+        &self,
+        address: &OverrideAddress,
+        is_pinned_tier: bool,
+    ) -> Result<()> {
+        let mut required_bytes = 0;
+        self.visit_affected_groups(address, |_, record| required_bytes += record.usage.cold_bytes)
+            .await?;
+        let view = self.take_view()?;
+        let holders = view.topology.eligible.iter();
+        let free_bytes: u64 =
+            holders.map(|id| self.member.get_peer_health(*id).available_bytes).sum();
+        let is_full = view.get_pressure() >= Pressure::High || required_bytes > free_bytes;
+        if is_full && (is_pinned_tier || required_bytes > 0) {
+            let utilization = view.utilization;
+            let detail = format_args!(
+                "utilization={utilization:.2}, required_bytes={required_bytes}, free_bytes={free_bytes}"
+            );
+            return Err(create_full_error("NVMe", detail));
+        }
+        Ok(())
+    }
+
+    /// An archive reports its capacity only by refusing an upload.
+    async fn check_archive_space(&self, address: &OverrideAddress) -> Result<()> {
+        let (mut jobs, mut remaining_bytes) = (Vec::new(), PROBE_BYTES);
+        let add_job = |group, record: GroupRecord| {
+            let bytes = record.usage.fresh_bytes;
+            if (1..=remaining_bytes).contains(&bytes) && jobs.len() < PAGE_LENGTH {
+                remaining_bytes -= bytes;
+                jobs.push(Job::plan_explicit_upload(&group, &record));
+            }
+        };
+        self.visit_affected_groups(address, add_job).await?;
+        let jobs = self.member.check_index(jobs.into_iter().collect())?;
+        match self.run_jobs(jobs, 2).await.error {
+            Some(error) if error.kind() == ErrorKind::TierFull => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Promotions from the archive to NVMe, as far as space allows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::StreamExt;
+use tiermem_placement::space::Pressure;
+use tiermem_placement::{
+    Context, Decision, Purpose, evaluate_group, is_promotion_admitted, split_into_batches,
+};
+use tiermem_proto::{AgingTime, GroupKey, Result};
+use tiermem_shard::{Command, DurableTier, GroupRecord};
+
+use crate::engine::{Engine, PAGE_LENGTH};
+use crate::queue::GroupQueue;
+use crate::view::View;
+
+const TOUCHED_CONCURRENCY: usize = 16;
+const RESTORATION_CONCURRENCY: usize = 3;
+
+pub(crate) fn lacks_local_copies(record: &GroupRecord) -> bool {
+    record.placement.tier == DurableTier::Archive || record.usage.cold_bytes > 0
+}
+
+/// Adds `bytes` to `total` until it is dropped.
+struct SpaceReservation<'a> {
+    total: &'a AtomicU64,
+    bytes: u64,
+}
+
+impl<'a> SpaceReservation<'a> {
+    fn new(total: &'a AtomicU64, bytes: u64) -> Self {
+        total.fetch_add(bytes, Relaxed);
+        Self { total, bytes }
+    }
+}
+
+impl Drop for SpaceReservation<'_> {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Engine {
+    /// A failed promotion needs no retry here, because its group stays due.
+    pub(crate) async fn run_nvme_promotions(self: Arc<Self>) {
+        tokio::join!(
+            self.serve_promotion_queue(&self.nvme_promotions, TOUCHED_CONCURRENCY),
+            self.serve_promotion_queue(&self.restorations, RESTORATION_CONCURRENCY),
+        );
+    }
+
+    async fn serve_promotion_queue(&self, queue: &GroupQueue<AgingTime>, concurrency: usize) {
+        let promote_page = |page| async move {
+            if let Err(error) = self.promote_to_nvme(page).await {
+                tracing::debug!(shard = %self.shard.id, %error, "a promotion to NVMe failed");
+            }
+        };
+        queue.stream_pages(PAGE_LENGTH).for_each_concurrent(concurrency, promote_page).await;
+    }
+
+    /// The context in which `record` is promoted: with the pressure that the tier has once it and
+    /// the running promotions have arrived.
+    pub(crate) fn get_promotion_context<'a>(
+        &self,
+        view: &'a View,
+        record: &GroupRecord,
+    ) -> Context<'a> {
+        if record.placement.tier != DurableTier::Archive || !view.policy.damping().nvme_admission {
+            return view.get_context();
+        }
+        let node_bytes = self.store.segments.used_bytes() + self.store.segments.available_bytes();
+        let capacity_bytes = node_bytes * view.topology.eligible.len() as u64;
+        let added_bytes = self.touches.promoting_bytes.load(Relaxed) + record.usage.cold_bytes;
+        let utilization = view.utilization + added_bytes as f64 / capacity_bytes.max(1) as f64;
+        Context { pressure: Pressure::classify_promotion(utilization), ..view.get_context() }
+    }
+
+    /// Promotes the groups as far as space allows. Those with a touch time then go to DRAM.
+    async fn promote_to_nvme(&self, page: Vec<(GroupKey, AgingTime)>) -> Result<()> {
+        let (mut jobs, mut schedules) = (Vec::new(), Vec::new());
+        let (view, mut admissions) = (self.take_view()?, BTreeMap::new());
+        for (group, touch_time) in page {
+            let Some(record) = self.get_group(&view.rows, &group)? else { continue };
+            let context = self.get_promotion_context(&view, &record);
+            let is_admitted = is_promotion_admitted(&record, &context);
+            let decision = evaluate_group(&view.rows, &group, &record, &context);
+            match self.member.check_index(decision)? {
+                Decision::Migrate(job) if job.purpose == Purpose::Promotion && is_admitted => {
+                    let reservation =
+                        SpaceReservation::new(&self.touches.promoting_bytes, job.estimated_bytes);
+                    admissions.insert(group, (touch_time, reservation));
+                    jobs.push(job);
+                    continue;
+                }
+                // The placement loop sees only the current pressure, so it would queue it again.
+                Decision::Wait(schedule)
+                    if context.pressure != view.get_pressure()
+                        && !self.claims.lock().contains(&group) =>
+                {
+                    schedules.push(schedule);
+                }
+                _ => {}
+            }
+            self.enqueue_dram_promotion(group, touch_time);
+        }
+        drop(view);
+        if !schedules.is_empty() {
+            self.shard.propose(&Command::Schedule(schedules)).await?;
+        }
+        for batch in split_into_batches(jobs) {
+            let admitted: Vec<_> =
+                batch.iter().filter_map(|job| admissions.remove_entry(&job.group)).collect();
+            let deferred = self.run_batch(batch).await.deferred;
+            for (group, (touch_time, _reservation)) in admitted {
+                if !deferred.contains(&group) {
+                    let touch_time = touch_time.max(self.touches.get_recent_time(&group));
+                    self.enqueue_dram_promotion(group, touch_time);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn enqueue_dram_promotion(&self, group: GroupKey, touch_time: AgingTime) {
+        if touch_time != AgingTime::default() {
+            self.dram_promotions.record_time(group, touch_time);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Rebuilds the warm copies of a silent node from the archive, long before the node counts as down.
+//!
+//! Such a copy exists only for latency, and reads miss their target until it is replaced. A node
+//! that was only restarting costs some GETs and loses no redundancy: the old copy is dropped after
+//! the new one is durable, and the work stops when the node answers again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_placement::Job;
+use tiermem_placement::planner::Topology;
+use tiermem_placement::space::Pressure;
+use tiermem_proto::{GroupKey, NodeId, Result};
+use tiermem_shard::GroupRecord;
+use tiermem_storage::index::IndexRead;
+use tokio::time::Instant;
+
+use crate::engine::{Engine, RETRY_DELAY};
+use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
+use crate::view::View;
+
+/// `cluster.failure_timeout` over the silence after which the rebuild starts.
+const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
+
+type PlanJob =
+    fn(&dyn IndexRead, &GroupKey, &GroupRecord, &Topology) -> tiermem_storage::Result<Option<Job>>;
+
+/// The time at which each unresponsive holder was first found so.
+#[derive(Default)]
+pub(crate) struct SilenceTimes(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl SilenceTimes {
+    /// Records which nodes are `unresponsive` now, and returns those that count as silent.
+    pub fn update_nodes(
+        &self,
+        unresponsive: BTreeSet<NodeId>,
+        failure_timeout: Duration,
+    ) -> BTreeSet<NodeId> {
+        let (mut times, delay) = (self.0.lock(), failure_timeout / FAILURE_TIMEOUT_DIVISOR);
+        times.retain(|node, _| unresponsive.contains(node));
+        let is_silent =
+            |node: &NodeId| times.entry(*node).or_insert_with(Instant::now).elapsed() >= delay;
+        unresponsive.into_iter().filter(is_silent).collect()
+    }
+}
+
+impl Engine {
+    pub(crate) async fn run_warm_rebuilds(self: Arc<Self>) {
+        let mut rebuilt_nodes = BTreeSet::new();
+        loop {
+            self.member.activity.sleep_until_tick(RETRY_DELAY).await;
+            let Ok(Topology { silent, .. }) = self.take_view().map(|view| view.topology) else {
+                continue;
+            };
+            rebuilt_nodes.retain(|node| silent.contains(node));
+            if silent != rebuilt_nodes {
+                let may_continue = |view: &View| {
+                    // Without a durable archive, nothing can free the space of the new copies.
+                    let limit = if view.policy.is_archive_durable() {
+                        Pressure::High
+                    } else {
+                        Pressure::Elevated
+                    };
+                    !view.topology.silent.is_empty() && view.get_pressure() < limit
+                };
+                match self.replace_warm_copies(may_continue, Job::plan_rebuild).await {
+                    Ok(true) => rebuilt_nodes = silent,
+                    result => self.pause_after("warm rebuild", result).await,
+                }
+            }
+        }
+    }
+
+    /// Scans the groups, as a repair does, while `may_continue`. Returns whether all jobs have completed.
+    pub(crate) async fn replace_warm_copies(
+        &self,
+        may_continue: impl Fn(&View) -> bool,
+        plan_job: PlanJob,
+    ) -> Result<bool> {
+        let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
+        loop {
+            let view = self.take_view()?;
+            if !may_continue(&view) {
+                return Ok(false);
+            }
+            for (group, record) in self.read_group_page(&view, &mut cursor)? {
+                let job = plan_job(&view.rows, &group, &record, &view.topology);
+                jobs.extend(self.member.check_index(job)?);
+            }
+            drop(view);
+            if cursor.is_none() || JobLimits::REPAIR.are_reached(&jobs) {
+                is_complete &= self
+                    .run_jobs(std::mem::take(&mut jobs), MAINTENANCE_CONCURRENCY)
+                    .await
+                    .is_empty();
+            }
+            if cursor.is_none() {
+                return Ok(is_complete);
+            }
+            self.store.segments.scheduler().acquire_cpu_step().await;
+            tokio::task::yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Moves warm copies to the preferred leader after a leadership has moved. Reads then stay on one
+//! node again, and a node that has joined gets the warm bytes of the shards that it leads.
+
+use std::sync::Arc;
+
+use tiermem_placement::Job;
+use tiermem_placement::space::Pressure;
+use tiermem_proto::{NodeId, Result};
+
+use crate::engine::Engine;
+use crate::repair::get_last_segment;
+use crate::view::View;
+
+/// The groups are scanned only if the leader holds less than this fraction of the warm bytes.
+const MIN_LOCAL_FRACTION: f64 = 0.95;
+
+impl Engine {
+    /// The first check follows a whole `balance_interval`, so a short term moves no bytes.
+    pub(crate) async fn run_warm_relocations(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(self.member.policy.get_config().cluster.balance_interval).await;
+            if let Err(error) = self.relocate_warm_copies().await {
+                self.pause_after("warm relocation", Err(error)).await;
+            }
+        }
+    }
+
+    fn accepts_warm_copies(&self, view: &View) -> bool {
+        view.topology.get_relocation_target() == Some(self.member.id)
+            && view.policy.is_archive_durable()
+            && view.get_pressure() < Pressure::Elevated
+    }
+
+    /// Reads only the file table. Its bytes include the fresh copies, so a scan never runs in vain
+    /// because of payloads that have not been uploaded.
+    fn lacks_warm_copies(&self, view: &View) -> Result<bool> {
+        let [after, last] = [NodeId(self.member.id.0 - 1), self.member.id].map(get_last_segment);
+        let files = self.list_files_while(&view.rows, Some(after), |file| file <= last)?;
+        let held_bytes: u64 = files.iter().map(|(_, record)| record.live_bytes).sum();
+        let warm_bytes = self.get_shard_record()?.usage.warm_bytes;
+        Ok((held_bytes as f64) < MIN_LOCAL_FRACTION * warm_bytes as f64)
+    }
+
+    async fn relocate_warm_copies(&self) -> Result<()> {
+        let view = self.take_view()?;
+        if !self.accepts_warm_copies(&view) || !self.lacks_warm_copies(&view)? {
+            return Ok(());
+        }
+        drop(view);
+        let may_continue = |view: &View| self.accepts_warm_copies(view);
+        self.replace_warm_copies(may_continue, Job::plan_relocation).await.map(drop)
+    }
+}

@@ -1,0 +1,57 @@
+//! Repairs the times of a shard that are in the future. Format 3 took them from the wall clock of
+//! one node, and more than two wrong clocks still produce them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_control::Command::AdvanceRequestClock;
+use tiermem_member::MAX_STORED_TIME_LEAD;
+use tiermem_proto::Result;
+use tiermem_replica::{Shard, submit_and_broadcast};
+use tiermem_shard::{Command, query};
+
+use crate::migrator::Migrator;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) async fn run_time_repair(migrator: Arc<Migrator>, shard: Arc<Shard>) {
+    loop {
+        let result = repair_request_clock(&migrator, &shard).await;
+        if let Err(error) = result.and(repair_stored_times(&migrator, &shard).await) {
+            tracing::debug!(shard = %shard.id, %error, "cannot repair the times of the shard");
+        }
+        migrator.member.activity.sleep_until_tick(CHECK_INTERVAL).await;
+    }
+}
+
+/// Moves the request clock of the cluster past a floor in the future. The floor itself cannot be
+/// lowered: the results below it are gone, so their retries would be applied again.
+async fn repair_request_clock(migrator: &Arc<Migrator>, shard: &Shard) -> Result<()> {
+    let record = migrator.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
+    let floor_us = record.request_floor_us;
+    if let Some(time_us) = migrator.member.clock.get_confirmed_time_us()
+        && migrator.member.get_map().convert_to_request_time(time_us) < floor_us
+    {
+        tracing::warn!(shard = %shard.id, floor_us, time_us, "the request floor is in the future");
+        let command = AdvanceRequestClock { time_us, floor_us };
+        submit_and_broadcast(&migrator.replicas, command).await?;
+    }
+    Ok(())
+}
+
+async fn repair_stored_times(migrator: &Migrator, shard: &Shard) -> Result<()> {
+    let extension =
+        migrator.member.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?;
+    let (map, Some(time_us)) =
+        (migrator.member.get_map(), migrator.member.clock.get_stable_time_us())
+    else {
+        return Ok(());
+    };
+    // The margin covers the commits that overtake this entry on their way into the log.
+    let ttl_time = map.convert_to_ttl_time(time_us) + MAX_STORED_TIME_LEAD;
+    if map.has_ttl_clock() && extension.max_ttl_start.is_none_or(|start| start > ttl_time) {
+        let aging_time = map.clock.convert(time_us);
+        shard.propose(&Command::ClampTimes { aging_time, ttl_time }).await?;
+    }
+    Ok(())
+}

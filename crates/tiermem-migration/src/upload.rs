@@ -1,0 +1,61 @@
+//! Uploads packs so that a PUT that arrives late cannot restore erased data.
+//!
+//! Invariants:
+//! - The shard has recorded an upload before its first request is sent.
+//! - The name of an upload with an unanswered request is never freed: it has the pack or a tombstone
+//!   from its fence on.
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{Error, PackId, Result};
+use tiermem_shard::uploads::inventory::PackContents;
+use tiermem_shard::uploads::{UploadStep, list_abandoned_uploads};
+use tiermem_shard::{Command, Outcome};
+use tiermem_storage::pack::{OpenRequests, PackBuilder};
+
+use crate::engine::Engine;
+use crate::ownership::authorize_upload;
+use crate::packs::REQUEST_CONCURRENCY;
+
+impl Engine {
+    /// Uploads `pack` for its open attempt, and returns its size.
+    pub(crate) async fn upload_pack(&self, pack: PackId, builder: PackBuilder) -> Result<u64> {
+        authorize_upload(&self.migrator.ownership).await?;
+        // During an outage this fails, so that the retries do not leave one tombstone each.
+        self.fence_abandoned_uploads().await?;
+        if self.propose_upload_step(UploadStep::Begin(pack)).await? != Outcome::Began(pack.epoch) {
+            let message = format!("the migration attempt of epoch {} is closed", pack.epoch.0);
+            return Err(Error::unavailable(message));
+        }
+        reach_failpoint(self.member.id, "Upload.before_put").await;
+        let contents = PackContents::from_groups(builder.list_groups());
+        let open_requests = OpenRequests::default();
+        let result = self.store.packs.upload_counted(pack, builder, &open_requests).await;
+        if open_requests.is_empty() {
+            let step = match result {
+                Ok(size) => UploadStep::Complete { pack, size, contents },
+                Err(_) => UploadStep::End(pack),
+            };
+            self.propose_upload_step(step).await?;
+        }
+        Ok(result?)
+    }
+
+    /// Ensures that the uploads of closed attempts add no further pack to the archive.
+    pub(crate) async fn fence_abandoned_uploads(&self) -> Result<()> {
+        let packs =
+            self.member.check_index(list_abandoned_uploads(&self.shard.take_snapshot().rows))?;
+        if packs.is_empty() {
+            return Ok(());
+        }
+        let requests = stream::iter(packs.clone()).map(|pack| self.store.packs.fence_upload(pack));
+        requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
+        // Some of the packs may have arrived before their fence.
+        self.register_packs(self.measure_packs(packs.clone()).await?).await?;
+        self.propose_upload_step(UploadStep::Fence(packs)).await.map(drop)
+    }
+
+    async fn propose_upload_step(&self, step: UploadStep) -> Result<Outcome> {
+        self.shard.propose(&Command::Upload(step)).await
+    }
+}

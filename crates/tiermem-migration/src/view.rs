@@ -1,0 +1,185 @@
+//! What a leader knows about its shard and its holders at one moment.
+
+use std::collections::BTreeSet;
+
+use tiermem_control::{ClusterMap, NodeState, ReplicaMove};
+use tiermem_placement::planner::Topology;
+use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
+use tiermem_placement::{Context, Policy};
+use tiermem_proto::{AgingTime, FileId, NodeId, Result};
+use tiermem_shard::{ShardRecord, query};
+use tiermem_storage::index::Keyspace;
+use tokio::time::Instant;
+
+use crate::engine::{Engine, RETRY_DELAY};
+
+/// One snapshot, with everything that decisions about it need.
+pub(crate) struct View {
+    pub rows: Keyspace,
+    pub policy: Policy,
+    pub topology: Topology,
+    pub utilization: f64,
+    /// The bytes of all local copies of the shard.
+    pub local_bytes: u64,
+    pub now: AgingTime,
+}
+
+impl View {
+    pub fn get_context(&self) -> Context<'_> {
+        let pressure = self.get_pressure();
+        Context { policy: &self.policy, topology: &self.topology, pressure, now: self.now }
+    }
+
+    pub fn get_pressure(&self) -> Pressure {
+        Pressure::classify(self.utilization)
+    }
+}
+
+impl Engine {
+    pub(crate) fn take_view(&self) -> Result<View> {
+        let snapshot = self.shard.take_snapshot();
+        let shard = self.member.check_index(query::get_shard(&snapshot.rows))?;
+        let (migrator, map) = (&self.migrator, self.member.get_map());
+        let (holders, lost_nodes) =
+            (migrator.store.list_holders(&self.shard), migrator.member.cluster.get_lost_nodes());
+        let members = &snapshot.applied.membership.members;
+        let nodes = Nodes {
+            map: &map,
+            members: members.keys().copied().collect(),
+            lost: lost_nodes.keys().copied().collect(),
+        };
+        let damaged = self.get_damaged_files(&snapshot.rows, &shard)?;
+        let warm_holder = migrator.store.find_warm_holder(&self.shard);
+        let mut topology = Topology { warm_holder, damaged, ..Topology::default() };
+        // A peer reports only its free space, so its used space is taken to be like the leader's.
+        let local_bytes = count_local_bytes(shard.usage);
+        let shard_share_bytes = local_bytes / members.len().max(1) as u64;
+        let used_bytes = migrator.store.segments.used_bytes().max(shard_share_bytes).max(1) as f64;
+        let mut utilizations = Vec::new();
+        for id in nodes.members.difference(&nodes.lost).filter(|id| holders.contains(id)) {
+            let health = migrator.member.get_peer_health(*id);
+            if health.is_responsive && !shard.excluded_holders.contains(id) {
+                let utilization = used_bytes / (used_bytes + health.available_bytes as f64);
+                utilizations.push(utilization);
+                topology.eligible.insert(*id);
+                if Pressure::classify(utilization) >= Pressure::High {
+                    topology.full.insert(*id);
+                }
+            }
+        }
+        let moves = map.shards.get(&self.shard.id).map_or(&[][..], |shard| &shard.moves);
+        nodes.classify_holders(&mut topology, &holders, moves);
+        let is_unresponsive = |id: &_| !migrator.member.get_peer_health(*id).is_responsive;
+        let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
+        topology.silent = self.silence_times.update_nodes(
+            unresponsive,
+            migrator.member.policy.get_config().cluster.failure_timeout,
+        );
+        Ok(View {
+            rows: snapshot.rows,
+            policy: self.policy.lock().clone(),
+            topology,
+            utilization: combine_utilizations(utilizations),
+            local_bytes,
+            now: migrator.member.get_aging_time(),
+        })
+    }
+
+    /// Scans the file table only while a file is damaged, and then about once a second.
+    fn get_damaged_files(&self, rows: &Keyspace, shard: &ShardRecord) -> Result<BTreeSet<FileId>> {
+        if shard.damaged_file_count == 0 {
+            return Ok(BTreeSet::new());
+        }
+        let mut cache = self.damaged_files.lock();
+        if cache.0.len() as u64 != shard.damaged_file_count || cache.1.elapsed() > RETRY_DELAY {
+            let files = self.list_files_while(rows, None, |_| true)?.into_iter();
+            let damaged = files.filter(|(_, record)| record.is_damaged && record.live_bytes > 0);
+            *cache = (damaged.map(|(file, _)| file).collect(), Instant::now());
+        }
+        Ok(cache.0.clone())
+    }
+}
+
+/// The nodes of the cluster, in relation to one shard.
+struct Nodes<'a> {
+    map: &'a ClusterMap,
+    members: BTreeSet<NodeId>,
+    lost: BTreeSet<NodeId>,
+}
+
+impl Nodes<'_> {
+    /// Decides whose copies stay and whose must move. `topology.eligible` must be complete.
+    /// `holders` are the members that may take copies, and `moves` are those of the shard.
+    fn classify_holders(&self, topology: &mut Topology, holders: &[NodeId], moves: &[ReplicaMove]) {
+        let Self { map, members, lost } = self;
+        for id in members.difference(lost) {
+            let state = map.nodes.get(id).map(|node| node.state);
+            if state == Some(NodeState::Draining) {
+                topology.draining.insert(*id);
+            } else if holders.contains(id) || matches!(state, Some(NodeState::Up) | None) {
+                topology.retained.insert(*id);
+            }
+        }
+        // A node that has left the shard serves its copies until it is down or lost.
+        let others = map.nodes.iter().filter(|(id, record)| {
+            matches!(record.state, NodeState::Up | NodeState::Draining)
+                && !members.contains(id)
+                && !lost.contains(id)
+        });
+        topology.draining.extend(others.map(|(id, _)| *id));
+        for &ReplicaMove { source, target } in moves {
+            topology.successors.insert(source, target);
+            // The copies of a draining member are safe, so they can wait for its successor.
+            let is_waiting = members.contains(&source)
+                && map.is_up(target)
+                && !topology.eligible.contains(&target);
+            if is_waiting && topology.draining.remove(&source) {
+                topology.retained.insert(source);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_control::{Founder, NodeInfo};
+    use tiermem_proto::BootId;
+
+    use super::*;
+
+    #[test]
+    fn classify_holders_decides_about_the_copies_on_a_node() {
+        use NodeState::{Down, Draining, Up};
+        let (source, target) = (NodeId(1), NodeId(6));
+        let (retained, draining, lost) = ((true, false), (false, true), (false, false));
+        // (name, state, is a member, is declared lost, has a successor that is not eligible, expected)
+        let cases = [
+            ("member", Up, true, false, false, retained),
+            ("down", Down, true, false, false, lost),
+            ("declared lost", Up, true, true, false, lost),
+            ("draining", Draining, true, false, false, draining),
+            ("draining, successor not ready", Draining, true, false, true, retained),
+            ("former member", Up, false, false, true, draining),
+            ("former member that is down", Down, false, false, false, lost),
+        ];
+        let create_founder = |number: u32| Founder {
+            info: NodeInfo { name: number.to_string(), ..NodeInfo::default() },
+            boot: BootId::default(),
+        };
+        let founders: Vec<_> = (1..=6).map(create_founder).collect();
+        let mut map = ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap();
+        for (case_name, state, is_member, is_lost, has_successor, expected) in cases {
+            map.nodes.get_mut(&source).unwrap().state = state;
+            let nodes = Nodes {
+                map: &map,
+                members: is_member.then_some(source).into_iter().collect(),
+                lost: is_lost.then_some(source).into_iter().collect(),
+            };
+            let mut topology = Topology::default();
+            let change = has_successor.then_some(ReplicaMove { source, target });
+            nodes.classify_holders(&mut topology, &[], change.as_slice());
+            let actual = (topology.retained.contains(&source), topology.draining.contains(&source));
+            assert_eq!(actual, expected, "case: {case_name}");
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Finds peers whose addresses have changed, while the control group cannot record that.
+//!
+//! Only a control quorum changes an address in the map, and it needs the addresses of its members.
+//! So a node that does not reach the control leader exchanges addresses with its seeds, which pass
+//! them on. They overrule the map until they expire; by then the control leader has registered
+//! the node, or the node has announced its address again.
+//!
+//! A copy of the data directories has the cluster ID, the node IDs and the stored addresses of its
+//! original. Invariants that keep the two apart:
+//! - A node accepts a message only from the address at which it knows the sender.
+//! - It learns the new address of a sender only if an operator has made it a seed of that sender,
+//!   and no node with that ID answers at the previous address.
+//! - Only a copy learns the new address of a copy, unless an operator has confirmed the move.
+//! - A node whose directory has run in a copy stops at the first message of the original.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_control::NodeInfo;
+use tiermem_member::MAX_LEADER_SILENCE;
+use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result};
+use tiermem_storage::StorageError;
+use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender};
+use tokio::time::Instant;
+
+use super::admission::Describe;
+use super::heartbeat::send_heartbeat;
+use crate::node::Node;
+
+/// An exchange starts at most this often, and has this timeout.
+const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
+const ADDRESS_LIFETIME: Duration = Duration::from_secs(10);
+/// The configured seeds precede the stored addresses, of which there is one for each node.
+const MAX_SEED_COUNT: usize = 8;
+
+/// The peer address of its sender, and those of other nodes that differ from the map of the sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AddressReport {
+    cluster_id: BootId,
+    sender: Sender,
+    /// The recipient is a configured seed of the sender, or the control leader of such a seed.
+    is_for_seed: bool,
+    /// The result of [`is_part_of_copy`] for the sender.
+    is_from_copy: bool,
+    /// The result of [`is_readdressed_copy`] for the sender.
+    is_from_readdressed_copy: bool,
+    /// The peer address of the control leader, if the sender has lately heard from it.
+    leader_address: Option<String>,
+    /// Each with its remaining lifetime.
+    addresses: Vec<(NodeId, String, Duration)>,
+}
+
+impl PeerCall for AddressReport {
+    const NAME: &str = "ExchangeAddresses";
+    type Reply = Self;
+}
+
+/// Whether `node` belongs to a cluster that is known to be a copy, or has copied files at a new
+/// address. `--moved-from` overrules both for one move only, so a copied command line has no effect.
+fn is_part_of_copy(node: &Node) -> bool {
+    let identity = &node.member.environment.directory_identity;
+    let inherited_map = node.member.cluster.addresses.get_inherited_map();
+    let previous_endpoint = inherited_map.map(|map| &map.nodes[&node.member.id].info.endpoint);
+    match previous_endpoint {
+        Some(endpoint) if identity.moved_from.as_ref() == Some(endpoint) => false,
+        Some(_) if identity.has_copied_files => true,
+        _ => node.member.get_map().extension.ownership.as_deref().is_some_and(|own| own.is_copy),
+    }
+}
+
+/// Whether `node` has copied files at a new address, and no operator has confirmed the move.
+fn is_readdressed_copy(node: &Node) -> bool {
+    node.member.environment.directory_identity.has_copied_files
+        && node.member.cluster.addresses.has_new_address()
+        && is_part_of_copy(node)
+}
+
+fn create_report(node: &Node) -> AddressReport {
+    let map = node.member.get_map();
+    let mut addresses =
+        vec![(node.member.id, node.member.info.peer_address.clone(), ADDRESS_LIFETIME)];
+    addresses.extend(node.member.cluster.addresses.list_announcements(&map));
+    let book = &node.member.cluster.addresses;
+    let leader_address = book.get_responsive_leader().and_then(|id| book.resolve_address(&map, id));
+    AddressReport {
+        cluster_id: map.cluster_id,
+        sender: node.member.get_sender(node.member.id),
+        is_for_seed: false,
+        is_from_copy: is_part_of_copy(node),
+        is_from_readdressed_copy: is_readdressed_copy(node),
+        leader_address: leader_address.map(Cow::into_owned),
+        addresses,
+    }
+}
+
+/// Keeps the latest announcement of each node.
+fn adopt_report(node: &Node, report: AddressReport) -> Result<()> {
+    if report.cluster_id != node.member.cluster.cluster_id {
+        let (name, cluster_id) = (&node.member.info.name, report.cluster_id);
+        return Err(Error::unavailable(format!("node {name:?} is not in cluster {cluster_id}")));
+    }
+    let now = Instant::now();
+    for (id, address, lifetime) in report.addresses {
+        // The deduction covers the transit, so an address that circulates still expires.
+        let expiry = now + lifetime.min(ADDRESS_LIFETIME).saturating_sub(EXCHANGE_INTERVAL);
+        if id != node.member.id {
+            node.member.cluster.addresses.record_announcement(id, address, expiry);
+        }
+    }
+    Ok(())
+}
+
+/// Adopts the addresses in `report`, and returns those that this node knows.
+pub(crate) async fn answer_address_exchange(
+    node: &Arc<Node>,
+    report: AddressReport,
+) -> Result<AddressReport> {
+    let (book, map) = (&node.member.cluster.addresses, node.member.get_map());
+    if !book.accept_sender(&map, report.sender) {
+        let is_known_copy = map.extension.ownership.as_deref().is_some_and(|own| own.is_copy);
+        // A cluster that counts as a copy can be the original of a further copy.
+        let (own, peer) = (node.member.get_sender(report.sender.id).history, report.sender.history);
+        let is_original_of_sender = report.is_from_readdressed_copy
+            && own.confirmed_fingerprint.is_some()
+            && match peer.confirmed_fingerprint {
+                None => peer.position.generation >= own.position.generation,
+                Some(_) => peer.position.generation > own.position.generation,
+            };
+        if (is_original_of_sender
+            || report.is_from_copy && !(is_known_copy || is_part_of_copy(node)))
+            && let Some(record) = map.nodes.get(&report.sender.id)
+        {
+            let NodeInfo { name, endpoint, .. } = &record.info;
+            return Err(Error::invalid_argument(format!(
+                "the data directory is a copy of that of node {name:?} at {endpoint}; in a drill, \
+                 list only nodes of the copy in --join; to replace that node, pass --moved-from \
+                 {endpoint}"
+            )));
+        }
+        let moved = (report.addresses.iter())
+            .filter(|(id, address, _)| book.resolve_address(&map, *id).as_deref() != Some(address));
+        let probes: Vec<_> = moved.map(|(id, ..)| send_heartbeat(node, *id, Vec::new())).collect();
+        if !report.is_for_seed || join_all(probes).await.iter().any(Result::is_ok) {
+            return Err(create_sender_error(node, report.sender));
+        }
+    }
+    adopt_report(node, report).map(|()| create_report(node))
+}
+
+/// The error for a call that `Member::accept_sender` has refused.
+pub(crate) fn create_sender_error(node: &Node, sender: Sender) -> Error {
+    let (name, id) = (&node.member.info.name, sender.id);
+    Error::unavailable(format!("node {name:?} does not know node {id} at the caller's address"))
+}
+
+/// Returns the address of the control leader that the node at `address` knows.
+async fn exchange_addresses(
+    node: &Arc<Node>,
+    address: &str,
+    is_for_seed: bool,
+) -> Result<Option<String>> {
+    let report = AddressReport { is_for_seed, ..create_report(node) };
+    let response =
+        node.member.environment.network.call_address(address, &report, EXCHANGE_INTERVAL).await;
+    let mut report = response.inspect_err(|error| {
+        if error.kind() == ErrorKind::InvalidArgument
+            && !node.member.cluster.addresses.has_logged_refusal.swap(true, Ordering::Relaxed)
+        {
+            tracing::error!(address, %error, "a seed refuses the new address of this node");
+        }
+    })?;
+    let (sender, leader_address) = (report.sender, report.leader_address.take());
+    adopt_report(node, report)?;
+    node.member.cluster.addresses.accept_sender(&node.member.get_map(), sender);
+    // The map of the seed may already have the new addresses.
+    send_heartbeat(node, sender.id, Vec::new()).await?;
+    Ok(leader_address)
+}
+
+/// Stops this node if its advertised address leads to another process with its name. The peers of
+/// that process could not tell the messages of the two apart.
+async fn check_own_address(node: Arc<Node>) {
+    let NodeInfo { name, peer_address, .. } = &node.member.info;
+    if let Ok(other) =
+        node.member.environment.network.call_address(peer_address, &Describe, CALL_TIMEOUT).await
+        && other.identity.info.name == *name
+        && other.identity.boot != node.member.boot
+    {
+        node.member.tasks.fail(StorageError::Fatal(format!(
+            "a node named {name:?} is already running at {peer_address}, which this node \
+             advertises too; give a copy its own address"
+        )));
+    }
+}
+
+/// Exchanges addresses with the first `seeds` and `stored_addresses` while the control leader is
+/// unresponsive.
+pub(super) async fn run_address_exchanges(
+    node: Arc<Node>,
+    seeds: Vec<String>,
+    stored_addresses: Vec<String>,
+) {
+    node.member.tasks.spawn(check_own_address(node.clone()));
+    let (node, book, seed_count) = (&node, &node.member.cluster.addresses, seeds.len());
+    let addresses = [seeds, stored_addresses].concat();
+    if !book.has_new_address() {
+        tokio::time::sleep(MAX_LEADER_SILENCE).await;
+    }
+    loop {
+        tokio::time::sleep(EXCHANGE_INTERVAL).await;
+        if book.get_responsive_leader().is_none() {
+            let exchanges = (0..addresses.len().min(MAX_SEED_COUNT)).map(|index| {
+                let (address, is_seed) = (&addresses[index], index < seed_count);
+                async move {
+                    // The leader registers this node only after it has learned its address.
+                    let leader_address =
+                        exchange_addresses(node, address, is_seed).await.ok()??;
+                    exchange_addresses(node, &leader_address, is_seed).await.ok()
+                }
+            });
+            let _ = tokio::time::timeout(EXCHANGE_INTERVAL, join_all(exchanges)).await;
+        }
+    }
+}

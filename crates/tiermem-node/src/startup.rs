@@ -1,0 +1,39 @@
+//! Starts the subsystems of a cluster member.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tiermem_holder::start_holder;
+use tiermem_member::{NodeOptions, start_clock_sampling};
+use tiermem_replica::start_replicas;
+use tiermem_storage::StorageError;
+
+use crate::node::Node;
+use crate::{cluster, quota, split};
+
+/// Opens the replicas of `node`, and starts all its tasks. `is_founding_boot` means that `init` has
+/// named this boot.
+pub(crate) fn start_subsystems(
+    node: &Arc<Node>,
+    options: &NodeOptions,
+    is_founding_boot: bool,
+) -> Result<(), StorageError> {
+    let Node { member, replicas, store, migrator, .. } = &**node;
+    member.cluster.addresses.compare_own_address(member.get_map(), member.id, &member.info);
+    start_replicas(replicas, node.clone())?;
+    cluster::start(node, options);
+    let replicas = replicas.clone();
+    start_clock_sampling(member, move || {
+        let mut members = BTreeSet::new();
+        for shard in replicas.list_shards() {
+            members.extend(shard.get_membership().members.keys());
+        }
+        members
+    });
+    quota::start(node);
+    start_holder(store);
+    split::start(node);
+    migrator.start();
+    migrator.ownership.start(is_founding_boot);
+    Ok(())
+}

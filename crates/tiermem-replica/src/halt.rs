@@ -1,0 +1,36 @@
+//! Confines a violated invariant to one replica or one query.
+//!
+//! All replicas of a shard run the same code on the same entries, so a violation is likely to occur
+//! on all of them, and none may discard anything. A halted replica acts like one behind a network
+//! partition: it sends and accepts no message, and keeps its log and its last applied state. The
+//! next start applies the remaining entries again.
+
+use tiermem_member::{VIOLATION_REMEDY, Warning};
+use tiermem_proto::{ShardId, fault};
+use tiermem_storage::{Result, StorageError};
+
+use crate::event_loop::EventLoop;
+
+impl EventLoop {
+    /// Halts the replica `id` and returns `None` if `result` is a violated invariant. Any other error
+    /// concerns the whole node, and is passed on.
+    pub(crate) fn halt_on_violation<T>(
+        &mut self,
+        id: ShardId,
+        result: Result<T>,
+    ) -> Result<Option<T>> {
+        let (Err(StorageError::Invariant(violation)), Some(hosted)) =
+            (&result, self.replicas.get_mut(&id))
+        else {
+            return result.map(Some);
+        };
+        let index = hosted.row.applied.index;
+        let cause =
+            format!("the replica of shard {id} has halted after log index {index}: {violation}");
+        fault::record_violation(&cause);
+        let warning = Warning::new("replica_halted", &cause, VIOLATION_REMEDY);
+        self.host.member.warnings.set(warning.with_subject(id).mark_unhealthy());
+        hosted.halt(&self.host, cause);
+        Ok(None)
+    }
+}

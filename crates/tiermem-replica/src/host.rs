@@ -1,0 +1,141 @@
+//! The replicas of one node, as its other subsystems see them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tiermem_consensus::{ReadNonce, Standing};
+use tiermem_member::Member;
+use tiermem_proto::{Error, ErrorKind, GroupKey, Result, ShardId};
+use tiermem_shard::Outcome;
+use tiermem_storage::dram::DramTier;
+use tiermem_storage::segment::SegmentStore;
+use tiermem_transport::{RaftBatch, Route};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+use crate::inbox_budget::InboxBudget;
+use crate::input::{Inbox, Input};
+use crate::shard::Shard;
+use crate::snapshot::SnapshotSessions;
+
+/// Receives the events of the replicas of a node. The event loop calls it, so no method may block.
+pub trait ReplicaObserver: Send + Sync {
+    /// `shard` leads a data shard and has applied an entry of its term, so its state includes all
+    /// earlier terms.
+    fn start_leading(&self, shard: &Arc<Shard>);
+
+    /// The term of the last [`Self::start_leading`] of `shard` has ended.
+    fn stop_leading(&self, shard: &Shard);
+
+    /// A replica is new, or its members have changed.
+    fn record_membership_change(&self);
+
+    /// A replica of a data shard has applied commands with `outcomes`.
+    fn record_outcomes(&self, outcomes: &[Outcome]);
+}
+
+/// The replicas on this node, the control group included.
+pub struct ReplicaHost {
+    /// The node.
+    pub member: Arc<Member>,
+    pub(crate) dram: Arc<DramTier>,
+    pub(crate) segments: Arc<SegmentStore>,
+    pub(crate) inbox: Inbox,
+    /// Present until the event loop starts.
+    pub(crate) inputs: Mutex<Option<UnboundedReceiver<Input>>>,
+    pub(crate) shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
+    pub(crate) snapshot_sessions: SnapshotSessions,
+    /// The log of each of these shards is truncated through this index, whatever its retention.
+    pub log_floors: Mutex<BTreeMap<ShardId, u64>>,
+    inbox_budget: InboxBudget,
+}
+
+impl ReplicaHost {
+    /// Creates a host whose replicas are not open yet; see `start_replicas`.
+    pub fn new(member: Arc<Member>, dram: Arc<DramTier>, segments: Arc<SegmentStore>) -> Arc<Self> {
+        let (inbox, inputs) = unbounded_channel();
+        Arc::new(Self {
+            member,
+            dram,
+            segments,
+            inbox,
+            inputs: Mutex::new(Some(inputs)),
+            shards: RwLock::default(),
+            snapshot_sessions: SnapshotSessions::default(),
+            log_floors: Mutex::default(),
+            inbox_budget: InboxBudget::default(),
+        })
+    }
+
+    /// Hands Raft messages to the replicas, or drops them if too many wait. It does not block.
+    pub fn receive_raft(&self, batch: RaftBatch) {
+        let (member, Route { cluster_id, from, to }) = (&self.member, batch.route);
+        if (cluster_id, to) == (member.cluster.cluster_id, member.id) && member.accept_sender(from)
+        {
+            let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
+            member.record_contact(from.id, batch.available_bytes, is_idle);
+            if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
+                let _ = self.inbox.send(Input::Messages(from.id, batch.messages, permit));
+            }
+        }
+    }
+
+    /// Tells the leader of `shard` that this node still follows it. It does not block.
+    pub fn confirm_read(&self, shard: ShardId, nonce: ReadNonce) {
+        if let Some(permit) = self.inbox_budget.admit_confirmation() {
+            let _ = self.inbox.send(Input::ConfirmRead(shard, nonce, permit));
+        }
+    }
+
+    /// The replica of `id`, if this node has one.
+    pub fn get_shard(&self, id: ShardId) -> Option<Arc<Shard>> {
+        self.shards.read().get(&id).cloned()
+    }
+
+    /// All open replicas, in ID order.
+    pub fn list_shards(&self) -> Vec<Arc<Shard>> {
+        self.shards.read().values().cloned().collect()
+    }
+
+    /// The replica of `id`, if this node believes that it leads; otherwise `NotLeader`.
+    pub fn get_led_shard(&self, id: ShardId) -> Result<Arc<Shard>> {
+        let shard = self.get_shard(id).ok_or_else(|| Error::not_leader(None))?;
+        if let Some(cause) = shard.get_halt_cause() {
+            return Err(Error::new(ErrorKind::NotLeader, cause));
+        }
+        match shard.get_leader() {
+            Some(leader) if leader == self.member.id => Ok(shard),
+            leader => {
+                // The caller may have come here because the leader does not answer.
+                self.member.activity.record_demand();
+                Err(Error::not_leader(leader))
+            }
+        }
+    }
+
+    /// As [`Self::get_led_shard`], for the shard that owns `group`.
+    pub fn find_led_shard(&self, group: &GroupKey) -> Result<Arc<Shard>> {
+        self.find_key_leader(group.as_bytes()).inspect(|shard| shard.load.record_request(group))
+    }
+
+    /// As [`Self::get_led_shard`], for the shard that owns the encoded `key`.
+    pub fn find_key_leader(&self, key: &[u8]) -> Result<Arc<Shard>> {
+        let shard = self.get_led_shard(self.member.get_map().find_shard(key))?;
+        // A request stores times. A leader reaches a quorum, so it lacks the time only briefly.
+        self.member.clock.check_estimate()?;
+        Ok(shard)
+    }
+
+    /// The replicas of data shards that have state.
+    pub fn list_data_shards(&self) -> Vec<Arc<Shard>> {
+        let mut shards = self.list_shards();
+        shards.retain(|s| s.id != ShardId::CONTROL && s.get_view().standing != Standing::Empty);
+        shards
+    }
+
+    /// Whether this node believes that it leads the control group.
+    pub fn is_control_leader(&self) -> bool {
+        self.get_shard(ShardId::CONTROL)
+            .is_some_and(|shard| shard.get_leader() == Some(self.member.id))
+    }
+}

@@ -1,0 +1,30 @@
+//! The inputs of the event loop.
+
+use bytes::Bytes;
+use tiermem_consensus::{AppliedState, Envelope, ReadNonce};
+use tiermem_proto::{Error, NodeId, ShardId};
+use tiermem_shard::Outcome;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::layout::KeyspaceId;
+use crate::shard::ShardSnapshot;
+use crate::waiters::Reply;
+
+pub(crate) type Inbox = UnboundedSender<Input>;
+
+pub(crate) enum Input {
+    /// The permit is the share of the messages in the `InboxBudget`.
+    Messages(NodeId, Vec<(ShardId, Envelope)>, OwnedSemaphorePermit),
+    Propose(ShardId, Bytes, Reply<Outcome>),
+    Read(ShardId, Option<ReadNonce>, Reply<ShardSnapshot>),
+    /// A client has sent a read with this nonce to the leader.
+    ConfirmRead(ShardId, ReadNonce, OwnedSemaphorePermit),
+    /// The log updates with these tokens are durable.
+    Persisted(Vec<(ShardId, (u64, u64))>),
+    /// The index files hold these applied indexes.
+    Flushed(Vec<(ShardId, u64)>),
+    Downloaded(ShardId, KeyspaceId, Result<AppliedState, Error>),
+    /// One step of the merge of the rows that a replica has inherited in a split.
+    MergeLayers(ShardId, tokio::sync::oneshot::Sender<()>),
+}

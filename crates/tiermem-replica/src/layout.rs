@@ -1,0 +1,174 @@
+//! The layout of the replicas in the index.
+//!
+//! Each has a [`ReplicaRow`] among the [`node_rows`]. A row of the state machine that uses
+//! `keyspace` has the key `01 keyspace key`.
+//!
+//! A snapshot is downloaded into a new keyspace, so one write of the replica row installs it. After
+//! a split, a replica has several keyspaces for a while; see [`Layers`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::{AppliedState, Tombstone};
+use tiermem_control::ClusterMap;
+use tiermem_member::node_rows::{
+    REPLICA_PREFIX, YOUNGER_SHARD_KEY, encode_row, encode_shard_key, load_row,
+};
+use tiermem_proto::{BootId, NodeId, ShardId, codec};
+use tiermem_storage::index::{
+    Direction, Index, IndexRead, Keyspace, MemoryIndex, Transaction, WriteBatch, compute_prefix_end,
+};
+use tiermem_storage::{Result, StorageError};
+
+use crate::ShardSnapshot;
+use crate::layers::Layers;
+
+/// Above every key within a keyspace.
+pub(crate) const KEYSPACE_END: &[u8] = &[0xFF];
+const KEYSPACE_TAG: u8 = 1;
+/// The only row in the keyspace of the control group.
+pub(crate) const MAP_KEY: &[u8] = b"m";
+/// The event loop waits while a batch is written.
+const DELETION_BATCH_ROWS: usize = 256;
+
+/// Names a keyspace. The default one never has rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct KeyspaceId(pub u32);
+
+impl KeyspaceId {
+    pub(crate) fn encode_prefix(self) -> Bytes {
+        [&[KEYSPACE_TAG][..], &self.0.to_be_bytes()].concat().into()
+    }
+
+    pub fn open(self, snapshot: Arc<dyn IndexRead>) -> Keyspace {
+        Keyspace::new(snapshot, self.encode_prefix())
+    }
+
+    /// Converts writes within this keyspace to writes of the whole index.
+    pub fn qualify(self, mut batch: WriteBatch) -> WriteBatch {
+        let prefix = self.encode_prefix();
+        for (key, _) in &mut batch {
+            *key = [&prefix[..], key].concat().into();
+        }
+        batch
+    }
+}
+
+/// A replica, or the tombstone of a removed one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaRow {
+    pub layers: Layers,
+    pub applied: AppliedState,
+    /// The latest removal.
+    pub tombstone: Tombstone,
+}
+
+impl ReplicaRow {
+    pub fn to_row(&self, shard: ShardId) -> (Bytes, Option<Bytes>) {
+        encode_row(&encode_shard_key(REPLICA_PREFIX, shard), self)
+    }
+
+    pub fn load_all(index: &dyn IndexRead) -> Result<BTreeMap<ShardId, Self>> {
+        let rows =
+            index.scan(REPLICA_PREFIX, &compute_prefix_end(REPLICA_PREFIX), Direction::Forward);
+        rows.map(|row| {
+            let (key, value) = row?;
+            Ok((ShardId(decode_number(&key, REPLICA_PREFIX.len())?), codec::decode(&value)?))
+        })
+        .collect()
+    }
+}
+
+fn decode_number(key: &[u8], offset: usize) -> Result<u32> {
+    let bytes = key.get(offset..).and_then(|rest| rest.first_chunk());
+    let error = || StorageError::undecodable(format!("the index key {key:?} is too short"));
+    bytes.map(|bytes| u32::from_be_bytes(*bytes)).ok_or_else(error)
+}
+
+/// Opens the state of every replica with state in a snapshot of the index of a node.
+pub fn load_replica_snapshots(
+    index: Arc<dyn IndexRead>,
+) -> Result<BTreeMap<ShardId, ShardSnapshot>> {
+    let rows = ReplicaRow::load_all(&*index)?.into_iter().filter(|(_, row)| row.applied.index > 0);
+    let open = |row: ReplicaRow| ShardSnapshot {
+        rows: row.layers.open(index.clone()),
+        applied: row.applied,
+    };
+    Ok(rows.map(|(shard, row)| (shard, open(row))).collect())
+}
+
+/// Returns `next_shard` as it was in the first call on this index.
+pub(crate) fn load_first_younger_shard(index: &dyn Index, next_shard: ShardId) -> Result<ShardId> {
+    if let Some(shard) = load_row(&*index.snapshot(), YOUNGER_SHARD_KEY)? {
+        return Ok(shard);
+    }
+    index.write(vec![encode_row(YOUNGER_SHARD_KEY, &next_shard)]);
+    Ok(next_shard)
+}
+
+/// Lists the keyspaces that have rows.
+pub(crate) fn list_keyspaces(index: &dyn IndexRead) -> Result<BTreeSet<KeyspaceId>> {
+    let mut keyspaces = BTreeSet::new();
+    let mut start = vec![KEYSPACE_TAG];
+    while let Some(row) = { index.scan(&start, &[KEYSPACE_TAG + 1], Direction::Forward).next() } {
+        let keyspace = KeyspaceId(decode_number(&row?.0, 1)?);
+        start = compute_prefix_end(&keyspace.encode_prefix());
+        keyspaces.insert(keyspace);
+    }
+    Ok(keyspaces)
+}
+
+/// Whether the index has rows beside those of one keyspace for each replica with state.
+pub fn has_surplus_keyspaces(index: &dyn IndexRead) -> Result<bool> {
+    let replicas = ReplicaRow::load_all(index)?.into_values().filter(|row| row.applied.index > 0);
+    Ok(list_keyspaces(index)?.len() > replicas.count())
+}
+
+/// Deletes the rows of a keyspace that no replica uses.
+pub(crate) async fn delete_keyspace(index: &dyn Index, keyspace: KeyspaceId) -> Result<()> {
+    let mut start = keyspace.encode_prefix();
+    let end = compute_prefix_end(&start);
+    loop {
+        let batch = (index.snapshot().scan(&start, &end, Direction::Forward))
+            .take(DELETION_BATCH_ROWS)
+            .map(|row| Ok((row?.0, None)))
+            .collect::<Result<WriteBatch>>()?;
+        let Some((last_key, _)) = batch.last() else { return Ok(()) };
+        start = last_key.clone();
+        index.write(batch);
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+}
+
+/// The first state of a cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The first version of the map.
+    pub map: ClusterMap,
+    /// The boots of the nodes 1, 2, ...
+    pub boots: Vec<BootId>,
+}
+
+/// Creates the rows of the replicas that the founder `host` starts with.
+pub fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch {
+    let empty_index = MemoryIndex::default().snapshot();
+    let mut batch = WriteBatch::new();
+    let shards = genesis.map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&node));
+    for (keyspace, (&id, shard)) in (1..).map(KeyspaceId).zip(shards) {
+        let mut transaction = Transaction::new(&*empty_index);
+        match id {
+            ShardId::CONTROL => transaction.put(MAP_KEY, codec::encode(&genesis.map)),
+            _ => tiermem_shard::initialize(&mut transaction, shard.range.clone()),
+        }
+        batch.extend(keyspace.qualify(transaction.into_batch()));
+        let founders = shard.replicas.iter().map(|id| (*id, genesis.boots[id.0 as usize - 1]));
+        let applied = AppliedState::create_initial(founders);
+        batch.push(
+            ReplicaRow { layers: keyspace.into(), applied, tombstone: Tombstone::default() }
+                .to_row(id),
+        );
+    }
+    batch
+}

@@ -1,0 +1,32 @@
+//! Drives all replicas of a node: one event loop, one log writer, and periodic index flushes.
+//!
+//! The Raft log is the only journal of the index. Applying an entry writes to the index in memory,
+//! together with the applied position, and the log is truncated only through a flushed position.
+
+mod control;
+mod event_loop;
+mod halt;
+mod hedge_delay;
+mod host;
+mod hosted;
+mod inbox_budget;
+mod input;
+mod latency_samples;
+mod layers;
+mod layout;
+mod leader_calls;
+mod load;
+mod log_writer;
+mod owner_calls;
+mod shard;
+mod snapshot;
+mod split;
+mod waiters;
+
+pub use control::{require_control_majority, submit, submit_and_broadcast};
+pub use event_loop::start_replicas;
+pub use host::{ReplicaHost, ReplicaObserver};
+pub use layout::{Genesis, create_initial_rows, has_surplus_keyspaces, load_replica_snapshots};
+pub use load::LoadSampler;
+pub use owner_calls::{OwnerReply, SCAN_TIMEOUT};
+pub use shard::{Shard, ShardSnapshot, ShardView};

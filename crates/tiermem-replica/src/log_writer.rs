@@ -1,0 +1,104 @@
+//! Makes the log and the index durable, outside the event loop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_consensus::LogUpdate;
+use tiermem_proto::ShardId;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_storage::log::LogWrite;
+use tiermem_storage::{Result, StorageError};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::host::ReplicaHost;
+use crate::input::Input;
+
+const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+/// Every few flushes cause a rewrite of the first level, however few rows they have. An index
+/// from `LARGE_INDEX_BYTES` is therefore flushed less often; see `journal/turn-throughput.md`.
+const LARGE_INDEX_FLUSH_INTERVAL: Duration = Duration::from_secs(15);
+const LARGE_INDEX_BYTES: u64 = 16 << 20;
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Log writes of any replicas, in order.
+#[derive(Default)]
+pub(crate) struct LogBatch {
+    pub writes: Vec<(ShardId, LogWrite)>,
+    /// The writes refer to rows of the index, which must be durable first.
+    pub needs_index_flush: bool,
+    tokens: Vec<(ShardId, (u64, u64))>,
+}
+
+impl LogBatch {
+    pub fn add_update(&mut self, shard: ShardId, update: LogUpdate) {
+        self.needs_index_flush |= update.needs_index_flush;
+        if update.clears_entries {
+            self.writes.push((shard, LogWrite::ClearEntries));
+        }
+        if !update.entries.is_empty() {
+            self.writes.push((shard, LogWrite::Append(update.entries)));
+        }
+        self.writes.push((shard, LogWrite::SetHardState(update.hard_state)));
+        self.tokens.push((shard, update.token));
+    }
+}
+
+/// Repeats `operation` while the disk is full. Nothing is acknowledged in the meantime.
+async fn retry_while_full<F: Future<Output = Result<()>>>(operation: impl Fn() -> F) -> Result<()> {
+    let mut has_warned = false;
+    loop {
+        match operation().await {
+            Err(StorageError::Full(message)) if !has_warned => {
+                tracing::warn!(message, "waiting for disk space");
+                has_warned = true;
+            }
+            Err(StorageError::Full(_)) => {}
+            result => return result,
+        }
+        tokio::time::sleep(FULL_DISK_RETRY_INTERVAL).await;
+    }
+}
+
+/// Writes all batches that have queued up with one fsync.
+pub(crate) async fn run_log_writer(
+    host: Arc<ReplicaHost>,
+    mut batches: UnboundedReceiver<LogBatch>,
+) -> Result<()> {
+    while let Some(mut batch) = batches.recv().await {
+        while let Ok(next) = batches.try_recv() {
+            batch.writes.extend(next.writes);
+            batch.tokens.extend(next.tokens);
+            batch.needs_index_flush |= next.needs_index_flush;
+        }
+        if batch.needs_index_flush {
+            retry_while_full(|| host.member.environment.index.flush()).await?;
+        }
+        let sync = !batch.tokens.is_empty();
+        reach_failpoint(host.member.id, "Log.before_write").await;
+        retry_while_full(|| host.member.environment.log.write(&batch.writes, sync)).await?;
+        reach_failpoint(host.member.id, "Log.after_write").await;
+        let _ = host.inbox.send(Input::Persisted(batch.tokens));
+    }
+    Ok(())
+}
+
+/// Flushes the index regularly, and reports how far each log may be truncated.
+pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
+    let (index, scheduler) =
+        (host.member.environment.index.clone(), host.segments.scheduler().clone());
+    host.member.environment.tasks.spawn(async move { index.run_pacer(&scheduler).await });
+    let mut flushed_indexes = Vec::new();
+    loop {
+        let is_large = host.member.environment.index.disk_bytes() >= LARGE_INDEX_BYTES;
+        tokio::time::sleep(if is_large { LARGE_INDEX_FLUSH_INTERVAL } else { FLUSH_INTERVAL })
+            .await;
+        let applied_indexes: Vec<(ShardId, u64)> = (host.list_shards().iter())
+            .map(|shard| (shard.id, shard.get_view().applied.index))
+            .collect();
+        if applied_indexes != flushed_indexes {
+            retry_while_full(|| host.member.environment.index.flush_in_background()).await?;
+            flushed_indexes = applied_indexes;
+        }
+        let _ = host.inbox.send(Input::Flushed(flushed_indexes.clone()));
+    }
+}

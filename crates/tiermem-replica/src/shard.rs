@@ -1,0 +1,173 @@
+//! The handle through which other tasks use a replica.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLock;
+use tiermem_consensus::{AppliedState, ReadNonce, Standing};
+use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
+use tiermem_proto::fault::{Bug, is_planted};
+use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
+use tiermem_shard::{Command, Outcome};
+use tiermem_storage::index::{Index, Keyspace};
+use tokio::sync::oneshot;
+
+use crate::input::{Inbox, Input};
+use crate::layers::Layers;
+use crate::layout::ReplicaRow;
+use crate::load::LoadSampler;
+
+/// One applied state of a replica. All of it is committed, but it may be old.
+#[derive(Clone)]
+pub struct ShardSnapshot {
+    /// The rows, for `tiermem_shard::query`. An empty replica has none.
+    pub rows: Keyspace,
+    /// The position and members, no newer than `rows`.
+    pub applied: AppliedState,
+}
+
+/// What the event loop has last published about a replica.
+#[derive(Clone)]
+pub struct ShardView {
+    pub(crate) layers: Layers,
+    /// The position and the members of the applied state.
+    pub applied: AppliedState,
+    /// The leader that the replica knows in `term`.
+    pub leader: Option<NodeId>,
+    /// The current Raft term.
+    pub term: u64,
+    /// Whether the replica counts in a quorum.
+    pub standing: Standing,
+    /// The active voters that a leader knows of; 0 on a follower.
+    pub active_voter_count: usize,
+    /// The index of the oldest entry in the log.
+    pub first_log_index: u64,
+    pub(crate) is_leading: bool,
+}
+
+/// A replica on this node.
+pub struct Shard {
+    /// The shard, or the control group.
+    pub id: ShardId,
+    /// The applied range; `None` for an empty replica and for the control group.
+    pub(crate) range: RwLock<Option<KeyRange>>,
+    /// The client requests that this replica has served as the leader.
+    pub load: LoadSampler,
+    /// The linearizable reads and the proposals since this replica was opened.
+    pub request_count: AtomicU64,
+    pub(crate) inbox: Inbox,
+    pub(crate) index: Arc<dyn Index>,
+    pub(crate) view: RwLock<ShardView>,
+    /// The last state of a removed replica, for tasks that still have this handle.
+    pub(crate) final_snapshot: OnceLock<ShardSnapshot>,
+    /// The voters that clients should ask to confirm their reads; empty if they should ask none.
+    pub confirming_voters: RwLock<Vec<NodeId>>,
+    pub(crate) halt_cause: OnceLock<String>,
+}
+
+impl Shard {
+    /// The state that the event loop has last published.
+    pub fn get_view(&self) -> ShardView {
+        self.view.read().clone()
+    }
+
+    /// The keys that the replica owns in its applied state. They only ever shrink.
+    pub fn get_range(&self) -> KeyRange {
+        self.range.read().clone().unwrap_or_default()
+    }
+
+    /// Whether the encoded `key` is in the range of this replica, and so of all its earlier states.
+    pub fn owns(&self, key: &[u8]) -> bool {
+        self.range.read().as_ref().is_some_and(|range| range.contains(key))
+    }
+
+    /// Fails with `NotLeader` if a split has taken the encoded `key` away.
+    pub fn check_ownership(&self, key: &[u8]) -> Result<()> {
+        if self.owns(key) { Ok(()) } else { Err(Error::not_leader(None)) }
+    }
+
+    /// The violated invariant because of which the replica has halted, if it has.
+    pub fn get_halt_cause(&self) -> Option<&str> {
+        self.halt_cause.get().map(String::as_str)
+    }
+
+    /// Whether this node has ever been removed from the members of the shard.
+    pub fn has_tombstone(&self) -> tiermem_storage::Result<bool> {
+        let key = encode_shard_key(REPLICA_PREFIX, self.id);
+        let row: Option<ReplicaRow> = load_row(&*self.index.snapshot(), &key)?;
+        Ok(row.is_some_and(|row| row.tombstone.index > 0))
+    }
+
+    /// The leader that the replica knows, which may have been deposed.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.view.read().leader
+    }
+
+    /// The members in the applied state.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.view.read().applied.membership.clone()
+    }
+
+    /// Whether this replica leads a data shard, and has applied an entry of its term.
+    pub fn is_leading(&self) -> bool {
+        self.view.read().is_leading
+    }
+
+    /// The applied state. It includes every command whose outcome this node has returned.
+    pub fn take_snapshot(&self) -> ShardSnapshot {
+        let view = self.view.read();
+        let rows = view.layers.open(self.index.snapshot());
+        let current = || ShardSnapshot { rows, applied: view.applied.clone() };
+        self.final_snapshot.get().cloned().unwrap_or_else(current)
+    }
+
+    /// Keeps the current state readable through this handle while its rows are deleted.
+    pub(crate) fn freeze(&self) {
+        let _ = self.final_snapshot.set(self.take_snapshot());
+    }
+
+    /// Confirms the leadership, then returns a state with every write acknowledged before the call.
+    pub async fn take_linearizable_snapshot(&self) -> Result<ShardSnapshot> {
+        self.take_confirmed_snapshot(None).await
+    }
+
+    /// As [`Shard::take_linearizable_snapshot`], for a read that began before the voters got `nonce`.
+    pub async fn take_confirmed_snapshot(&self, nonce: Option<ReadNonce>) -> Result<ShardSnapshot> {
+        if is_planted(Bug::UnconfirmedRead) {
+            return Ok(self.take_snapshot());
+        }
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let (reply, receiver) = oneshot::channel();
+        let _ = self.inbox.send(Input::Read(self.id, nonce, reply));
+        receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))
+    }
+
+    /// As [`Shard::take_linearizable_snapshot`], for a state that owns the encoded `key`.
+    pub async fn take_owning_snapshot(&self, key: &[u8]) -> Result<ShardSnapshot> {
+        let snapshot = self.take_linearizable_snapshot().await?;
+        self.check_ownership(key).map(|()| snapshot)
+    }
+
+    /// Commits and applies a command of a data shard. After `NotLeader` it had no effect. After
+    /// `OutcomeUnknown`, or if the future is dropped, it may still be applied.
+    pub async fn propose(&self, command: &Command) -> Result<Outcome> {
+        assert_ne!(self.id, ShardId::CONTROL, "the control group takes no shard commands");
+        self.propose_encoded(codec::encode(command)).await
+    }
+
+    /// As [`Shard::propose`], for the control group.
+    pub async fn propose_control(&self, command: &tiermem_control::Command) -> Result<()> {
+        assert_eq!(self.id, ShardId::CONTROL, "a data shard takes no control commands");
+        self.propose_encoded(codec::encode(command)).await.map(drop)
+    }
+
+    async fn propose_encoded(&self, data: Vec<u8>) -> Result<Outcome> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let (reply, receiver) = oneshot::channel();
+        let _ = self.inbox.send(Input::Propose(self.id, data.into(), reply));
+        receiver.await.unwrap_or_else(|_| {
+            let message = format!("shard {} lost its leader or quorum during the write", self.id);
+            Err(Error::new(ErrorKind::OutcomeUnknown, message))
+        })
+    }
+}

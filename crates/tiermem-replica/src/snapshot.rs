@@ -1,0 +1,187 @@
+//! Transfers the rows of a replica in chunks. The recipient pulls them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::AppliedState;
+use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_storage::index::{Direction, Index, IndexRead, WriteBatch};
+use tiermem_transport::{Lane, PeerCall};
+use tokio::time::Instant;
+
+use crate::host::ReplicaHost;
+use crate::layout::{KEYSPACE_END, KeyspaceId};
+use crate::{ShardSnapshot, load_replica_snapshots};
+
+const CHUNK_BYTES: usize = 512 << 10;
+/// A download waits for a flush of the index after this many bytes.
+const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Fetches the rows after `cursor`. Without `cursor`, it opens `session` on the current state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct FetchSnapshot {
+    shard: ShardId,
+    session: u64,
+    cursor: Option<Bytes>,
+}
+
+impl PeerCall for FetchSnapshot {
+    const NAME: &str = "FetchSnapshot";
+    type Reply = SnapshotChunk;
+
+    fn select_lane(&self) -> Lane {
+        Lane::Background
+    }
+
+    fn estimate_reply_bytes(&self) -> usize {
+        tiermem_proto::limits::MAX_PAYLOAD_BYTES
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct SnapshotChunk {
+    state: AppliedState,
+    /// In key order; empty at the end.
+    rows: Vec<(Bytes, Bytes)>,
+}
+
+pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
+    host.member.calls.register(host, |host, FetchSnapshot { shard, session, cursor }| async move {
+        host.serve_snapshot_chunk(shard, session, cursor)
+    });
+}
+
+/// The snapshots that other nodes are downloading, by shard and session.
+#[derive(Default)]
+pub(crate) struct SnapshotSessions(Mutex<BTreeMap<(ShardId, u64), (ShardSnapshot, Instant)>>);
+
+impl SnapshotSessions {
+    /// Closes idle sessions, and returns the lowest index of a remaining snapshot of `shard`.
+    /// Its recipient will need the entries after that index.
+    pub(crate) fn get_oldest_index(&self, shard: ShardId) -> Option<u64> {
+        let mut sessions = self.0.lock();
+        sessions.retain(|_, (_, last_use)| last_use.elapsed() < SESSION_TIMEOUT);
+        let sessions = sessions.range((shard, 0)..=(shard, u64::MAX));
+        sessions.map(|(_, (snapshot, _))| snapshot.applied.index).min()
+    }
+}
+
+impl ReplicaHost {
+    fn serve_snapshot_chunk(
+        &self,
+        shard: ShardId,
+        session: u64,
+        cursor: Option<Bytes>,
+    ) -> Result<SnapshotChunk> {
+        let mut sessions = self.snapshot_sessions.0.lock();
+        if cursor.is_none() && !sessions.contains_key(&(shard, session)) {
+            let replicas = load_replica_snapshots(self.member.environment.index.snapshot());
+            if let Some(snapshot) = self.member.check_index(replicas)?.remove(&shard) {
+                sessions.insert((shard, session), (snapshot, Instant::now()));
+            }
+        }
+        let Some((snapshot, last_use)) = sessions.get_mut(&(shard, session)) else {
+            return Err(Error::unavailable(format!("shard {shard} has no snapshot {session}")));
+        };
+        *last_use = Instant::now();
+        let snapshot = snapshot.clone();
+        drop(sessions);
+
+        let start = cursor.map(|key| [&key[..], &[0]].concat()).unwrap_or_default();
+        let (mut rows, mut size) = (Vec::new(), 0);
+        for row in snapshot.rows.scan(&start, KEYSPACE_END, Direction::Forward) {
+            let (key, value) = self.member.check_index(row)?;
+            size += key.len() + value.len();
+            rows.push((key, value));
+            if size >= CHUNK_BYTES {
+                break;
+            }
+        }
+        Ok(SnapshotChunk { state: snapshot.applied, rows })
+    }
+}
+
+/// Copies one applied state of `shard` from `source` into `keyspace`.
+pub(crate) async fn download(
+    host: &Arc<ReplicaHost>,
+    shard: ShardId,
+    source: NodeId,
+    keyspace: KeyspaceId,
+) -> Result<AppliedState> {
+    let session = host.member.draw_random();
+    let (mut cursor, mut first_index) = (None, None);
+    let mut writer = ChunkWriter { index: &*host.member.environment.index, unflushed_bytes: 0 };
+    loop {
+        let request = FetchSnapshot { shard, session, cursor };
+        let SnapshotChunk { state, rows } =
+            host.member.call(source, request, CHUNK_TIMEOUT).await?;
+        // A delayed first request can open the session again, on a newer state.
+        if *first_index.get_or_insert(state.index) != state.index {
+            return Err(Error::unavailable(format!("the snapshot of shard {shard} has changed")));
+        }
+        let Some((last_key, _)) = rows.last() else {
+            host.member.environment.index.flush().await?;
+            return Ok(state);
+        };
+        cursor = Some(last_key.clone());
+        let batch = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        // A flush can outlast `SESSION_TIMEOUT`, and each request renews the session.
+        let renew_session = async {
+            loop {
+                tokio::time::sleep(SESSION_TIMEOUT / 4).await;
+                let request = FetchSnapshot { shard, session, cursor: cursor.clone() };
+                let _ = host.member.call(source, request, CHUNK_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = writer.write_chunk(keyspace.qualify(batch)) => result?,
+            () = renew_session => {}
+        }
+    }
+}
+
+/// Bounds the memory of a download, because [`Index::write`] never waits for the disk.
+struct ChunkWriter<'a> {
+    index: &'a dyn Index,
+    unflushed_bytes: usize,
+}
+
+impl ChunkWriter<'_> {
+    async fn write_chunk(&mut self, batch: WriteBatch) -> Result<()> {
+        for (key, value) in &batch {
+            self.unflushed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        }
+        self.index.write(batch);
+        if self.unflushed_bytes >= MAX_UNFLUSHED_BYTES {
+            self.index.flush().await?;
+            self.unflushed_bytes = 0;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_storage::index::MemoryIndex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unflushed_rows_of_a_download_are_bounded() {
+        let (index, value) = (MemoryIndex::default(), Bytes::from(vec![0; 1 << 20]));
+        let mut writer = ChunkWriter { index: &index, unflushed_bytes: 0 };
+        for row_count in 1..100 {
+            writer.write_chunk(vec![(vec![row_count].into(), Some(value.clone()))]).await.unwrap();
+            let durable = index.copy_durable_state().snapshot();
+            let durable_count = durable.scan(&[0], &[0xFF], Direction::Forward).count();
+            assert_eq!(durable_count, usize::from(row_count / 32 * 32));
+        }
+    }
+}

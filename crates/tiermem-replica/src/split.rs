@@ -1,0 +1,191 @@
+//! Turns one replica into two when its log reaches a split, and merges their layers afterwards.
+//!
+//! The child starts with the position and the members of the split entry, and installs that state
+//! like a snapshot. Hence:
+//! - It is active only if the split follows the `Rejoin` of this boot.
+//! - It keeps a vote that it cast while it was empty, and a tombstone or a newer state overrules it.
+//! - It acknowledges nothing until its rows are durable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tiermem_consensus::{AppliedState, Tombstone};
+use tiermem_proto::{NodeId, ShardId};
+use tiermem_shard::{Command, Half};
+use tiermem_storage::index::{Transaction, WriteBatch};
+use tiermem_storage::{Result, catch_violation};
+use tokio::sync::oneshot;
+
+use crate::event_loop::EventLoop;
+use crate::host::ReplicaHost;
+use crate::input::Input;
+use crate::layers::Layers;
+use crate::layout::ReplicaRow;
+
+/// One step blocks the event loop for well under a millisecond.
+const MERGED_ROW_COUNT: usize = 256;
+const MERGE_DELAY: Duration = Duration::from_millis(1);
+const IDLE_DELAY: Duration = Duration::from_millis(500);
+/// An empty replica waits for this many ticks for its parent to apply the split.
+const PARENT_WAIT_TICKS: u64 = 20;
+
+/// A committed split. The index has the writes of all earlier entries.
+pub(crate) struct CommittedSplit {
+    pub child: ShardId,
+    pub key: Bytes,
+    /// The position of its entry.
+    pub applied: AppliedState,
+}
+
+impl EventLoop {
+    pub(crate) fn split_replica(&mut self, id: ShardId, split: CommittedSplit) -> Result<()> {
+        let CommittedSplit { child, key, applied } = split;
+        let host = self.host.clone();
+        let frozen = self.replicas[&id].row.layers.clone();
+        let state = frozen.open(host.member.environment.index.snapshot());
+        if !catch_violation(|| tiermem_shard::can_split(&state, &applied.membership, &key))? {
+            return Ok(());
+        }
+        tracing::info!(shard = %id, %child, index = applied.index, "splitting");
+        let compute_writes = |half| {
+            let (mut transaction, key) = (Transaction::new(&state), key.clone());
+            let command = Command::KeepHalf { half, key };
+            tiermem_shard::apply(&mut transaction, &applied.membership, command)?;
+            Ok(transaction.into_batch())
+        };
+        // A violated invariant must halt the parent before the child has changed.
+        let lower_writes = catch_violation(|| compute_writes(Half::Lower))?;
+        let upper_writes = catch_violation(|| compute_writes(Half::Upper))?;
+        let mut batch = WriteBatch::new();
+        let mut create_half = |event_loop: &mut Self, id, writes| {
+            let layers = frozen.fork(event_loop.allocate_keyspace());
+            let tombstone = event_loop.replicas[&id].row.tombstone;
+            let row = ReplicaRow { layers, applied: applied.clone(), tombstone };
+            batch.extend(row.layers.qualify(writes));
+            batch.push(row.to_row(id));
+            row
+        };
+        let mut rows = vec![(id, create_half(self, id, lower_writes))];
+        if self.install_child(child, &applied) {
+            rows.push((child, create_half(self, child, upper_writes)));
+        }
+        // One write, so that no crash separates the halves. A reader that still has the frozen
+        // layers sees the state before the split.
+        host.member.environment.index.write(batch);
+        host.member.cluster.learn_shard(child, &key);
+        let is_leader = self.replicas[&id].replica.is_leader();
+        for (half_id, row) in rows {
+            let hosted = self.get_replica(half_id).expect("both halves are hosted");
+            hosted.adopt_row(&host, row)?;
+            match half_id == child {
+                true => hosted.inherits_leadership = is_leader,
+                // The heartbeats of a read tell the followers of the commit at once.
+                false => hosted.replica.broadcast_commit_index(),
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the replica of `child` its first state, unless it has had a newer one.
+    fn install_child(&mut self, child: ShardId, applied: &AppliedState) -> bool {
+        if self.was_removed(child) || !applied.membership.members.contains_key(&self.host.member.id)
+        {
+            return false;
+        }
+        if !self.replicas.contains_key(&child) {
+            self.create_empty_replica(child);
+        }
+        let Some(hosted) = self.get_replica(child) else { return false };
+        hosted.row.applied.index == 0 && hosted.replica.install_snapshot(applied.clone())
+    }
+
+    fn was_removed(&self, id: ShardId) -> bool {
+        self.tombstones.get(&id).is_some_and(|tombstone| *tombstone != Tombstone::default())
+    }
+
+    /// Whether a download for `id` would be wasted, because a local parent is about to create it.
+    pub(crate) fn is_awaiting_parent(&self, id: ShardId) -> bool {
+        let (hosted, map) = (&self.replicas[&id], self.host.member.get_map());
+        let mut requests = map.split_requests.values();
+        let start_key = (requests.find(|request| request.child == id).map(|request| &request.key))
+            .or(map.shards.get(&id).map(|shard| &shard.range.start));
+        hosted.row.applied.index == 0
+            && hosted.tick_count < PARENT_WAIT_TICKS
+            && id != ShardId::CONTROL
+            && start_key.is_some_and(|key| {
+                let mut others = self.replicas.values().filter(|other| other.has_data());
+                others.any(|other| other.shard.owns(key))
+            })
+    }
+
+    /// Lets an empty replica download the state of a `sender` that has offered no snapshot.
+    ///
+    /// A node whose parent skipped the split through a snapshot has an empty child, although it has
+    /// lost nothing. With three empty replicas, the child has no quorum to offer them snapshots. A
+    /// disk that is older than the shard and has no trace of it has never had its state, so it
+    /// catches up like one that applies the split late. A newer disk may replace a lost one, and
+    /// stays empty, so that the quorum rule counts the loss.
+    pub(crate) fn download_skipped_child(&mut self, id: ShardId, sender: NodeId) {
+        let Some(hosted) = self.replicas.get(&id) else { return };
+        if hosted.row.applied.index == 0
+            && hosted.tick_count >= PARENT_WAIT_TICKS
+            && id >= self.first_younger_shard
+            && !self.was_removed(id)
+        {
+            self.start_download(id, sender);
+        }
+    }
+
+    pub(crate) fn merge_layers(&mut self, id: ShardId) -> Result<()> {
+        let Some(hosted) = self.replicas.get_mut(&id) else { return Ok(()) };
+        let index = &self.host.member.environment.index;
+        let (mut batch, layers) =
+            hosted.row.layers.merge_rows(index.snapshot(), MERGED_ROW_COUNT)?;
+        let previous = std::mem::replace(&mut hosted.row.layers, layers.clone());
+        batch.push(hosted.row.to_row(id));
+        // With the old cursor, a reader of the new rows would see through the removed tombstones.
+        let mut view = hosted.shard.view.write();
+        index.write(batch);
+        view.layers = layers;
+        drop(view);
+        if !hosted.row.layers.has_base() {
+            tracing::info!(shard = %id, "merged the inherited rows");
+            self.discard_layers(&previous);
+        }
+        Ok(())
+    }
+
+    /// Deletes the keyspaces of `layers` that no replica uses.
+    pub(crate) fn discard_layers(&self, layers: &Layers) {
+        for keyspace in layers.list_keyspaces() {
+            let mut used =
+                self.replicas.values().flat_map(|hosted| hosted.row.layers.list_keyspaces());
+            if !used.any(|used| used == keyspace) {
+                self.discard_keyspace(keyspace);
+            }
+        }
+    }
+}
+
+/// Paces the merges. A half is merged once it has been trimmed, so that only its own rows are copied.
+pub(crate) async fn run_layer_merges(host: Arc<ReplicaHost>) -> Result<()> {
+    loop {
+        for shard in host.list_shards() {
+            while shard.view.read().layers.has_base()
+                && host.get_shard(shard.id).is_some_and(|current| Arc::ptr_eq(&current, &shard))
+                && matches!(
+                    host.member
+                        .check_index(tiermem_shard::is_trimming(&shard.take_snapshot().rows)),
+                    Ok(false)
+                )
+            {
+                let (reply, completion) = oneshot::channel();
+                let _ = host.inbox.send(Input::MergeLayers(shard.id, reply));
+                let _ = completion.await;
+                tokio::time::sleep(MERGE_DELAY).await;
+            }
+        }
+        host.member.activity.sleep_until_tick(IDLE_DELAY).await;
+    }
+}

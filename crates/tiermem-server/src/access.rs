@@ -1,0 +1,235 @@
+//! Who makes a call, and whether it may proceed.
+//!
+//! - [`AccessControl::authenticate`] runs once for each call or stream. It hashes the token.
+//! - [`AccessControl::admit`] runs for each request, also within a stream. It sees a revocation
+//!   as soon as the cluster map of this node has it, and counts the request.
+//! - Both read only local state, so they work while the control group is down.
+
+use std::sync::Arc;
+
+use tiermem_control::{AccessTable, ClusterMap};
+use tiermem_node::NodeService;
+use tiermem_proto::{
+    DEFAULT_TENANT, Error, ErrorKind, FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result,
+    TENANT_METADATA_KEY, api, limits,
+};
+use tiermem_security::{Credentials, SecretHash, TokenParts};
+use tonic::codegen::http::HeaderMap;
+use tonic::codegen::http::header::AUTHORIZATION;
+
+use crate::rate_limit::RateLimiter;
+
+/// An authenticated caller.
+#[derive(Clone, Debug)]
+pub(crate) struct Principal {
+    role: Role,
+    /// The tenant of the token, or the one that an admin has selected. `None` is the default.
+    tenant: Option<Arc<str>>,
+    /// `None` if the token is not in the access table, and so cannot be revoked. In a forwarded
+    /// call it is that of the first caller, because the forwarding node may have an older map.
+    pub token_id: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role {
+    Tenant,
+    Admin,
+}
+
+impl Principal {
+    /// The tenant whose data the caller addresses.
+    pub fn get_tenant(&self) -> &str {
+        self.tenant.as_deref().unwrap_or(DEFAULT_TENANT)
+    }
+
+    /// Passes only an admin, which includes a caller without a token if the node has no credentials.
+    pub fn require_admin(&self) -> Result<()> {
+        match self.role {
+            Role::Admin => Ok(()),
+            Role::Tenant => Err(create_denial(format!(
+                "the call requires an admin token, but the token belongs to tenant {:?}",
+                self.get_tenant()
+            ))),
+        }
+    }
+
+    /// Fails if `table` shows that the token has been revoked.
+    pub fn require_valid_token(&self, table: &AccessTable) -> Result<()> {
+        let revoked_id = self.token_id.filter(|id| !table.tokens.contains_key(id));
+        revoked_id.map_or(Ok(()), |id| Err(create_token_denial(id)))
+    }
+
+    /// Removes the names of other tenants from the shard boundaries, unless the caller is an admin.
+    pub fn redact_routing(&self, mut routing: api::Routing) -> api::Routing {
+        if self.role == Role::Tenant {
+            for shard in &mut routing.shards {
+                shard.start_key = GroupKey::redact_boundary(&shard.start_key, self.get_tenant());
+                shard.end_key = GroupKey::redact_boundary(&shard.end_key, self.get_tenant());
+            }
+        }
+        routing
+    }
+}
+
+/// Whether a request counts against the request rate of its tenant.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Metering {
+    Counted,
+    /// Counted, unless it repeats a read that the pipeline has counted and deferred.
+    StreamedRead,
+    /// Deletes, routing, and further parts of a request that has been counted.
+    Exempt,
+}
+
+impl Metering {
+    pub fn for_commit(request: &api::CommitRequest) -> Self {
+        if limits::is_deletion(request) { Self::Exempt } else { Self::Counted }
+    }
+}
+
+/// The checks of one process.
+pub(crate) struct AccessControl {
+    /// The tokens of the credentials directory. If there is none, callers need no token.
+    file_tokens: Vec<SecretHash>,
+    rate_limiter: RateLimiter,
+}
+
+pub(crate) fn create_denial(message: impl Into<String>) -> Error {
+    Error::new(ErrorKind::PermissionDenied, message)
+}
+
+fn create_token_denial(id: u64) -> Error {
+    create_denial(format!("token {id} has been revoked, or does not belong to this cluster"))
+}
+
+fn get_map(service: &NodeService) -> Result<Arc<ClusterMap>> {
+    Ok(service.get_node()?.member.get_map())
+}
+
+impl AccessControl {
+    pub fn new(credentials: Option<&Credentials>) -> Self {
+        let node_token = credentials.map(Credentials::derive_node_token);
+        let tokens = node_token.iter().chain(credentials.and_then(Credentials::get_admin_token));
+        let file_tokens = tokens.map(|token| token.get_parts().secret_hash).collect();
+        Self { file_tokens, rate_limiter: RateLimiter::default() }
+    }
+
+    /// Identifies the caller of a gRPC call or of an HTTP request, by its `headers`.
+    pub fn authenticate(&self, service: &NodeService, headers: &HeaderMap) -> Result<Principal> {
+        let mut principal = self.verify_token(service, extract_bearer_token(headers)?)?;
+        if let Some(selection) = headers.get(TENANT_METADATA_KEY) {
+            let selection = selection.to_str().unwrap_or_default();
+            limits::validate_tenant(selection)?;
+            if principal.role == Role::Tenant && selection != principal.get_tenant() {
+                let tenant = principal.get_tenant();
+                return Err(create_denial(format!(
+                    "the token of tenant {tenant:?} gives no access to tenant {selection:?}"
+                )));
+            }
+            principal.tenant = Some(selection.into());
+        }
+        if let (None, Some(value)) = (principal.token_id, headers.get(FORWARDED_TOKEN_METADATA_KEY))
+        {
+            let id = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+                create_denial(format!(
+                    "{FORWARDED_TOKEN_METADATA_KEY} is {value:?}, expected a token ID"
+                ))
+            })?;
+            check_token_is_known(&get_map(service)?.access, id)?;
+            principal.token_id = Some(id);
+        }
+        Ok(principal)
+    }
+
+    /// Admits one request of `principal` for the data of its tenant.
+    pub fn admit(
+        &self,
+        service: &NodeService,
+        principal: &Principal,
+        metering: Metering,
+    ) -> Result<()> {
+        if principal.token_id.is_none() && principal.tenant.is_none() {
+            return Ok(());
+        }
+        let (map, tenant) = (get_map(service)?, principal.get_tenant());
+        principal.require_valid_token(&map.access)?;
+        // A node forwards as an admin, so a forwarded request counts once.
+        match (map.access.get_quota(tenant)?.requests_per_second, principal.role, metering) {
+            (Some(rate), Role::Tenant, Metering::Counted) => self.rate_limiter.admit(tenant, rate),
+            (Some(rate), Role::Tenant, Metering::StreamedRead) => {
+                self.rate_limiter.admit_streamed_read(tenant, rate)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Records that `principal` must repeat an admitted read as a stream.
+    pub fn defer_read(&self, principal: &Principal) {
+        if principal.role == Role::Tenant {
+            self.rate_limiter.defer_read(principal.get_tenant());
+        }
+    }
+
+    fn verify_token(&self, service: &NodeService, token: Option<&str>) -> Result<Principal> {
+        let operator = Principal { role: Role::Admin, tenant: None, token_id: None };
+        let Some(token) = token else {
+            return match self.file_tokens.is_empty() {
+                true => Ok(operator),
+                false => Err(create_denial(
+                    "the call has no token; set TIERMEM_TOKEN, or send `Authorization: Bearer TOKEN`",
+                )),
+            };
+        };
+        let parts = TokenParts::parse(token).ok_or_else(|| {
+            create_denial("the token is not of the form tiermem.TENANT.ID.SECRET")
+        })?;
+        if parts.id != 0 {
+            return verify_stored_token(&get_map(service)?.access, parts);
+        }
+        match parts.tenant.is_none() && self.file_tokens.contains(&parts.secret_hash) {
+            true => Ok(operator),
+            false => Err(create_denial("the token is not the admin.token of this node")),
+        }
+    }
+}
+
+/// Whether `headers` have a valid metrics token, which [`AccessControl::authenticate`] refuses.
+pub(crate) fn has_metrics_token(service: &NodeService, headers: &HeaderMap) -> bool {
+    let token = extract_bearer_token(headers).ok().flatten().and_then(TokenParts::parse);
+    token
+        .zip(get_map(service).ok())
+        .is_some_and(|(token, map)| is_metrics_token(&map.access, &token))
+}
+
+fn is_metrics_token(table: &AccessTable, token: &TokenParts<'_>) -> bool {
+    let record = table.tokens.get(&token.id);
+    record.is_some_and(|record| record.is_for_metrics() && record.secret_hash == token.secret_hash)
+}
+
+fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
+    let Some(value) = headers.get(AUTHORIZATION) else { return Ok(None) };
+    let token = value.to_str().ok().and_then(|value| value.strip_prefix("Bearer "));
+    token.map(Some).ok_or_else(|| create_denial("the authorization entry is not `Bearer TOKEN`"))
+}
+
+fn check_token_is_known(table: &AccessTable, id: u64) -> Result<()> {
+    if id > table.last_token_id {
+        return Err(Error::unavailable(format!(
+            "token {id} is newer than the cluster map of this node, or belongs to another cluster"
+        )));
+    }
+    Ok(())
+}
+
+fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Principal> {
+    if is_metrics_token(table, &parts) {
+        return Err(create_denial(format!("token {} can only read /metrics", parts.id)));
+    }
+    let TokenParts { tenant, id, secret_hash } = parts;
+    check_token_is_known(table, id)?;
+    let record = (table.tokens.get(&id))
+        .filter(|record| record.secret_hash == secret_hash && record.tenant.as_deref() == tenant)
+        .ok_or_else(|| create_token_denial(id))?;
+    let role = if tenant.is_some() { Role::Tenant } else { Role::Admin };
+    Ok(Principal { role, tenant: record.tenant.clone(), token_id: Some(id) })
+}

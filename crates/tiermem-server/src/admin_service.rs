@@ -1,0 +1,207 @@
+//! The `Admin` service.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
+use tiermem_client::ClientCredentials;
+use tiermem_control::NodeState;
+use tiermem_node::NodeService;
+use tiermem_proto::Error;
+use tiermem_proto::api::admin_server::Admin;
+use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
+use tokio::sync::Semaphore;
+use tonic::{Request, Response};
+
+use crate::grpc::{Effect, Gateway, Reply, run_until_stopped};
+use crate::options::derive_peer_address;
+use crate::status::{describe_cluster, merge_node_status, summarize_cluster};
+
+/// A node that takes longer to report its status counts as unreachable.
+const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Extends that timeout unless the node is down. The slowest of many nodes takes longer.
+const EXTRA_STATUS_TIMEOUT_PER_NODE: Duration = Duration::from_millis(25);
+const MAX_NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// More handshakes at once could use up that timeout on this node's own CPU.
+const MAX_CONCURRENT_STATUS_CALLS: usize = 48;
+
+#[tonic::async_trait]
+impl Admin for Gateway {
+    async fn init(&self, request: Request<api::InitRequest>) -> Reply<api::InitResponse> {
+        let (service, request) = (self.authorize_admin(&request)?, request.into_inner());
+        let addresses = request.endpoints.iter().map(|endpoint| derive_peer_address(endpoint));
+        let addresses: Vec<_> =
+            addresses.collect::<Result<_, _>>().map_err(Error::invalid_argument)?;
+        let init = service.init(&addresses, request.shard_count);
+        let cluster_id = run_until_stopped(&service, Effect::Possible, init).await?;
+        Ok(Response::new(api::InitResponse { cluster_id }))
+    }
+
+    async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<ClusterStatus> {
+        Ok(Response::new(
+            collect_cluster_status(self.authorize_admin(&request)?, &self.client_credentials)
+                .await?,
+        ))
+    }
+
+    async fn get_node_status(&self, request: Request<GetStatusRequest>) -> Reply<NodeStatus> {
+        Ok(Response::new(describe_process(self.authorize_admin(&request)?).await?))
+    }
+
+    async fn set_time_scale(
+        &self,
+        request: Request<api::SetTimeScaleRequest>,
+    ) -> Reply<api::SetTimeScaleResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let call = service.set_time_scale(request.get_ref().time_scale);
+        run_until_stopped(&service, Effect::Possible, call).await?;
+        Ok(Response::new(api::SetTimeScaleResponse {}))
+    }
+
+    async fn get_policy(&self, request: Request<api::GetPolicyRequest>) -> Reply<api::Policy> {
+        Ok(Response::new(self.authorize_admin(&request)?.get_policy()?))
+    }
+
+    async fn update_policy(
+        &self,
+        request: Request<api::UpdatePolicyRequest>,
+    ) -> Reply<api::Policy> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.update_policy(request.get_ref());
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+    }
+
+    async fn declare_lost(
+        &self,
+        request: Request<api::DeclareLostRequest>,
+    ) -> Reply<api::DeclareLostResponse> {
+        let service = self.confirm_admin(&request).await?;
+        run_until_stopped(&service, Effect::Possible, service.declare_lost(request.get_ref()))
+            .await?;
+        Ok(Response::new(api::DeclareLostResponse {}))
+    }
+
+    async fn split_shard(
+        &self,
+        request: Request<api::SplitShardRequest>,
+    ) -> Reply<api::SplitShardResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let call = service.split_shard(request.get_ref());
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+    }
+
+    async fn erase(&self, request: Request<api::EraseRequest>) -> Reply<api::EraseResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let poll = service.erase(request.get_ref().token);
+        Ok(Response::new(run_until_stopped(&service, Effect::None, poll).await?))
+    }
+
+    async fn get_versions(
+        &self,
+        request: Request<api::GetVersionsRequest>,
+    ) -> Reply<api::ClusterVersions> {
+        let service = self.authorize_admin(&request)?;
+        Ok(Response::new(run_until_stopped(&service, Effect::None, service.get_versions()).await?))
+    }
+
+    async fn finalize_upgrade(
+        &self,
+        request: Request<api::FinalizeUpgradeRequest>,
+    ) -> Reply<api::FinalizeUpgradeResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let call = service.finalize_upgrade();
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+    }
+
+    async fn list_archive_claims(
+        &self,
+        request: Request<api::ListArchiveClaimsRequest>,
+    ) -> Reply<api::ListArchiveClaimsResponse> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.list_archive_claims();
+        let claims = run_until_stopped(&service, Effect::None, call).await?;
+        Ok(Response::new(api::ListArchiveClaimsResponse { claims }))
+    }
+
+    async fn forget_archive_claim(
+        &self,
+        request: Request<api::ForgetArchiveClaimRequest>,
+    ) -> Reply<api::ForgetArchiveClaimResponse> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.forget_archive_claim(&request.get_ref().id);
+        run_until_stopped(&service, Effect::Possible, call).await?;
+        Ok(Response::new(api::ForgetArchiveClaimResponse {}))
+    }
+
+    async fn take_archive_ownership(
+        &self,
+        request: Request<api::TakeArchiveOwnershipRequest>,
+    ) -> Reply<api::TakeArchiveOwnershipResponse> {
+        let service = self.authorize_admin(&request)?;
+        let call = service.take_archive_ownership();
+        run_until_stopped(&service, Effect::Possible, call).await?;
+        Ok(Response::new(api::TakeArchiveOwnershipResponse {}))
+    }
+
+    async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
+        let service = self.confirm_admin(&request).await?;
+        run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))
+            .await?;
+        Ok(Response::new(api::DrainResponse {}))
+    }
+}
+
+/// Counting the migration backlog reads the index, so it stays off the threads of requests.
+async fn describe_process(service: Arc<NodeService>) -> Result<NodeStatus, Error> {
+    let status = tokio::task::spawn_blocking(move || add_cpu_time(service.get_node_status()));
+    status.await.map_err(|error| Error::unavailable(format!("cannot describe the node: {error}")))
+}
+
+pub(crate) fn add_cpu_time(status: NodeStatus) -> NodeStatus {
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    NodeStatus { cpu_time_us: cpu_time.as_micros() as u64, ..status }
+}
+
+async fn collect_cluster_status(
+    service: Arc<NodeService>,
+    credentials: &ClientCredentials,
+) -> Result<ClusterStatus, Error> {
+    let (local, prices) =
+        (describe_process(service.clone()).await?, &service.get_effective_config().prices);
+    let Ok(map) = service.get_client_map() else {
+        return Ok(summarize_cluster(vec![local], &BTreeMap::new(), prices));
+    };
+    let (local, cluster_id) = (&local, &map.cluster_id.to_string());
+    let permits = &Semaphore::new(MAX_CONCURRENT_STATUS_CALLS);
+    let node_count = map.nodes.len();
+    let nodes = map.nodes.iter().map(|(id, record)| async move {
+        let _permit = permits.acquire().await;
+        let reported = match record.state {
+            _ if id.0 == local.node_id => Some(local.clone()),
+            NodeState::Lost { .. } => None,
+            state => {
+                let timeout = compute_status_timeout(state, node_count);
+                fetch_node_status(&record.info.endpoint, credentials, timeout).await
+            }
+        };
+        merge_node_status(*id, record, cluster_id, reported)
+    });
+    Ok(describe_cluster(&map, join_all(nodes).await, prices))
+}
+
+fn compute_status_timeout(state: NodeState, node_count: usize) -> Duration {
+    let extra_count = if state == NodeState::Down { 0 } else { node_count as u32 };
+    (NODE_STATUS_TIMEOUT + EXTRA_STATUS_TIMEOUT_PER_NODE * extra_count).min(MAX_NODE_STATUS_TIMEOUT)
+}
+
+/// Makes one attempt on a new connection, so a stopped node costs no timeout.
+async fn fetch_node_status(
+    endpoint: &str,
+    credentials: &ClientCredentials,
+    timeout: Duration,
+) -> Option<NodeStatus> {
+    let fetch = tiermem_client::probe_node_status(endpoint, credentials);
+    tokio::time::timeout(timeout, fetch).await.ok().flatten()
+}

@@ -1,0 +1,193 @@
+//! One boot of a node on real devices.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use object_store::ObjectStore;
+use tiermem_control::NodeInfo;
+use tiermem_member::{Clock, DirectoryIdentity, Environment, NodeOptions};
+use tiermem_node::NodeService;
+use tiermem_proto::BootId;
+use tiermem_storage::disk::DirectDisk;
+use tiermem_storage::index::{Index, LsmIndex};
+use tiermem_storage::log::EngineLog;
+use tiermem_storage::{StorageError, Tasks};
+use tiermem_transport::{PeerProtocol, Transport, serve_peers};
+use tokio::net::TcpListener;
+
+use crate::ServerError;
+use crate::directory::DataDirectory;
+use crate::directory_identity::record_member_files;
+use crate::security::Security;
+
+/// How often the peer addresses of the cluster map are compared with the stored ones.
+const PEER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What all boots of a process share.
+pub(crate) struct Host {
+    pub options: NodeOptions,
+    pub directory: Arc<DataDirectory>,
+    pub directory_identity: DirectoryIdentity,
+    pub peer_listener: Arc<TcpListener>,
+    pub archive: Arc<dyn ObjectStore>,
+    pub security: Security,
+}
+
+/// A running node. Dropping it stops its tasks.
+pub(crate) struct Boot {
+    pub service: Arc<NodeService>,
+    pub tasks: Tasks,
+    metadata: Arc<Metadata>,
+}
+
+/// Closes both stores when it is dropped, though stopped tasks may still refer to them.
+struct Metadata {
+    index: Arc<LsmIndex>,
+    log: Arc<EngineLog>,
+    tasks: Tasks,
+}
+
+impl Metadata {
+    fn close(&self) {
+        self.tasks.stop();
+        self.log.close();
+        self.index.close();
+    }
+}
+
+impl Drop for Metadata {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Boot {
+    /// Stops the tasks and makes the index durable, which shortens the next start.
+    pub async fn flush_index(&self) {
+        self.tasks.stop();
+        if let Err(error) = self.metadata.index.flush().await {
+            tracing::warn!(%error, "cannot flush the index; the next start replays the Raft log");
+        }
+    }
+
+    /// Stops the tasks, and waits until nothing writes to the index or the log.
+    pub async fn close(&self) {
+        let metadata = self.metadata.clone();
+        run_blocking(move || metadata.close()).await;
+    }
+}
+
+impl Host {
+    /// Starts the node from its stored metadata, or from none if that is corrupt.
+    pub async fn start_boot(&self) -> Result<Boot, ServerError> {
+        if self.directory.has_partial_metadata() {
+            return self.start_empty_boot("only one of the index and the Raft log exists").await;
+        }
+        match self.open_boot().await {
+            Err(StorageError::Corrupt(cause)) => self.start_empty_boot(&cause).await,
+            result => Ok(result?),
+        }
+    }
+
+    /// Sets the closed index and log aside because of `cause`, and starts the node without them.
+    pub async fn start_empty_boot(&self, cause: &str) -> Result<Boot, ServerError> {
+        let directory = self.directory.clone();
+        let quarantine = run_blocking(move || directory.quarantine_metadata()).await?;
+        let quarantine = quarantine.display();
+        tracing::error!(cause, %quarantine, "set corrupt metadata aside; catching up from peers");
+        Ok(self.open_boot().await?)
+    }
+
+    async fn open_boot(&self) -> Result<Boot, StorageError> {
+        let tasks = Tasks::with_background_thread()?;
+        let (directory, index_tasks) = (self.directory.clone(), tasks.clone());
+        let (metadata, disk) = run_blocking(move || {
+            let index = Arc::new(LsmIndex::open(directory.get_index_path(), &index_tasks)?);
+            let log = Arc::new(EngineLog::open(directory.get_log_path())?);
+            let metadata = Arc::new(Metadata { index, log, tasks: index_tasks });
+            DirectDisk::open(&directory.get_segments_path()).map(|disk| (metadata, disk))
+        })
+        .await
+        .inspect_err(|_| tasks.stop())?;
+
+        let name = &self.options.info.name;
+        let mut options = NodeOptions { boot: BootId(rand::random()), ..self.options.clone() };
+        let stored_addresses = self.directory.read_peer_addresses();
+        // At a new address, this node may be a copy, which must not join its original.
+        if stored_addresses.contains(&options.info.peer_address) {
+            options.stored_addresses = stored_addresses;
+        }
+        let environment = Environment {
+            clock: Arc::new(SystemClock),
+            network: Arc::new(Transport::<PeerProtocol>::new(
+                name,
+                self.security.peer_connector.clone(),
+                &tasks,
+            )),
+            disk: Arc::new(disk),
+            index: metadata.index.clone(),
+            log: metadata.log.clone(),
+            archive: self.archive.clone(),
+            directory_identity: self.directory_identity.clone(),
+            quarantine_path: Some(self.directory.get_quarantine_path()),
+            tasks: tasks.clone(),
+        };
+        let service = NodeService::start(options, environment).await?;
+        let acceptor = self.security.peer_acceptor.clone();
+        serve_peers(self.peer_listener.clone(), acceptor, name, service.clone(), &tasks);
+        tasks.spawn(store_peer_addresses(
+            service.clone(),
+            Arc::downgrade(&self.directory),
+            self.options.info.clone(),
+        ));
+        Ok(Boot { service, tasks, metadata })
+    }
+}
+
+/// Keeps the peer addresses outside the index, so that a node without seeds finds its cluster
+/// after it has lost its metadata.
+async fn store_peer_addresses(
+    service: Arc<NodeService>,
+    directory: std::sync::Weak<DataDirectory>,
+    info: NodeInfo,
+) {
+    let mut stored_addresses = Vec::new();
+    loop {
+        if let (Ok(map), Some(directory)) = (service.get_map(), directory.upgrade()) {
+            let is_registered = map.nodes.values().any(|node| node.info == info);
+            let nodes = map.nodes.into_values();
+            let addresses: Vec<_> = nodes.map(|node| node.info.peer_address).collect();
+            if addresses != stored_addresses {
+                let written = addresses.clone();
+                let store = move || {
+                    if is_registered {
+                        record_member_files(&directory)?;
+                    }
+                    directory.write_peer_addresses(&written)
+                };
+                match run_blocking(store).await {
+                    Ok(()) => stored_addresses = addresses,
+                    Err(error) => tracing::debug!(%error, "cannot store the peer addresses"),
+                }
+            }
+        }
+        tokio::time::sleep(PEER_REFRESH_INTERVAL).await;
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(operation).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this future.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+struct SystemClock;
+
+impl Clock for SystemClock {
+    fn get_unix_time_us(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+    }
+}

@@ -1,0 +1,350 @@
+//! The data directory of a node.
+//!
+//! ```text
+//! lock         locked while a process uses the directory
+//! identity     the format version and the node name
+//! peers        the last known peer addresses, which are additional seeds
+//! archive-url  the `archive.url` with which the node became a member
+//! inode        identifies the files with which the node was last a member
+//! history      the points of the dashboard
+//! segments/    the NVMe tier
+//! index/ log/  the metadata, which peers can restore
+//! quarantine/  the latest corrupt index and log, for diagnosis; the next erasure pass deletes it
+//! ```
+//!
+//! Invariant: the index and the log are discarded together, even across a crash.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use tiermem_proto::durable_fs::{self, sync_directory};
+
+use crate::ServerError;
+
+const FORMAT_VERSION: &str = "4";
+/// Its files are valid in [`FORMAT_VERSION`] as they are.
+const PREVIOUS_FORMAT_VERSION: &str = "3";
+const LOCK_FILE: &str = "lock";
+const IDENTITY_FILE: &str = "identity";
+const PEERS_FILE: &str = "peers";
+const ARCHIVE_URL_FILE: &str = "archive-url";
+const INODE_FILE: &str = "inode";
+const HISTORY_FILE: &str = "history";
+const SEGMENTS: &str = "segments";
+const INDEX: &str = "index";
+const LOG: &str = "log";
+const QUARANTINE: &str = "quarantine";
+/// Exists while the index and the log are being moved. It then becomes [`QUARANTINE`].
+const NEW_QUARANTINE: &str = "quarantine.new";
+/// A killed process keeps its lock until the kernel has ended its threads and its asynchronous I/O.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Locks `file`, and waits for up to `LOCK_TIMEOUT` while another process has the lock.
+fn acquire_lock(file: &File) -> Result<(), TryLockError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
+
+/// A data directory that this process has locked.
+#[derive(Debug)]
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Creates or opens the directory of the node `node_name`.
+    pub fn open(path: &Path, node_name: &str) -> Result<Self, ServerError> {
+        let map_error = |cause| ServerError::DirectoryIo { directory: path.into(), cause };
+        durable_fs::create_directory(path, 0o777).map_err(map_error)?;
+        let mut options = File::options();
+        let lock =
+            options.append(true).create(true).open(path.join(LOCK_FILE)).map_err(map_error)?;
+        acquire_lock(&lock).map_err(|error| match error {
+            TryLockError::WouldBlock => ServerError::DirectoryInUse(path.into()),
+            TryLockError::Error(cause) => map_error(cause),
+        })?;
+        let directory = Self { path: std::path::absolute(path).map_err(map_error)?, _lock: lock };
+        if let Some(problem) = directory.check_identity(node_name).map_err(map_error)? {
+            return Err(ServerError::DirectoryMismatch { directory: path.into(), problem });
+        }
+        directory.prepare_subdirectories().map_err(map_error)?;
+        Ok(directory)
+    }
+
+    /// The directory of the NVMe tier.
+    pub fn get_segments_path(&self) -> PathBuf {
+        self.path.join(SEGMENTS)
+    }
+
+    /// The directory of the index.
+    pub fn get_index_path(&self) -> PathBuf {
+        self.path.join(INDEX)
+    }
+
+    /// The directory of the Raft log.
+    pub fn get_log_path(&self) -> PathBuf {
+        self.path.join(LOG)
+    }
+
+    /// The directory of the index and the log that were last set aside.
+    pub fn get_quarantine_path(&self) -> PathBuf {
+        self.path.join(QUARANTINE)
+    }
+
+    /// Reads the stored peer addresses. They are only hints, so an unreadable file has none.
+    pub fn read_peer_addresses(&self) -> Vec<String> {
+        let content = fs::read_to_string(self.path.join(PEERS_FILE)).unwrap_or_default();
+        content.lines().map(str::to_owned).collect()
+    }
+
+    /// Reads the history of the dashboard. It is dispensable, so an unreadable file counts as empty.
+    pub fn read_history(&self) -> String {
+        fs::read_to_string(self.path.join(HISTORY_FILE)).unwrap_or_default()
+    }
+
+    /// Replaces the history of the dashboard.
+    pub fn write_history(&self, content: &str) -> io::Result<()> {
+        self.replace_file(HISTORY_FILE, content)
+    }
+
+    /// Reads what [`Self::write_inode_record`] has stored.
+    pub fn read_inode_record(&self) -> Option<String> {
+        fs::read_to_string(self.path.join(INODE_FILE)).ok()
+    }
+
+    /// Stores the description of the files with which the node is a member.
+    pub fn write_inode_record(&self, record: &str) -> io::Result<()> {
+        if self.read_inode_record().as_deref() == Some(record) {
+            return Ok(());
+        }
+        self.replace_file(INODE_FILE, record)
+    }
+
+    /// Replaces the stored peer addresses.
+    pub fn write_peer_addresses(&self, addresses: &[String]) -> io::Result<()> {
+        self.replace_file(PEERS_FILE, &addresses.join("\n"))
+    }
+
+    /// Stores `url`, unless the node has been a member with another one. With the wrong bucket, it
+    /// would take every pack for lost, and upload packs that no other node finds.
+    pub fn check_archive_url(&self, url: &str) -> Result<(), ServerError> {
+        let map_error = |cause| ServerError::DirectoryIo { directory: self.path.clone(), cause };
+        match fs::read_to_string(self.path.join(ARCHIVE_URL_FILE)) {
+            Ok(stored) if stored == url => Ok(()),
+            Ok(stored) if !self.read_peer_addresses().is_empty() => {
+                let problem = format!(
+                    "was used with archive.url {stored:?}, but archive.url is {url:?}; restore the \
+                     setting, or delete the file `{ARCHIVE_URL_FILE}` if all packs are at the new URL"
+                );
+                Err(ServerError::DirectoryMismatch { directory: self.path.clone(), problem })
+            }
+            _ => self.replace_file(ARCHIVE_URL_FILE, url).map_err(map_error),
+        }
+    }
+
+    /// Replaces the index and the log, which must be closed, with empty directories. Returns the
+    /// directory that now holds them in place of those of any earlier call.
+    pub fn quarantine_metadata(&self) -> Result<PathBuf, ServerError> {
+        let quarantine = || {
+            self.create_subdirectory(NEW_QUARANTINE)?;
+            sync_directory(&self.path)?;
+            self.prepare_subdirectories()
+        };
+        quarantine()
+            .map_err(|cause| ServerError::DirectoryIo { directory: self.path.clone(), cause })?;
+        Ok(self.get_quarantine_path())
+    }
+
+    /// Returns why the directory is not that of `node_name`. It claims an unused directory.
+    fn check_identity(&self, node_name: &str) -> io::Result<Option<String>> {
+        let identity = match fs::read(self.path.join(IDENTITY_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return self.claim(node_name),
+            result => result?,
+        };
+        let identity = String::from_utf8_lossy(&identity);
+        let get_field = |key| identity.lines().find_map(|line| line.strip_prefix(key));
+        Ok(match (get_field("format_version="), get_field("node_name=")) {
+            (Some(FORMAT_VERSION), Some(name)) if name == node_name => None,
+            (Some(PREVIOUS_FORMAT_VERSION), Some(name)) if name == node_name => {
+                // The previous release must refuse the directory before it holds any newer record.
+                self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
+                None
+            }
+            (Some(FORMAT_VERSION | PREVIOUS_FORMAT_VERSION), Some(name)) => {
+                Some(format!("belongs to node {name:?}, but the node name is {node_name:?}"))
+            }
+            (Some(version), _) if version != FORMAT_VERSION => Some(format!(
+                "has format version {version}, but this program supports versions \
+                 {PREVIOUS_FORMAT_VERSION} and {FORMAT_VERSION}"
+            )),
+            _ => Some(format!(
+                "has a damaged file `{IDENTITY_FILE}`; if it is the directory of node \
+                 {node_name:?}, restore its content {:?}",
+                format_identity(node_name)
+            )),
+        })
+    }
+
+    fn claim(&self, node_name: &str) -> io::Result<Option<String>> {
+        // The engines delete files that they do not know.
+        let names = [SEGMENTS, INDEX, LOG, QUARANTINE, NEW_QUARANTINE];
+        if let Some(name) = names.into_iter().find(|name| self.has_files(name)) {
+            return Ok(Some(format!(
+                "has files in `{name}`, but no file `{IDENTITY_FILE}`; use an empty directory"
+            )));
+        }
+        self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
+        self.path.parent().map_or(Ok(()), sync_directory)?;
+        Ok(None)
+    }
+
+    fn replace_file(&self, name: &str, content: &str) -> io::Result<()> {
+        let temporary_path = self.path.join(format!("{name}.new"));
+        durable_fs::replace_file(&self.path.join(name), &temporary_path, content, 0o666)
+    }
+
+    /// Completes a quarantine that has begun, and creates the missing subdirectories.
+    fn prepare_subdirectories(&self) -> io::Result<()> {
+        let new_quarantine = self.path.join(NEW_QUARANTINE);
+        if new_quarantine.try_exists()? {
+            for name in [LOG, INDEX] {
+                ignore_not_found(fs::rename(self.path.join(name), new_quarantine.join(name)))?;
+            }
+            sync_directory(&new_quarantine)?;
+            durable_fs::remove_directory(&self.path.join(QUARANTINE))?;
+            fs::rename(new_quarantine, self.path.join(QUARANTINE))?;
+            sync_directory(&self.path)?;
+        }
+        for name in [SEGMENTS, INDEX, LOG] {
+            self.create_subdirectory(name)?;
+        }
+        sync_directory(&self.path)
+    }
+
+    /// The data is not encrypted, and the operator may have created the parent with any mode.
+    fn create_subdirectory(&self, name: &str) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(name))
+    }
+
+    /// Whether exactly one of the index and the log is empty, so that they do not belong together.
+    pub fn has_partial_metadata(&self) -> bool {
+        self.has_files(INDEX) != self.has_files(LOG)
+    }
+
+    fn has_files(&self, subdirectory: &str) -> bool {
+        fs::read_dir(self.path.join(subdirectory)).is_ok_and(|mut files| files.next().is_some())
+    }
+}
+
+fn format_identity(node_name: &str) -> String {
+    format!("format_version={FORMAT_VERSION}\nnode_name={node_name}\n")
+}
+
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn open_refuses_directories_of_others() {
+        let cases = [
+            (IDENTITY_FILE, "format_version=3\nnode_name=b\n", "belongs to node \"b\""),
+            (IDENTITY_FILE, "format_version=5\n", "has format version 5"),
+            (IDENTITY_FILE, "format_version=2\nnode_name=a\n", "has format version 2"),
+            (IDENTITY_FILE, "", "damaged file `identity`"),
+            ("log/messages", "text", "has files in `log`"),
+        ];
+        for (file_name, content, expected) in cases {
+            let root = tempfile::tempdir().unwrap();
+            fs::create_dir(root.path().join(LOG)).unwrap();
+            fs::write(root.path().join(file_name), content).unwrap();
+            let error = DataDirectory::open(root.path(), "a").unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+            assert_eq!(fs::read_to_string(root.path().join(file_name)).unwrap(), content);
+        }
+    }
+
+    #[test]
+    fn member_keeps_its_archive_url() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), "a").unwrap();
+        for url in ["s3://mistyped", "s3://first"] {
+            directory.check_archive_url(url).unwrap();
+        }
+        directory.write_peer_addresses(&["127.0.0.1:1".into()]).unwrap();
+        let error = directory.check_archive_url("s3://second").unwrap_err().to_string();
+        assert!(error.contains("s3://first") && error.contains("s3://second"), "{error}");
+        directory.check_archive_url("s3://first").unwrap();
+        fs::remove_file(root.path().join(ARCHIVE_URL_FILE)).unwrap();
+        directory.check_archive_url("s3://second").unwrap();
+    }
+
+    #[test]
+    fn open_waits_for_the_lock_of_an_exiting_process() {
+        let root = tempfile::tempdir().unwrap();
+        let first = DataDirectory::open(root.path(), "a").unwrap();
+        std::thread::scope(|scope| {
+            let second = scope.spawn(|| DataDirectory::open(root.path(), "a"));
+            std::thread::sleep(LOCK_POLL_INTERVAL);
+            drop(first);
+            second.join().unwrap().unwrap();
+        });
+    }
+
+    #[test]
+    fn lock_excludes_a_second_user_until_it_is_dropped() {
+        let root = tempfile::tempdir().unwrap();
+        let first = DataDirectory::open(root.path(), "a").unwrap();
+        assert!(matches!(
+            DataDirectory::open(root.path(), "a"),
+            Err(ServerError::DirectoryInUse(_))
+        ));
+        drop(first);
+        DataDirectory::open(root.path(), "a").unwrap();
+    }
+
+    #[test]
+    fn quarantine_keeps_segments_and_only_the_latest_metadata() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), "a").unwrap();
+        for file_name in ["first", "second"] {
+            for name in [SEGMENTS, INDEX, LOG] {
+                fs::write(root.path().join(name).join(file_name), "").unwrap();
+            }
+            directory.quarantine_metadata().unwrap();
+        }
+        let count_files = |name| fs::read_dir(root.path().join(name)).unwrap().count();
+        let names = [SEGMENTS, INDEX, LOG, "quarantine/index", "quarantine/log"];
+        assert_eq!(names.map(count_files), [2, 0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn open_completes_an_interrupted_quarantine() {
+        let root = tempfile::tempdir().unwrap();
+        drop(DataDirectory::open(root.path(), "a").unwrap());
+        fs::write(root.path().join("index/table"), "").unwrap();
+        fs::create_dir(root.path().join(NEW_QUARANTINE)).unwrap();
+        fs::rename(root.path().join(LOG), root.path().join(NEW_QUARANTINE).join(LOG)).unwrap();
+        DataDirectory::open(root.path(), "a").unwrap();
+        assert!(root.path().join("quarantine/index/table").exists());
+        assert!(!root.path().join("index/table").exists());
+    }
+}

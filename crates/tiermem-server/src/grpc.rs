@@ -1,0 +1,230 @@
+//! The gRPC server, and what its services share.
+
+pub(crate) mod connections;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tiermem_client::{Client, ClientCredentials, ClientOptions};
+use tiermem_node::{NodeService, refresh_map};
+use tiermem_proto::api::access_server::AccessServer;
+use tiermem_proto::api::admin_server::AdminServer;
+use tiermem_proto::api::memory_server::MemoryServer;
+use tiermem_proto::api::pipeline_server::PipelineServer;
+use tiermem_proto::limits::MAX_MESSAGE_BYTES;
+use tiermem_proto::{Error, ErrorKind, Result};
+use tiermem_security::Identity;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tonic::codegen::http;
+use tonic::transport::{Server, ServerTlsConfig};
+use tonic::{Code, Request, Response, Status};
+use tower::layer::layer_fn;
+use tower::util::MapResponseLayer;
+
+use self::connections::accept_clients;
+use crate::ServerError;
+use crate::access::{AccessControl, Metering, Principal};
+use crate::authentication::Authentication;
+use crate::monitoring::RequestMetrics;
+use crate::security::Security;
+
+const FRAME_BYTES: u32 = 64 << 10;
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+/// Pings find a client that has vanished, and so release its upload or its read stream.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client cancels all its calls to a node at once when that node stops leading.
+const MAX_PENDING_RESET_STREAMS: usize = 16_384;
+
+/// The result of a gRPC method.
+pub(crate) type Reply<T> = Result<Response<T>, Status>;
+
+/// Implements the services on the current boot.
+pub(crate) struct Gateway {
+    service: RwLock<Arc<NodeService>>,
+    /// Has the admin role, so it must only be used through [`Gateway::get_forwarder`].
+    forwarder: Client,
+    pub access: Arc<AccessControl>,
+    pub request_metrics: Arc<RequestMetrics>,
+    /// For calls to the gRPC API of other nodes.
+    pub client_credentials: ClientCredentials,
+}
+
+/// Whether a call that is interrupted may have changed the cluster.
+#[derive(Clone, Copy)]
+pub(crate) enum Effect {
+    None,
+    Possible,
+}
+
+impl Gateway {
+    /// The forwarder learns the cluster through `local_endpoint`.
+    pub fn new(
+        service: Arc<NodeService>,
+        local_endpoint: SocketAddr,
+        security: &Security,
+    ) -> Result<Self, ServerError> {
+        let client_credentials = security.client_credentials.clone();
+        let credentials = Some(client_credentials.clone());
+        let options = ClientOptions { forwarding: true, credentials, ..ClientOptions::default() };
+        let forwarder = Client::new(&local_endpoint.to_string(), options)
+            .map_err(|error| ServerError::InvalidOptions(error.message))?;
+        let access = Arc::new(AccessControl::new(security.credentials.as_ref()));
+        let (service, request_metrics) = (RwLock::new(service), Arc::default());
+        Ok(Self { service, forwarder, access, request_metrics, client_credentials })
+    }
+
+    /// The client that takes the requests of `tenant` to the leader of their shard.
+    pub fn get_forwarder(&self, tenant: &str) -> Result<Client> {
+        self.forwarder.with_tenant(tenant)
+    }
+
+    /// As [`Self::get_forwarder`], for the data calls of `principal`.
+    pub fn get_principal_forwarder(&self, principal: &Principal) -> Result<Client> {
+        Ok(self.get_forwarder(principal.get_tenant())?.with_forwarded_token(principal.token_id))
+    }
+
+    /// Admits an authenticated call. A stream admits each further request of its principal with
+    /// [`AccessControl::admit`].
+    pub fn authorize<T>(
+        &self,
+        request: &Request<T>,
+        metering: Metering,
+    ) -> Result<(Arc<NodeService>, Principal)> {
+        let service = self.get_service()?;
+        let principal = get_principal(request)?.clone();
+        self.access.admit(&service, &principal, metering)?;
+        Ok((service, principal))
+    }
+
+    /// The current boot, if the caller is an admin.
+    pub fn authorize_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+        get_principal(request)?.require_admin()?;
+        self.get_service()
+    }
+
+    /// As [`Self::authorize_admin`], after a refresh of the cluster map, because this node may have
+    /// missed a revocation. Only a token that cannot be revoked passes if the refresh fails.
+    pub async fn confirm_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+        let (service, principal) = (self.authorize_admin(request)?, get_principal(request)?);
+        let node = service.get_node()?;
+        let refresh = run_until_stopped(&service, Effect::None, refresh_map(node)).await;
+        principal.require_valid_token(&node.member.get_map().access)?;
+        if let (Err(error), Some(id)) = (refresh, principal.token_id) {
+            return Err(Error::unavailable(format!(
+                "cannot check whether token {id} has been revoked: {error}; use the admin.token of \
+                 the credentials directory"
+            )));
+        }
+        Ok(service)
+    }
+
+    /// The `map_version` of a [`tiermem_node::Caller`]. It must be read before the call is authorized.
+    pub fn get_map_version(&self) -> Result<u64> {
+        Ok(self.get_service()?.get_node()?.member.get_map().version)
+    }
+
+    pub fn replace_service(&self, service: Arc<NodeService>) {
+        *self.service.write() = service;
+    }
+
+    /// The current boot, unless it has stopped.
+    pub fn get_service(&self) -> Result<Arc<NodeService>> {
+        let service = self.service.read().clone();
+        match service.environment.tasks.is_stopped() {
+            true => Err(create_stop_error(&service, Effect::None)),
+            false => Ok(service),
+        }
+    }
+}
+
+fn get_principal<T>(request: &Request<T>) -> Result<&Principal> {
+    request.extensions().get().ok_or_else(|| Error::internal("the call was not authenticated"))
+}
+
+/// Awaits `call`, unless `service` stops first.
+pub(crate) async fn run_until_stopped<T>(
+    service: &NodeService,
+    effect: Effect,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let result = service.environment.tasks.bind(call).await;
+    result.unwrap_or_else(|| Err(create_stop_error(service, effect)))
+}
+
+fn create_stop_error(service: &NodeService, effect: Effect) -> Error {
+    let message = format!("node {:?} is stopping or restarting", service.options.info.name);
+    match effect {
+        Effect::None => Error::unavailable(message),
+        Effect::Possible => Error::new(ErrorKind::OutcomeUnknown, message),
+    }
+}
+
+/// Serves the services on `listener` until `stop` is cancelled and the open calls have ended.
+pub(crate) async fn serve(
+    gateway: Arc<Gateway>,
+    listener: TcpListener,
+    identity: Option<Identity>,
+    stop: CancellationToken,
+) -> Result<(), tonic::transport::Error> {
+    let memory =
+        MemoryServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let pipeline =
+        PipelineServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let incoming = accept_clients(gateway.clone(), listener);
+    let layer_gateway = gateway.clone();
+    let authentication =
+        layer_fn(move |inner| Authentication { gateway: layer_gateway.clone(), inner });
+    let mut server = Server::builder();
+    if let Some(Identity { certificate, key, .. }) = identity {
+        let identity = tonic::transport::Identity::from_pem(certificate, key.expose());
+        let config = ServerTlsConfig::new().identity(identity).timeout(TLS_HANDSHAKE_TIMEOUT);
+        server = server.tls_config(config)?;
+    }
+    server
+        .max_frame_size(FRAME_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+        .http2_max_pending_accept_reset_streams(Some(MAX_PENDING_RESET_STREAMS))
+        .layer(MapResponseLayer::new(add_error_detail))
+        .layer(authentication)
+        .add_service(memory)
+        .add_service(AccessServer::from_arc(gateway.clone()))
+        .add_service(pipeline)
+        .add_service(AdminServer::from_arc(gateway))
+        .serve_with_incoming_shutdown(incoming, stop.cancelled_owned())
+        .await
+}
+
+/// Converts the failure of tonic to receive a request message, which therefore had no effect.
+pub(crate) fn convert_receive_error(status: &Status) -> Error {
+    let cause = status.message();
+    match status.code() {
+        Code::OutOfRange => Error::new(
+            ErrorKind::LimitExceeded,
+            format!("a request message is too large; send large data with CommitStream: {cause}"),
+        ),
+        // Failures of the connection have a source, and failures of the decoder have none.
+        Code::Internal if std::error::Error::source(status).is_none() => {
+            Error::invalid_argument(format!("a request message is malformed: {cause}"))
+        }
+        _ => Error::unavailable(format!("the request was interrupted: {cause}")),
+    }
+}
+
+/// Gives the errors with which tonic itself rejects a request the form of all other errors.
+fn add_error_detail<Body>(mut response: http::Response<Body>) -> http::Response<Body> {
+    let Some(status) = response.extensions().get::<Status>() else { return response };
+    if matches!(status.code(), Code::OutOfRange | Code::Internal)
+        && Error::from_status(status).is_none()
+    {
+        let (parts, ()) = Status::from(convert_receive_error(status)).into_http().into_parts();
+        *response.headers_mut() = parts.headers;
+    }
+    response
+}

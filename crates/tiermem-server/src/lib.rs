@@ -1,0 +1,160 @@
+//! Runs a node on real disks and sockets.
+//!
+//! The process keeps its ports and its directory lock for its whole life. Within that, it runs one
+//! boot of the node at a time: corrupt metadata ends a boot, and the next one starts with an empty
+//! index and log and catches up from its peers.
+
+mod access;
+mod access_service;
+mod admin_service;
+mod authentication;
+mod boot;
+mod directory;
+mod directory_identity;
+mod error;
+mod grpc;
+mod memory_service;
+mod monitoring;
+mod options;
+mod pipeline_service;
+mod rate_limit;
+mod security;
+mod status;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_storage::StorageError;
+use tokio::net::TcpListener;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::boot::{Boot, Host};
+use self::directory::DataDirectory;
+use self::grpc::Gateway;
+use self::monitoring::Monitor;
+use self::security::Security;
+
+pub use tiermem_storage::is_catching_panics;
+
+pub use self::error::ServerError;
+pub use self::options::ServerOptions;
+
+/// How long clients have to receive their last replies.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// Corruption that follows this many recoveries within `RECOVERY_WINDOW` stops the process.
+const MAX_RECOVERY_COUNT: usize = 5;
+const RECOVERY_WINDOW: Duration = Duration::from_secs(600);
+
+/// A running node. It answers peers at once, and clients during [`NodeServer::serve`].
+pub struct NodeServer {
+    boot: Boot,
+    gateway: Arc<Gateway>,
+    client_listener: TcpListener,
+    http_listener: TcpListener,
+    monitor: Arc<Monitor>,
+    host: Host,
+}
+
+impl NodeServer {
+    /// Locks the data directory, binds the ports, and recovers the stored state.
+    pub async fn bind(options: ServerOptions) -> Result<Self, ServerError> {
+        let node_options = options.resolve()?;
+        let security = Security::new(&options)?;
+        let archive = options.connect_archive()?;
+        let directory = Arc::new(DataDirectory::open(&options.data_directory, &options.name)?);
+        directory.check_archive_url(options.config.archive.get_normalized_url())?;
+        let mut directory_identity =
+            directory_identity::read_directory_identity(&directory).map_err(|cause| {
+                ServerError::DirectoryIo { directory: options.data_directory.clone(), cause }
+            })?;
+        directory_identity.moved_from = options.moved_from.clone();
+        let client_listener = bind_listener(options.listen_address, "client").await?;
+        let peer_listener =
+            Arc::new(bind_listener(options.get_peer_listen_address(), "peer").await?);
+        let http_listener = bind_listener(options.get_http_listen_address(), "HTTP").await?;
+        let host = Host {
+            options: node_options,
+            directory,
+            directory_identity,
+            peer_listener,
+            archive,
+            security,
+        };
+        let boot = host.start_boot().await?;
+        let gateway = Arc::new(Gateway::new(
+            boot.service.clone(),
+            options.get_local_endpoint(),
+            &host.security,
+        )?);
+        let monitor = Monitor::new(gateway.clone(), &host.security, host.directory.clone())?;
+        Ok(Self { boot, gateway, client_listener, http_listener, monitor, host })
+    }
+
+    /// Serves clients until `shutdown` completes or the node fails.
+    pub async fn serve(self, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+        let Self { mut boot, gateway, client_listener, http_listener, monitor, host } = self;
+        let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run(http_listener)));
+        let stop_grpc = CancellationToken::new();
+        let _stop_grpc_on_drop = stop_grpc.clone().drop_guard();
+        let mut grpc = tokio::spawn(grpc::serve(
+            gateway.clone(),
+            client_listener,
+            host.security.identity.clone(),
+            stop_grpc.clone(),
+        ));
+        let mut shutdown = std::pin::pin!(shutdown);
+        let mut recovery_times = Vec::<Instant>::new();
+        let result = loop {
+            let failure = tokio::select! {
+                failure = boot.tasks.wait_until_stopped() => failure,
+                () = &mut shutdown => {
+                    boot.service.transfer_leaderships().await;
+                    None
+                }
+                result = &mut grpc => {
+                    boot.close().await;
+                    let result = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+                    return result.map_err(ServerError::Grpc);
+                }
+            };
+            if failure.is_none() {
+                boot.flush_index().await;
+            }
+            boot.close().await;
+            recovery_times.retain(|time| time.elapsed() < RECOVERY_WINDOW);
+            match failure {
+                None => break Ok(()),
+                Some(StorageError::Corrupt(cause)) if recovery_times.len() < MAX_RECOVERY_COUNT => {
+                    recovery_times.push(Instant::now());
+                    boot = host.start_empty_boot(&cause).await?;
+                    gateway.replace_service(boot.service.clone());
+                }
+                Some(error) => break Err(error.into()),
+            }
+        };
+        stop_grpc.cancel();
+        monitor.abort();
+        let _ = monitor.await;
+        if tokio::time::timeout(DRAIN_TIMEOUT, &mut grpc).await.is_err() {
+            grpc.abort();
+            let _ = grpc.await;
+        }
+        result
+    }
+}
+
+async fn bind_listener(
+    address: SocketAddr,
+    port_name: &'static str,
+) -> Result<TcpListener, ServerError> {
+    TcpListener::bind(address).await.map_err(|cause| ServerError::Listen {
+        address,
+        port_name,
+        cause,
+    })
+}

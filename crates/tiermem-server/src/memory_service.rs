@@ -1,0 +1,327 @@
+//! The `Memory` service. A request runs on this node, and is forwarded if another node leads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use tiermem_client::Client;
+use tiermem_node::{Caller, CommitUpload, NodeService};
+use tiermem_proto::api::memory_server::Memory;
+use tiermem_proto::api::{self, commit_part, read_part};
+use tiermem_proto::{DIRECT_METADATA_KEY, Error, ErrorKind, Result};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::access::{Metering, Principal};
+use crate::grpc::{Effect, Gateway, Reply, convert_receive_error, run_until_stopped};
+use crate::monitoring::{Measured, Operation};
+
+/// A move takes as long as its group is large, so the deadline of the caller is the real limit.
+const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
+
+fn allows_forwarding<T>(request: &Request<T>) -> bool {
+    !request.metadata().contains_key(DIRECT_METADATA_KEY)
+}
+
+fn is_not_leader<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotLeader)
+}
+
+/// Converts the result of a write. An unknown outcome gets the ID with which it can be retried.
+fn create_write_reply<T>(result: Result<T>, request_id: Option<api::RequestId>) -> Reply<T> {
+    let attach_request_id = |error: Error| match request_id {
+        Some(id) if error.kind() == ErrorKind::OutcomeUnknown => error.with_request_id(id),
+        _ => error,
+    };
+    Ok(Response::new(result.map_err(attach_request_id)?))
+}
+
+impl Gateway {
+    /// Authorizes `request`, runs `run_locally`, and then `forward` if this node does not lead and `request` allows it.
+    async fn dispatch<Message, T: Measured, Forwarded: Future<Output = Result<T>>>(
+        &self,
+        request: Request<Message>,
+        effect: Effect,
+        metering: Metering,
+        run_locally: impl AsyncFnOnce(&NodeService, &str, &Message) -> Result<T>,
+        forward: impl FnOnce(Client, Message) -> Forwarded,
+    ) -> Result<T> {
+        let mut timer = self.request_metrics.start_timer(T::OPERATION);
+        let (service, principal) = timer.check(self.authorize(&request, metering))?;
+        let (may_forward, message) = (allows_forwarding(&request), request.into_inner());
+        let tenant = principal.get_tenant();
+        let result =
+            run_until_stopped(&service, effect, run_locally(&service, tenant, &message)).await;
+        let result = timer.record(result);
+        if matches!(effect, Effect::None) {
+            // A query that was delayed past the deletion of its tenant may have read the next one.
+            self.access.admit(&service, &principal, Metering::Exempt)?;
+        }
+        if may_forward && is_not_leader(&result) {
+            let forwarder = self.get_principal_forwarder(&principal)?;
+            // Boxed, so that the common path does not carry the state of a whole client call.
+            return run_until_stopped(&service, effect, Box::pin(forward(forwarder, message)))
+                .await;
+        }
+        result
+    }
+
+    /// [`Self::dispatch`] for a counted request that is safe to repeat after any error.
+    async fn dispatch_query<Message, T: Measured, Forwarded: Future<Output = Result<T>>>(
+        &self,
+        request: Request<Message>,
+        run_locally: impl AsyncFnOnce(&NodeService, &str, &Message) -> Result<T>,
+        forward: impl FnOnce(Client, Message) -> Forwarded,
+    ) -> Reply<T> {
+        let call = self.dispatch(request, Effect::None, Metering::Counted, run_locally, forward);
+        Ok(Response::new(call.await?))
+    }
+
+    /// Fails the parts of a stream from the moment that the token of `principal` is revoked.
+    fn check_each_part<T, Parts: Stream<Item = Result<T>>>(
+        &self,
+        service: Arc<NodeService>,
+        principal: Principal,
+        parts: Parts,
+    ) -> impl Stream<Item = Result<T>> + use<T, Parts> {
+        let access = self.access.clone();
+        parts.map(move |part| access.admit(&service, &principal, Metering::Exempt).and(part))
+    }
+}
+
+#[tonic::async_trait]
+impl Memory for Gateway {
+    async fn commit(&self, request: Request<api::CommitRequest>) -> Reply<api::CommitResponse> {
+        let request_id = request.get_ref().request_id;
+        let map_version = self.get_map_version()?;
+        let write = async |service: &NodeService, tenant: &str, message: &api::CommitRequest| {
+            service.commit(Caller { tenant, map_version }, message).await
+        };
+        let metering = Metering::for_commit(request.get_ref());
+        let forward = async |client: Client, message| client.commit(message).await;
+        let result = self.dispatch(request, Effect::Possible, metering, write, forward).await;
+        create_write_reply(result, request_id)
+    }
+
+    async fn commit_stream(
+        &self,
+        request: Request<Streaming<api::CommitPart>>,
+    ) -> Reply<api::CommitResponse> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let may_forward = allows_forwarding(&request);
+        let mut parts = request.into_inner().map(|message| {
+            let part = message.map_err(|status| convert_receive_error(&status))?.part;
+            part.ok_or_else(|| Error::invalid_argument("a part of the commit stream is empty"))
+        });
+        let Some(commit_part::Part::Header(header)) = parts.try_next().await? else {
+            return Err(
+                Error::invalid_argument("the commit stream must begin with `header`").into()
+            );
+        };
+        let mut timer = self.request_metrics.start_timer(Operation::CommitStream);
+        timer.check(self.access.admit(&service, &principal, Metering::for_commit(&header)))?;
+        let parts = self.check_each_part(service.clone(), principal.clone(), parts);
+        let (tenant, request_id) = (principal.get_tenant(), header.request_id);
+        let commit = async {
+            let upload = timer.check(service.begin_commit(tenant, &header));
+            if may_forward && is_not_leader(&upload) {
+                return self
+                    .get_principal_forwarder(&principal)?
+                    .commit_stream(header, parts)
+                    .await;
+            }
+            let result = timer.record(receive_upload(upload?, parts).await);
+            if may_forward && is_not_leader(&result) {
+                return Err(Error::unavailable("the leader changed during the commit stream"));
+            }
+            result
+        };
+        let result = run_until_stopped(&service, Effect::Possible, commit).await;
+        create_write_reply(result, request_id)
+    }
+
+    async fn read(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadResponse> {
+        let forward = async |client: Client, message| client.read(message).await;
+        self.dispatch_query(request, NodeService::read, forward).await
+    }
+
+    type ReadStreamStream = BoxStream<'static, Result<api::ReadPart, Status>>;
+
+    async fn read_stream(
+        &self,
+        request: Request<api::ReadRequest>,
+    ) -> Reply<Self::ReadStreamStream> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let forward = async |client: Client, message| {
+            let (header, data) = client.read_stream(message).await?;
+            Ok((header, Some(data)))
+        };
+        let (header, data) = self
+            .dispatch(
+                request,
+                Effect::None,
+                Metering::StreamedRead,
+                NodeService::read_stream,
+                forward,
+            )
+            .await?;
+        let make_part = |part| api::ReadPart { part: Some(part) };
+        let header = stream::iter([Ok(make_part(read_part::Part::Header(header)))]);
+        let Some(data) = data else { return Ok(Response::new(header.boxed())) };
+        let data = stream_until_stopped(service.clone(), data);
+        let data = self
+            .check_each_part(service, principal, data)
+            .map(move |data| Ok(make_part(read_part::Part::Data(data?))));
+        Ok(Response::new(header.chain(data).boxed()))
+    }
+
+    type ExportGroupStream = BoxStream<'static, Result<api::ExportPart, Status>>;
+
+    async fn export_group(
+        &self,
+        request: Request<api::ExportGroupRequest>,
+    ) -> Reply<Self::ExportGroupStream> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let forward = async |client: Client, message| client.export_group(message).await;
+        let parts = self
+            .dispatch(request, Effect::None, Metering::Counted, NodeService::export_group, forward)
+            .await?;
+        let parts = stream_until_stopped(service.clone(), parts);
+        let parts = self.check_each_part(service, principal, parts);
+        Ok(Response::new(parts.map(|part| Ok(api::ExportPart { part: Some(part?) })).boxed()))
+    }
+
+    async fn stat(&self, request: Request<api::StatRequest>) -> Reply<api::StatResponse> {
+        let forward = async |client: Client, message| client.stat(message).await;
+        self.dispatch_query(request, NodeService::stat, forward).await
+    }
+
+    async fn r#move(&self, request: Request<api::MoveRequest>) -> Reply<api::MoveResponse> {
+        let forward = async |client: Client, message| {
+            client.with_timeout(FORWARDED_MOVE_TIMEOUT).move_group(message).await
+        };
+        let call = self.dispatch(
+            request,
+            Effect::Possible,
+            Metering::Counted,
+            NodeService::move_group,
+            forward,
+        );
+        Ok(Response::new(call.await?))
+    }
+
+    async fn explain(&self, request: Request<api::ExplainRequest>) -> Reply<api::ExplainResponse> {
+        let forward = async |client: Client, message| client.explain(message).await;
+        self.dispatch_query(request, NodeService::explain, forward).await
+    }
+
+    async fn prefetch(
+        &self,
+        request: Request<api::PrefetchRequest>,
+    ) -> Reply<api::PrefetchResponse> {
+        let forward = async |client: Client, message| client.prefetch(message).await;
+        self.dispatch_query(request, NodeService::prefetch, forward).await
+    }
+
+    async fn set_overrides(
+        &self,
+        request: Request<api::SetOverridesRequest>,
+    ) -> Reply<api::SetOverridesResponse> {
+        let request_id = request.get_ref().request_id;
+        let map_version = self.get_map_version()?;
+        let write =
+            async |service: &NodeService, tenant: &str, message: &api::SetOverridesRequest| {
+                service.set_overrides(Caller { tenant, map_version }, message).await
+            };
+        let forward = async |client: Client, message| client.set_overrides(message).await;
+        let call = self.dispatch(request, Effect::Possible, Metering::Counted, write, forward);
+        create_write_reply(call.await, request_id)
+    }
+
+    async fn get_overrides(
+        &self,
+        request: Request<api::GetOverridesRequest>,
+    ) -> Reply<api::Overrides> {
+        let forward = async |client: Client, message| client.get_overrides(message).await;
+        self.dispatch_query(request, NodeService::get_overrides, forward).await
+    }
+
+    async fn list_groups(&self, request: Request<api::ListGroupsRequest>) -> Reply<api::NamePage> {
+        let forward = async |client: Client, message| client.list_groups_page(message).await;
+        self.dispatch_query(request, NodeService::list_groups, forward).await
+    }
+
+    async fn list_namespaces(
+        &self,
+        request: Request<api::ListNamespacesRequest>,
+    ) -> Reply<api::NamePage> {
+        let forward = async |client: Client, message| client.list_namespaces_page(message).await;
+        let Some(shard_id) = request.get_ref().shard_id else {
+            // Without a cluster, the forwarder would retry until its timeout.
+            let (service, principal) = self.authorize(&request, Metering::Counted)?;
+            service.get_node()?;
+            let forwarder = self.get_principal_forwarder(&principal)?;
+            return Ok(Response::new(forward(forwarder, request.into_inner()).await?));
+        };
+        let list =
+            async |service: &NodeService, tenant: &str, message: &api::ListNamespacesRequest| {
+                service.list_namespaces(tenant, shard_id, message).await
+            };
+        self.dispatch_query(request, list, forward).await
+    }
+
+    async fn delete_namespace(
+        &self,
+        request: Request<api::DeleteNamespaceRequest>,
+    ) -> Reply<api::DeleteNamespaceResponse> {
+        let request_id = request.get_ref().request_id;
+        let map_version = self.get_map_version()?;
+        let write =
+            async |service: &NodeService, tenant: &str, message: &api::DeleteNamespaceRequest| {
+                service.delete_namespace(Caller { tenant, map_version }, message).await
+            };
+        let forward = async |client: Client, message: api::DeleteNamespaceRequest| {
+            client.delete_namespace(message).await
+        };
+        let call = self.dispatch(request, Effect::Possible, Metering::Exempt, write, forward);
+        create_write_reply(call.await, request_id)
+    }
+
+    async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
+        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let routing = service.get_routing_since(request.get_ref().known_map_version)?;
+        Ok(Response::new(principal.redact_routing(routing)))
+    }
+}
+
+/// Feeds the parts after the header to `upload`, and commits at `End`.
+async fn receive_upload(
+    mut upload: CommitUpload,
+    mut parts: impl Stream<Item = Result<commit_part::Part>> + Unpin,
+) -> Result<api::CommitResponse> {
+    use commit_part::Part;
+    loop {
+        match parts.try_next().await? {
+            Some(Part::PutData(part)) => upload.add_put_data(part.put_index, part.data).await?,
+            Some(Part::AppendRecords(part)) => {
+                upload.add_records(part.append_index, part.records).await?
+            }
+            Some(Part::End(_)) => return upload.finish().await,
+            Some(Part::Header(_)) => {
+                return Err(Error::invalid_argument("the commit stream has a second header"));
+            }
+            None => return Err(Error::invalid_argument("the commit stream has no `end` part")),
+        }
+    }
+}
+
+/// Ends `data` with an error if `service` stops first.
+fn stream_until_stopped<T>(
+    service: Arc<NodeService>,
+    data: BoxStream<'static, Result<T>>,
+) -> impl Stream<Item = Result<T>> {
+    stream::try_unfold((service, data), |(service, mut data)| async move {
+        let next = run_until_stopped(&service, Effect::None, data.try_next()).await?;
+        Ok(next.map(|next| (next, (service, data))))
+    })
+}

@@ -1,0 +1,246 @@
+//! Converts a sample into the Prometheus text format. docs/monitoring.md lists the metrics.
+
+use std::collections::BTreeSet;
+
+use prometheus::TextEncoder;
+use prometheus::proto::{LabelPair, Metric, MetricFamily, MetricType};
+use tiermem_placement::Policy;
+use tiermem_proto::api::ScrubCounters;
+
+use super::requests::{RequestMetrics, get_tier_label};
+use super::sample::{Sample, TIERS};
+use crate::status::list_node_conditions;
+
+struct Families(Vec<MetricFamily>);
+
+impl Families {
+    /// Adds a family with one series for each element of `series`. A `name` that ends in `_total`
+    /// is a counter, and any other is a gauge.
+    fn add_series<'a, const N: usize>(
+        &mut self,
+        (name, help): (&str, &str),
+        label_names: [&str; N],
+        series: impl IntoIterator<Item = ([&'a str; N], f64)>,
+    ) {
+        let is_counter = name.ends_with("_total");
+        let mut family = MetricFamily::default();
+        family.set_name(format!("tiermem_{name}"));
+        family.set_help(help.into());
+        family.set_field_type(if is_counter { MetricType::COUNTER } else { MetricType::GAUGE });
+        for (label_values, value) in series {
+            let mut metric = Metric::default();
+            for (name, value) in label_names.into_iter().zip(label_values) {
+                let mut label = LabelPair::default();
+                label.set_name(name.into());
+                label.set_value(value.into());
+                metric.mut_label().push(label);
+            }
+            match is_counter {
+                true => metric.mut_counter().set_value(value),
+                false => metric.mut_gauge().set_value(value),
+            }
+            family.mut_metric().push(metric);
+        }
+        self.0.push(family);
+    }
+
+    fn add_counts<'a>(
+        &mut self,
+        description: (&str, &str),
+        label_name: &str,
+        counts: impl IntoIterator<Item = (&'a str, u64)>,
+    ) {
+        let series = counts.into_iter().map(|(label, count)| ([label], count as f64));
+        self.add_series(description, [label_name], series);
+    }
+
+    fn add_value(&mut self, description: (&str, &str), value: f64) {
+        self.add_series(description, [], [([], value)]);
+    }
+
+    fn add_node(&mut self, Sample { status, health, .. }: &Sample) {
+        self.add_series(
+            ("node_info", "The identity of the node."),
+            ["name", "zone", "cluster_id", "version"],
+            [([&*status.name, &status.zone, &status.cluster_id, env!("CARGO_PKG_VERSION")], 1.0)],
+        );
+        let cpu_seconds = status.cpu_time_us as f64 / 1e6;
+        self.add_value(("cpu_seconds_total", "CPU time of the process."), cpu_seconds);
+        let sum_terms = status.replicas.iter().map(|replica| replica.term).sum();
+        let sum_indexes = status.replicas.iter().map(|replica| replica.applied_index).sum();
+        let gauges = [
+            ("ready", "1 if /health/ready succeeds.", health.is_ready.into()),
+            ("raft_replicas", "Voting replicas on the node.", health.replica_count),
+            (
+                "raft_inactive_replicas",
+                "Voters that catch up or have halted.",
+                health.inactive_replica_count,
+            ),
+            ("raft_leaderless_replicas", "Voters with no leader.", health.leaderless_replica_count),
+            ("raft_led_shards", "Raft groups that the node leads.", health.led_shard_count),
+            ("raft_degraded_shards", "Led groups that lack a voter.", health.degraded_shard_count),
+            ("raft_terms", "Sum of the terms of all replicas.", sum_terms),
+            ("raft_applied_entries", "Sum of the applied indexes of all replicas.", sum_indexes),
+            ("pending_repairs", "Checks and repairs of led shards.", health.pending_repair_count),
+            ("scrub_problems", "Damage that has not been repaired.", health.scrub_problem_count),
+            ("upload_failing", "1 if the latest upload failed.", health.has_upload_error.into()),
+        ];
+        for (name, help, value) in gauges {
+            self.add_value((name, help), value as f64);
+        }
+    }
+
+    fn add_conditions(&mut self, Sample { status, .. }: &Sample) {
+        let conditions = list_node_conditions(status);
+        let labels: BTreeSet<_> = (conditions.iter())
+            .map(|c| [&*c.code, if c.is_problem { "problem" } else { "warning" }])
+            .collect();
+        if !labels.is_empty() {
+            self.add_series(
+                ("condition", "1 for each condition that the node reports to `tiermem status`."),
+                ["code", "kind"],
+                labels.into_iter().map(|labels| (labels, 1.0)),
+            );
+        }
+    }
+
+    fn add_storage(&mut self, Sample { status, share, gauges, .. }: &Sample) {
+        let tiers = TIERS.map(get_tier_label);
+        let label_by_tier = |values: [f64; 3]| tiers.map(|tier| [tier]).into_iter().zip(values);
+        self.add_counts(
+            ("tier_bytes", "Physical bytes. The archive counts for the led shards."),
+            "tier",
+            tiers.into_iter().zip(gauges.tier_bytes),
+        );
+        self.add_counts(
+            ("tier_capacity_bytes", "Configured capacity."),
+            "tier",
+            tiers.into_iter().zip([status.dram_capacity_bytes, status.nvme_capacity_bytes]),
+        );
+        self.add_series(
+            ("tier_monthly_cost_dollars", "Rent of tiermem_tier_bytes."),
+            ["tier"],
+            label_by_tier(gauges.monthly_costs),
+        );
+        self.add_series(
+            ("tier_latency_target_seconds", "Default p99 target of the reads that a tier serves."),
+            ["tier"],
+            label_by_tier(Policy::DEFAULT_TARGETS.map(|target| target.as_secs_f64())),
+        );
+        self.add_value(
+            ("three_copy_monthly_cost_dollars", "Rent of three NVMe copies of the led shards."),
+            gauges.three_copy_monthly_cost,
+        );
+        self.add_value(("groups", "Groups in the led shards."), gauges.group_count as f64);
+        self.add_counts(
+            ("payload_bytes", "Live bytes in the led shards, without copies."),
+            "state",
+            [("fresh", share.fresh_bytes), ("warm", share.warm_bytes), ("cold", share.cold_bytes)],
+        );
+        self.add_counts(
+            ("metadata_bytes", "Size of the index and the Raft log on disk."),
+            "store",
+            [("index", status.index_bytes), ("log", status.log_bytes)],
+        );
+    }
+
+    fn add_migrations(&mut self, Sample { status, counters, .. }: &Sample) {
+        let migrations = status.migrations.clone().unwrap_or_default();
+        self.add_value(
+            ("migration_backlog_groups", "Groups that are due, queued or migrating."),
+            migrations.pending as f64,
+        );
+        self.add_counts(
+            ("migrations_total", "Finished migrations of groups."),
+            "outcome",
+            [("completed", migrations.completed), ("abandoned", migrations.abandoned)],
+        );
+        let tiers = TIERS.map(get_tier_label);
+        let pairs = tiers.into_iter().flat_map(|source| tiers.map(|target| [source, target]));
+        self.add_series(
+            ("migrated_bytes_total", "Bytes that migrations have moved."),
+            ["source", "target"],
+            pairs.zip(counters.flow_bytes.as_flattened().iter().map(|bytes| *bytes as f64)),
+        );
+        self.add_value(
+            ("replica_moves", "Replicas of led shards that are being replaced."),
+            migrations.replica_moves as f64,
+        );
+        let traffic = status.archive_traffic.unwrap_or_default();
+        self.add_counts(
+            ("archive_requests_total", "Requests to the archive."),
+            "method",
+            [
+                ("get", traffic.get_requests),
+                ("put", traffic.put_requests),
+                ("delete", traffic.delete_requests),
+                ("list", traffic.list_requests),
+                ("probe", traffic.probe_requests),
+                ("claim", traffic.claim_requests),
+            ],
+        );
+        self.add_counts(
+            ("archive_transferred_bytes_total", "Traffic of the archive."),
+            "direction",
+            [("download", traffic.downloaded_bytes), ("upload", traffic.uploaded_bytes)],
+        );
+    }
+
+    fn add_scrub(&mut self, Sample { status, .. }: &Sample) {
+        let scrub = status.scrub.clone().unwrap_or_default();
+        let stores = [
+            ("segments", scrub.segments),
+            ("index", scrub.index),
+            ("log", scrub.log),
+            ("packs", scrub.packs),
+        ];
+        let mut add_counter = |description, select: fn(ScrubCounters) -> u64| {
+            let counts = stores.map(|(store, counters)| (store, counters.map_or(0, select)));
+            self.add_counts(description, "store", counts);
+        };
+        add_counter(("scrub_passes_total", "Completed scrub passes."), |c| c.pass_count);
+        add_counter(("scrub_verified_bytes_total", "Bytes verified."), |c| c.verified_bytes);
+        add_counter(("scrub_damaged_files_total", "Damaged files found."), |c| {
+            c.damaged_file_count
+        });
+    }
+}
+
+/// The body of `/metrics`.
+pub(super) fn encode_metrics(sample: &Sample, requests: &RequestMetrics) -> String {
+    let mut families = Families(requests.collect_families());
+    families.add_node(sample);
+    families.add_conditions(sample);
+    families.add_storage(sample);
+    families.add_migrations(sample);
+    families.add_scrub(sample);
+    TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn labels_are_escaped_and_each_family_is_documented() {
+        let mut sample = Sample::default();
+        sample.status.zone = "a\"} 1\nb\\".into();
+        sample.status.conditions =
+            vec![tiermem_member::Warning::new("disk_full", "", "").into(); 2];
+        let text = encode_metrics(&sample, &RequestMetrics::default());
+        assert_eq!(text.matches(r#"condition{code="disk_full",kind="warning"} 1"#).count(), 1);
+        assert!(text.contains(r#"zone="a\"} 1\nb\\""#), "{text}");
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/monitoring.md");
+        let manual = std::fs::read_to_string(path).unwrap();
+        for line in text.lines().filter_map(|line| line.strip_prefix("# TYPE tiermem_")) {
+            let name = line.split(' ').next().unwrap();
+            assert!(manual.contains(&format!("`{name}`")), "{name} is not in {path}");
+        }
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+        for suffix in std::fs::read_to_string(path).unwrap().split("tiermem_").skip(1) {
+            let name = suffix.split(|c: char| !c.is_ascii_lowercase() && c != '_').next().unwrap();
+            let name = name.trim_end_matches("_bucket").trim_end_matches("_count");
+            assert!(manual.contains(&format!("`{name}`")), "{path} uses the unknown metric {name}");
+        }
+    }
+}

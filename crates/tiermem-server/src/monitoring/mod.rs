@@ -1,0 +1,116 @@
+//! The HTTP port of a node: Prometheus metrics, health checks and the dashboard. Invariants:
+//! - No request changes the cluster, touches a group or wakes an idle replica.
+//! - No metric has a label whose values depend on shards, nodes, tenants or the names of users.
+//! - A node samples only itself. Nodes exchange samples only while a dashboard is open, and the
+//!   size of an exchange depends only on the replicas of one node.
+
+mod explain;
+mod exposition;
+mod history;
+mod listener;
+mod overview;
+mod readiness;
+mod requests;
+mod routes;
+mod sample;
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use tiermem_proto::{Error, Result};
+use tiermem_security::{Acceptor, SecurityError};
+use tokio::net::TcpListener;
+
+use self::history::{History, SAMPLE_INTERVAL_SECONDS};
+use self::overview::Collector;
+use self::readiness::Readiness;
+use self::sample::Sample;
+use super::directory::DataDirectory;
+use super::grpc::Gateway;
+use super::security::Security;
+
+pub(super) use self::requests::{Measured, Operation, RequestMetrics};
+
+/// A restart loses at most this much history.
+const HISTORY_WRITE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The monitoring state of a process. It outlives the boots of the node.
+pub(super) struct Monitor {
+    gateway: Arc<Gateway>,
+    acceptor: Acceptor,
+    has_credentials: bool,
+    readiness: Readiness,
+    history: Mutex<History>,
+    /// An HTTP connection that outlives the server must not keep the directory locked.
+    directory: Weak<DataDirectory>,
+    /// Locked for a whole collection, so that concurrent viewers share its result.
+    collector: tokio::sync::Mutex<Collector>,
+}
+
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+impl Monitor {
+    pub fn new(
+        gateway: Arc<Gateway>,
+        security: &Security,
+        directory: Arc<DataDirectory>,
+    ) -> Result<Arc<Self>, SecurityError> {
+        let acceptor = security.identity.as_ref().map(|identity| identity.create_acceptor());
+        Ok(Arc::new(Self {
+            gateway,
+            acceptor: acceptor.transpose()?.unwrap_or_default(),
+            has_credentials: security.credentials.is_some(),
+            readiness: Readiness::default(),
+            history: Mutex::new(History::decode(&directory.read_history())),
+            directory: Arc::downgrade(&directory),
+            collector: Collector::new(security).into(),
+        }))
+    }
+
+    /// Samples the node and serves `listener`, until the future is dropped.
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::join!(
+            self.record_history(),
+            self.store_history(),
+            listener::serve(self.clone(), listener)
+        );
+    }
+
+    /// Samples at multiples of the interval in Unix time, so that the samples of all nodes align.
+    async fn record_history(self: &Arc<Self>) {
+        loop {
+            let now = get_unix_time();
+            let time = (now.as_secs() / SAMPLE_INTERVAL_SECONDS + 1) * SAMPLE_INTERVAL_SECONDS;
+            tokio::time::sleep(Duration::from_secs(time) - now).await;
+            if let Ok(sample) = self.take_sample().await {
+                self.history.lock().record(time, &sample);
+            }
+        }
+    }
+
+    /// Without the stored history, a restart would remove this node's share from past points.
+    async fn store_history(&self) {
+        loop {
+            tokio::time::sleep(HISTORY_WRITE_INTERVAL).await;
+            let Some(directory) = self.directory.upgrade() else { return };
+            let content = self.history.lock().encode();
+            let write = tokio::task::spawn_blocking(move || directory.write_history(&content));
+            if let Ok(Err(error)) = write.await {
+                tracing::warn!(%error, "cannot store the history of the dashboard");
+            }
+        }
+    }
+
+    /// Counting the migration backlog reads the index, so it stays off the threads of requests.
+    async fn take_sample(self: &Arc<Self>) -> Result<Sample> {
+        let (monitor, service) = (self.clone(), self.gateway.get_service()?);
+        let sample = tokio::task::spawn_blocking(move || {
+            let is_ready = monitor.readiness.check(&service).is_ok();
+            Sample::take(&service, &monitor.gateway.request_metrics, is_ready)
+        });
+        sample.await.map_err(|error| Error::unavailable(format!("cannot sample the node: {error}")))
+    }
+}

@@ -1,0 +1,255 @@
+//! Derives the health of the cluster from the status of its nodes. `tiermem status`, the dashboard
+//! and the metrics all show the conditions of this module.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiermem_consensus::VOTER_COUNT;
+use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_member::Warning;
+use tiermem_proto::ShardId;
+use tiermem_proto::api::{ClusterStatus, HealthCondition, NodeStatus, ReplicaStatus};
+
+use super::{Replicas, find_leader};
+
+/// A condition names at most this many of its shards or nodes.
+const MAX_LISTED_NAMES: usize = 12;
+/// The problems during which some requests cannot be served.
+const UNAVAILABLE_CODES: [&str; 4] = ["no_cluster", "no_quorum", "no_leader", "voters_missing"];
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Problem {
+    NoQuorum,
+    HaltedQuorum,
+    NoLeader,
+    UnreachableVoter(String),
+    LostVoter(String),
+    HaltedVoter(String),
+    RecoveringVoter(String),
+    TooManyMissingVoters(usize),
+    TooFewActiveVoters(usize),
+    PendingRepair,
+}
+
+impl Problem {
+    /// Returns the code, the cause and the remedy.
+    fn describe(&self) -> (&'static str, String, String) {
+        match self {
+            Self::NoQuorum => (
+                "no_quorum",
+                "no quorum, so reads and commits fail".into(),
+                "restart or reconnect the unreachable nodes".into(),
+            ),
+            Self::HaltedQuorum => (
+                "no_quorum",
+                "no quorum without its halted replicas, so reads and commits fail".into(),
+                "see \"Violated invariants\" in docs/operations.md".into(),
+            ),
+            Self::NoLeader => ("no_leader", "no leader".into(), String::new()),
+            Self::UnreachableVoter(name) => (
+                "node_unreachable",
+                format!("node {name} is unreachable"),
+                format!(
+                    "restart it, or if it will never return, run `tiermem node declare-lost {name}`"
+                ),
+            ),
+            Self::LostVoter(name) => (
+                "node_lost",
+                format!("node {name} is lost and not yet replaced"),
+                "if no other node is available, add one with `tiermem node run --join`".into(),
+            ),
+            Self::HaltedVoter(name) => {
+                ("voter_halted", format!("the replica on node {name} has halted"), String::new())
+            }
+            Self::RecoveringVoter(name) => {
+                ("node_catching_up", format!("node {name} is catching up"), String::new())
+            }
+            Self::TooManyMissingVoters(count) => (
+                "voters_missing",
+                format!("{count} voters are empty or lost, so acknowledged writes may be gone"),
+                "restore their disks, or stop one of them and run `tiermem node declare-lost NAME \
+                 --accept-data-loss`"
+                    .into(),
+            ),
+            Self::TooFewActiveVoters(count) => (
+                "voters_inactive",
+                format!("{count} of {VOTER_COUNT} voters are active"),
+                String::new(),
+            ),
+            Self::PendingRepair => {
+                ("repair_pending", "copies await verification or repair".into(), String::new())
+            }
+        }
+    }
+}
+
+fn create_problem(code: &'static str, cause: &str, remedy: &str) -> HealthCondition {
+    Warning::new(code, cause, remedy).mark_unhealthy().into()
+}
+
+/// Returns a status in which only the fields about health are set. `shards` has the replicas of
+/// each shard in the cluster map.
+pub(super) fn assess_health(
+    nodes: &[NodeStatus],
+    shards: &BTreeMap<u32, Vec<u32>>,
+    replicas_by_shard: &BTreeMap<u32, Replicas>,
+) -> ClusterStatus {
+    let conditions = if shards.is_empty() {
+        let remedy = "run `tiermem init` to create one, or wait until the node has joined";
+        vec![create_problem("no_cluster", "this node belongs to no cluster yet", remedy)]
+    } else {
+        [
+            list_shard_conditions(nodes, shards, replicas_by_shard),
+            list_down_nodes(nodes, shards),
+            merge_node_conditions(nodes),
+        ]
+        .concat()
+    };
+    let [problems, warnings] = [true, false].map(|is_problem| {
+        let selected = conditions.iter().filter(|condition| condition.is_problem == is_problem);
+        selected.map(format_condition).collect::<Vec<_>>()
+    });
+    let health = match () {
+        () if conditions.iter().any(|c| UNAVAILABLE_CODES.contains(&&*c.code)) => "unavailable",
+        () if !problems.is_empty() => "degraded",
+        () if !warnings.is_empty() => "warning",
+        () => "healthy",
+    };
+    let (healthy, health) = (problems.is_empty(), health.into());
+    ClusterStatus { healthy, health, problems, warnings, conditions, ..Default::default() }
+}
+
+/// Reports the nodes that are down and have been replaced in all shards, so that no shard names them.
+fn list_down_nodes(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Vec<HealthCondition> {
+    let is_replaced = |node: &&NodeStatus| {
+        node.state == "down"
+            && !node.reachable
+            && !shards.values().any(|replicas| replicas.contains(&node.node_id))
+    };
+    let describe_node = |NodeStatus { name, .. }: &NodeStatus| {
+        let (_, cause, remedy) = Problem::UnreachableVoter(name.clone()).describe();
+        Warning::new("node_down", cause, remedy).into()
+    };
+    nodes.iter().filter(is_replaced).map(describe_node).collect()
+}
+
+/// The conditions that one node reports about itself.
+pub(crate) fn list_node_conditions(node: &NodeStatus) -> Vec<HealthCondition> {
+    let findings = node.scrub.iter().flat_map(|scrub| &scrub.problems);
+    let findings = findings.map(|text| create_problem("scrub_finding", text, ""));
+    findings.chain(node.conditions.iter().cloned()).collect()
+}
+
+/// Merges the conditions with the same code and remedy, so that an outage that 300 nodes see takes
+/// one line. Conditions without a remedy merge only if their causes are equal.
+fn merge_node_conditions(nodes: &[NodeStatus]) -> Vec<HealthCondition> {
+    let mut merged = BTreeMap::new();
+    for node in nodes {
+        for condition in list_node_conditions(node) {
+            let HealthCondition { code, cause, remedy, is_problem, .. } = condition.clone();
+            let key = (code, is_problem, if remedy.is_empty() { cause } else { remedy });
+            let names = &mut merged.entry(key).or_insert(condition).node_names;
+            if names.last() != Some(&node.name) {
+                names.push(node.name.clone());
+            }
+        }
+    }
+    merged.into_values().collect()
+}
+
+fn list_shard_conditions(
+    nodes: &[NodeStatus],
+    shards: &BTreeMap<u32, Vec<u32>>,
+    replicas_by_shard: &BTreeMap<u32, Replicas>,
+) -> Vec<HealthCondition> {
+    let nodes_by_id: BTreeMap<_, _> = nodes.iter().map(|node| (node.node_id, node)).collect();
+    let mut shards_by_problem = BTreeMap::<Problem, Vec<String>>::new();
+    for (shard_id, replicas) in replicas_by_shard {
+        let mapped_voters = shards.get(shard_id).map_or(&[][..], Vec::as_slice);
+        for problem in find_problems(replicas, mapped_voters, &nodes_by_id) {
+            shards_by_problem.entry(problem).or_default().push(match ShardId(*shard_id) {
+                ShardId::CONTROL => "0 (control)".to_owned(),
+                shard => shard.to_string(),
+            });
+        }
+    }
+    let describe_problem = |(problem, shard_names): (Problem, Vec<String>)| {
+        let (code, cause, remedy) = problem.describe();
+        create_problem(code, &format!("{}: {cause}", format_names("shard", &shard_names)), &remedy)
+    };
+    shards_by_problem.into_iter().map(describe_problem).collect()
+}
+
+fn find_problems(
+    replicas: &Replicas,
+    mapped_voters: &[u32],
+    nodes_by_id: &BTreeMap<u32, &NodeStatus>,
+) -> BTreeSet<Problem> {
+    let leader = find_leader(replicas);
+    let newest = leader.or_else(|| replicas.values().copied().max_by_key(|r| r.applied_index));
+    let voters = newest.map(|replica| &replica.voter_ids[..]).filter(|voters| !voters.is_empty());
+    let voters = voters.unwrap_or(mapped_voters);
+
+    let is_halted = |node_id: &u32| replicas.get(node_id).is_some_and(|replica| replica.is_halted);
+    // The count of the leader lags a failure, so each voter must also answer for itself.
+    let find_voter_problem = |node_id: &u32| match nodes_by_id.get(node_id) {
+        None => Some(Problem::UnreachableVoter(node_id.to_string())),
+        Some(node) if node.state == "lost" => Some(Problem::LostVoter(node.name.clone())),
+        Some(node) if !node.reachable => Some(Problem::UnreachableVoter(node.name.clone())),
+        Some(node) if is_halted(node_id) => Some(Problem::HaltedVoter(node.name.clone())),
+        Some(_) if replicas.get(node_id).is_some_and(|replica| replica.active) => None,
+        Some(node) => Some(Problem::RecoveringVoter(node.name.clone())),
+    };
+    let mut problems: BTreeSet<_> = voters.iter().filter_map(find_voter_problem).collect();
+
+    let is_missing = |node_id: &&u32| {
+        nodes_by_id.get(node_id).is_some_and(|node| node.state == "lost")
+            || replicas.get(node_id).is_some_and(|replica| replica.applied_index == 0)
+    };
+    let missing_count = voters.iter().filter(is_missing).count();
+    if missing_count > MAX_MISSING_VOTERS {
+        problems.insert(Problem::TooManyMissingVoters(missing_count));
+    }
+
+    let is_reachable = |node_id: &&u32| nodes_by_id.get(node_id).is_some_and(|node| node.reachable);
+    let running_count = voters.iter().filter(is_reachable).filter(|id| !is_halted(id)).count();
+    if !voters.is_empty() && 2 * running_count <= voters.len() {
+        // A leader keeps its role for a while after it has lost its quorum.
+        let has_halted_voter = voters.iter().any(is_halted);
+        problems.insert(if has_halted_voter { Problem::HaltedQuorum } else { Problem::NoQuorum });
+        return problems;
+    }
+
+    let is_current = |leader: &&ReplicaStatus| {
+        voters.iter().filter_map(|voter| replicas.get(voter)).all(|r| r.term <= leader.term)
+    };
+    let Some(leader) = leader.filter(is_current) else {
+        problems.insert(Problem::NoLeader);
+        return problems;
+    };
+    let active_count = voters.len().min(leader.active_voter_count as usize);
+    if problems.is_empty() && active_count < VOTER_COUNT {
+        problems.insert(Problem::TooFewActiveVoters(active_count));
+    }
+    if leader.pending_repair_count > 0 {
+        problems.insert(Problem::PendingRepair);
+    }
+    problems
+}
+
+fn format_names(noun: &str, names: &[String]) -> String {
+    let listed = names[..names.len().min(MAX_LISTED_NAMES)].join(", ");
+    match names.len() {
+        1 => format!("{noun} {listed}"),
+        0 | 2..=MAX_LISTED_NAMES => format!("{noun}s {listed}"),
+        count => format!("{noun}s {listed} and {} more", count - MAX_LISTED_NAMES),
+    }
+}
+
+fn format_condition(HealthCondition { cause, remedy, node_names, .. }: &HealthCondition) -> String {
+    let subject = match &node_names[..] {
+        [] => String::new(),
+        [name] => format!("node {name}: "),
+        [name, others @ ..] => format!("node {name} (also {}): ", format_names("node", others)),
+    };
+    format!("{subject}{cause}{}{remedy}", if remedy.is_empty() { "" } else { "; " })
+}

@@ -1,0 +1,95 @@
+//! The addressing of peer traffic, and the batches of Raft messages.
+
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::Envelope;
+use tiermem_control::NodeHistory;
+use tiermem_proto::{BootId, NodeId, ShardId};
+use tiermem_storage::scheduler::Priority;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::batching::split_by_size;
+
+/// The appends of one frame. A larger append has its own frame.
+const APPEND_BATCH_BYTES: u64 = 1 << 20;
+
+/// The class of traffic that one connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small messages and calls: heartbeats, votes, acknowledgements and the cluster map.
+    Control,
+    /// Raft appends.
+    Raft,
+    /// Calls for which a client waits.
+    Foreground,
+    /// Migrations, repairs and snapshots.
+    Background,
+}
+
+impl From<Priority> for Lane {
+    fn from(priority: Priority) -> Self {
+        if priority == Priority::Foreground { Self::Foreground } else { Self::Background }
+    }
+}
+
+/// The origin of a peer message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sender {
+    /// The ID that the node has in its own cluster map.
+    pub id: NodeId,
+    address_hash: u64,
+    /// Distinguishes the node from one that runs in a copy of the cluster.
+    pub history: NodeHistory,
+}
+
+impl Sender {
+    /// Whether the node advertises `peer_address`.
+    pub fn has_address(&self, peer_address: &str) -> bool {
+        xxh3_64(peer_address.as_bytes()) == self.address_hash
+    }
+
+    /// Describes the node `id`, which advertises `peer_address`.
+    pub fn new(id: NodeId, peer_address: &str, history: NodeHistory) -> Self {
+        Self { id, address_hash: xxh3_64(peer_address.as_bytes()), history }
+    }
+}
+
+/// The header of traffic between the members of one cluster. A node refuses it unless it is the
+/// node `to` of that cluster, and knows `from`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Route {
+    pub cluster_id: BootId,
+    pub from: Sender,
+    pub to: NodeId,
+}
+
+/// The Raft messages of all groups from one node to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftBatch {
+    /// The sender and the recipient.
+    pub route: Route,
+    /// The free space on the NVMe tier of the sender.
+    pub available_bytes: u64,
+    /// In the order in which the replicas have produced them.
+    pub messages: Vec<(ShardId, Envelope)>,
+}
+
+impl RaftBatch {
+    /// Divides the batch into one of control messages, and ones of about 1 MiB of appends.
+    pub fn split_into_frames(mut self) -> impl Iterator<Item = Self> {
+        let messages = std::mem::take(&mut self.messages).into_iter();
+        let (appends, control): (Vec<_>, Vec<_>) =
+            messages.partition(|(_, envelope)| envelope.is_append());
+        let appends = split_by_size(appends, APPEND_BATCH_BYTES, |(_, envelope)| {
+            envelope.estimate_bytes() as u32
+        });
+        let parts = std::iter::once(control).chain(appends).filter(|part| !part.is_empty());
+        parts.map(move |messages| Self { messages, ..self.clone() })
+    }
+
+    /// The lane of a frame from [`Self::split_into_frames`].
+    pub fn select_lane(&self) -> Lane {
+        let has_appends = self.messages.iter().any(|(_, envelope)| envelope.is_append());
+        if has_appends { Lane::Raft } else { Lane::Control }
+    }
+}

@@ -1,0 +1,209 @@
+//! One connection: framing, the handshake, batched writes and the detection of a dead peer.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::codec;
+use tiermem_proto::codec::version::VersionRange;
+use tiermem_security::Stream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, mpsc};
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
+
+use super::liveness::{Liveness, Role, sleep_until_tick};
+
+/// Exceeds the largest Raft entry, which holds the names and metadata of one commit.
+pub(super) const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The limit for connecting and for the handshake. It covers one retransmission of a SYN.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAGIC: [u8; 8] = *b"tiermem\n";
+/// A peer with an older version sends no lower bound.
+const FIRST_VERSION_WITH_RANGE: u32 = 4;
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Sends the magic, the newest of `versions`, `local_name` and the oldest of `versions`. Returns the
+/// name of the peer if both have a version in common. This layout never changes.
+pub(super) async fn exchange_handshake(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    versions: VersionRange,
+    local_name: &str,
+) -> io::Result<String> {
+    let name = &local_name.as_bytes()[..local_name.len().min(u8::MAX.into())];
+    let [min, max] = [versions.min, versions.max].map(|version| version.0.to_be_bytes());
+    stream.write_all(&[&MAGIC[..], &max, &[name.len() as u8], name, &min].concat()).await?;
+    stream.flush().await?;
+
+    let mut magic = [0; MAGIC.len()];
+    stream.read_exact(&mut magic).await?;
+    if magic != MAGIC {
+        return Err(make_protocol_error(
+            "the other end does not use the tiermem peer protocol, or only it has credentials",
+        ));
+    }
+    let peer_max = stream.read_u32().await?;
+    let mut peer_name = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut peer_name).await?;
+    let peer_name = String::from_utf8_lossy(&peer_name).into_owned();
+    let peer_min =
+        if peer_max < FIRST_VERSION_WITH_RANGE { peer_max } else { stream.read_u32().await? };
+    let peer_versions = VersionRange::new(peer_min, peer_max);
+    if !versions.overlaps(peer_versions) {
+        return Err(make_protocol_error(format!(
+            "node {peer_name} has peer protocol version {peer_versions}, but node {local_name} \
+             has version {versions}"
+        )));
+    }
+    Ok(peer_name)
+}
+
+/// Creates the error for a peer that does not follow the protocol.
+pub(super) fn make_protocol_error(message: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.into())
+}
+
+/// The last part of a frame, or `None` if it does not decode. A build with another version may send
+/// a message, a call or a response that this one lacks, which must not close the connection.
+pub(super) struct IfKnown<T>(pub Option<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for IfKnown<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).ok()))
+    }
+}
+
+/// A frame from the end that connected. In both directions, an empty frame is a ping.
+#[derive(Serialize, Deserialize)]
+pub(super) enum CallerFrame<Message, Request> {
+    Message(Message),
+    Request {
+        call_id: u64,
+        request: Request,
+    },
+    /// The caller no longer waits for the response.
+    Cancel {
+        call_id: u64,
+    },
+}
+
+/// A frame from the end that accepted.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ResponseFrame<Response> {
+    pub call_id: u64,
+    /// The error says why the transport has no response.
+    pub result: Result<Response, String>,
+}
+
+/// Computes the encoded size of a frame without allocating, or says why it cannot be sent.
+pub(super) fn measure_frame(frame: &impl Serialize) -> Result<usize, String> {
+    let size = codec::measure_encoding(frame);
+    if size > MAX_FRAME_BYTES {
+        return Err(format!("a frame has {size} bytes, but the limit is {MAX_FRAME_BYTES}"));
+    }
+    Ok(size)
+}
+
+/// Encodes a frame whose `size` is the result of [`measure_frame`].
+pub(crate) fn encode_frame(frame: &impl Serialize, size: usize) -> Bytes {
+    let mut buffer = Vec::with_capacity(size);
+    codec::append_encoding(frame, &mut buffer);
+    buffer.into()
+}
+
+/// The halves of a TLS stream share a lock, which those of a plain stream do not need.
+fn split_stream(stream: &mut Stream) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin) {
+    match stream {
+        Either::Left(plain) => {
+            let (reader, writer) = plain.split();
+            (Either::Left(reader), Either::Left(writer))
+        }
+        Either::Right(encrypted) => {
+            let (reader, writer) = tokio::io::split(encrypted);
+            (Either::Right(reader), Either::Right(writer))
+        }
+    }
+}
+
+/// Runs a connection until it fails. It writes the frames that `prepare_frame` makes of
+/// `first_item` and the items of `queue`, and passes each received frame and its size to
+/// `handle_frame`.
+pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
+    mut stream: Stream,
+    role: Role<'_>,
+    first_item: Option<Item>,
+    queue: &mut mpsc::UnboundedReceiver<Item>,
+    mut prepare_frame: impl FnMut(Item) -> Option<Bytes>,
+    mut handle_frame: impl FnMut(Frame, usize),
+) -> io::Error {
+    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
+    let (reader, writer) = split_stream(&mut stream);
+    let (liveness, ping_due) = (Mutex::new(Liveness::default()), Notify::new());
+
+    let reader = InspectReader::new(reader, |_| liveness.lock().record_receipt(role));
+    let mut reader = FramedRead::with_capacity(reader, codec.clone(), BUFFER_BYTES);
+    let read_frames = async {
+        loop {
+            let closed = || io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed");
+            let bytes = reader.next().await.ok_or_else(closed)??;
+            if !bytes.is_empty() {
+                handle_frame(
+                    codec::decode(&bytes).map_err(|error| {
+                        make_protocol_error(format!("cannot decode a frame: {error}"))
+                    })?,
+                    bytes.len(),
+                );
+            } else if matches!(role, Role::Callee) {
+                ping_due.notify_one();
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    };
+
+    let mut writer = FramedWrite::new(writer, codec);
+    writer.set_backpressure_boundary(BUFFER_BYTES);
+    let write_frames = async {
+        let mut next_item = first_item;
+        loop {
+            // The other ready tasks run first, so that their frames share this write.
+            tokio::task::yield_now().await;
+            while let Some(item) = next_item {
+                if let Some(frame) = prepare_frame(item) {
+                    liveness.lock().record_send(role);
+                    writer.feed(frame).await?;
+                }
+                next_item = queue.try_recv().ok();
+            }
+            SinkExt::<Bytes>::flush(&mut writer).await?;
+            next_item = tokio::select! {
+                Some(item) = queue.recv() => Some(item),
+                () = ping_due.notified() => {
+                    writer.feed(Bytes::new()).await?;
+                    None
+                }
+            };
+        }
+    };
+
+    let detect_silence = async {
+        loop {
+            sleep_until_tick().await;
+            if liveness.lock().advance_tick(role)? {
+                ping_due.notify_one();
+            }
+        }
+    };
+
+    let Err(error): io::Result<Infallible> = tokio::select! {
+        result = detect_silence => result,
+        result = write_frames => result,
+        result = read_frames => result,
+    };
+    error
+}

@@ -1,0 +1,67 @@
+//! The peer transport: one-way messages and multiplexed calls over TCP or mutual TLS.
+//!
+//! - Each [`Lane`] to a peer has its own connection, so bulk data never delays a heartbeat.
+//! - A message or request is delivered at most once. One connection delivers them in order.
+//! - Queues are bounded in bytes: a message that does not fit is dropped, and a call waits.
+//! - A call whose caller has left is not sent. If it has been, a large response is not sent.
+//! - A connection that is in use is closed after 1.5 s of silence, and an idle one after 12 s.
+
+mod budget;
+mod connection;
+#[cfg(test)]
+mod fuzzing;
+mod inbound;
+mod liveness;
+mod outbound;
+#[cfg(test)]
+mod slow_link_tests;
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+mod version_tests;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tiermem_proto::codec::version::{VersionRange, get_supported_versions};
+
+pub(crate) use connection::encode_frame;
+pub use inbound::serve_peers;
+pub use outbound::Transport;
+
+/// The types that peers exchange.
+pub trait Protocol: Send + Sync + 'static {
+    /// Has no response.
+    type Message: Serialize + DeserializeOwned + Send;
+    /// Starts a call.
+    type Request: Serialize + DeserializeOwned + Send;
+    /// Ends a call.
+    type Response: Serialize + DeserializeOwned + Send;
+
+    /// The versions of the types that this end supports. Peers must have one in common.
+    fn get_versions() -> VersionRange {
+        get_supported_versions()
+    }
+
+    /// The size of the response to a request that reads bulk data, and 0 for any other request.
+    /// Such a request waits for that much queue space, and is skipped if its caller has left.
+    fn estimate_response_bytes(_request: &Self::Request) -> usize {
+        0
+    }
+}
+
+/// The receiving side of a node.
+pub trait Handler<P: Protocol>: Send + Sync + 'static {
+    /// Handles a message without blocking.
+    fn handle_message(&self, message: P::Message);
+
+    /// Handles a request. It runs to completion even if the caller has gone.
+    fn handle_request(&self, request: P::Request) -> impl Future<Output = P::Response> + Send;
+}
+
+/// A call without a response. The peer may have handled the request.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("peer {address}: {reason}")]
+pub struct TransportError {
+    address: String,
+    reason: String,
+}

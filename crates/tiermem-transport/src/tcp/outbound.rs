@@ -1,0 +1,245 @@
+//! The connections that this node opens. One task owns each, and connects when it has work.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tiermem_proto::codec;
+use tiermem_security::{Connector, Stream};
+use tiermem_storage::Tasks;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::budget::{ByteBudget, Reservation};
+use super::connection::{
+    CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, exchange_handshake,
+    measure_frame, run_connection,
+};
+use super::liveness::Role;
+use super::{Protocol, TransportError};
+use crate::messages::Lane;
+
+/// The unsent messages and the unanswered requests of one connection.
+const QUEUE_BYTES: usize = 64 << 20;
+/// For this long after a failed attempt to connect, calls fail at once.
+const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
+/// A connection without traffic for one or two such periods is closed, which ends its pings.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, String>>;
+
+/// The sending side of a node.
+pub struct Transport<P: Protocol> {
+    local_name: Arc<str>,
+    connector: Connector,
+    tasks: Tasks,
+    next_call_id: AtomicU64,
+    /// For each lane, by peer address.
+    links: [RwLock<HashMap<String, Link<P>>>; 4],
+}
+
+/// The queue of one connection.
+struct Link<P: Protocol> {
+    queue: mpsc::UnboundedSender<Outgoing<P>>,
+    budget: ByteBudget,
+}
+
+impl<P: Protocol> Clone for Link<P> {
+    fn clone(&self) -> Self {
+        Self { queue: self.queue.clone(), budget: self.budget.clone() }
+    }
+}
+
+enum Outgoing<P: Protocol> {
+    Frame {
+        frame: Bytes,
+        call: Option<(u64, Reply<P>)>,
+        reservation: Reservation,
+    },
+    /// The caller of the call with this ID has left.
+    Cancel(u64),
+}
+
+impl<P: Protocol> Outgoing<P> {
+    fn fail(self, reason: &io::Error) {
+        if let Self::Frame { call: Some((_, reply)), .. } = self {
+            let _ = reply.send(Err(reason.to_string()));
+        }
+    }
+}
+
+/// A queued call. Dropping it before the response has arrived cancels the call.
+struct PendingCall<P: Protocol> {
+    call_id: u64,
+    queue: mpsc::UnboundedSender<Outgoing<P>>,
+    response: oneshot::Receiver<Result<P::Response, String>>,
+}
+
+impl<P: Protocol> Drop for PendingCall<P> {
+    fn drop(&mut self) {
+        if !self.response.is_terminated() {
+            let _ = self.queue.send(Outgoing::Cancel(self.call_id));
+        }
+    }
+}
+
+impl<P: Protocol> Transport<P> {
+    /// Creates a transport whose connections end when `tasks` stops.
+    pub fn new(local_name: &str, connector: Connector, tasks: &Tasks) -> Self {
+        Self {
+            local_name: local_name.into(),
+            connector,
+            tasks: tasks.clone(),
+            next_call_id: AtomicU64::new(0),
+            links: Default::default(),
+        }
+    }
+
+    /// Queues `message`. It is lost if the queue is full or the connection fails.
+    pub fn send(&self, address: &str, lane: Lane, message: &P::Message) {
+        let frame = CallerFrame::<_, ()>::Message(message);
+        let size = match measure_frame(&frame) {
+            Ok(size) => size,
+            Err(reason) => return tracing::error!(address, reason, "dropped a peer message"),
+        };
+        let link = self.get_link(address, lane);
+        if let Some(reservation) = link.budget.try_reserve(size) {
+            let frame = encode_frame(&frame, size);
+            let _ = link.queue.send(Outgoing::Frame { frame, call: None, reservation });
+        }
+    }
+
+    /// Sends `request` and waits for the response, or for the failure of the connection.
+    pub async fn call(
+        &self,
+        address: &str,
+        lane: Lane,
+        request: P::Request,
+    ) -> Result<P::Response, TransportError> {
+        let make_error = |reason| TransportError { address: address.to_owned(), reason };
+        let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
+        let request = CallerFrame::<(), _>::Request { call_id, request };
+        let size = measure_frame(&request).map_err(make_error)?;
+        let Link { queue, budget } = self.get_link(address, lane);
+        let reservation = budget.reserve(size).await;
+        let (frame, (reply, response)) = (encode_frame(&request, size), oneshot::channel());
+        drop(request);
+        let _ = queue.send(Outgoing::Frame { frame, call: Some((call_id, reply)), reservation });
+        let mut call = PendingCall { call_id, queue, response };
+        let response = (&mut call.response).await;
+        response.unwrap_or_else(|_| Err("this node is stopping".into())).map_err(make_error)
+    }
+
+    fn get_link(&self, address: &str, lane: Lane) -> Link<P> {
+        let links = &self.links[lane as usize];
+        if let Some(link) = links.read().get(address) {
+            return link.clone();
+        }
+        let start_link = || {
+            let (queue, receiver) = mpsc::unbounded_channel();
+            self.tasks.spawn(run_link(
+                address.to_owned(),
+                self.local_name.clone(),
+                self.connector.clone(),
+                receiver,
+            ));
+            Link { queue, budget: ByteBudget::new(QUEUE_BYTES) }
+        };
+        links.write().entry(address.to_owned()).or_insert_with(start_link).clone()
+    }
+}
+
+async fn run_link<P: Protocol>(
+    address: String,
+    local_name: Arc<str>,
+    connector: Connector,
+    mut queue: mpsc::UnboundedReceiver<Outgoing<P>>,
+) {
+    let mut has_reported_mismatch = false;
+    while let Some(first) = queue.recv().await {
+        if matches!(first, Outgoing::Cancel(_)) {
+            continue;
+        }
+        let connect = async {
+            let mut stream = connector.connect(&address).await?;
+            exchange_handshake(&mut stream, P::get_versions(), &local_name).await?;
+            io::Result::Ok(stream)
+        };
+        match timeout(HANDSHAKE_TIMEOUT, connect)
+            .await
+            .unwrap_or_else(|elapsed| Err(elapsed.into()))
+        {
+            Ok(stream) => {
+                let error = run_calls(stream, first, &mut queue).await;
+                tracing::debug!(address, %error, "a peer connection ended");
+            }
+            Err(error) => {
+                if error.kind() == io::ErrorKind::InvalidData && !has_reported_mismatch {
+                    has_reported_mismatch = true;
+                    tracing::error!(address, %error, "cannot connect to a peer");
+                }
+                let error = io::Error::new(error.kind(), format!("cannot connect: {error}"));
+                first.fail(&error);
+                let deadline = Instant::now() + RECONNECT_BACKOFF;
+                while let Ok(Some(outgoing)) = timeout_at(deadline, queue.recv()).await {
+                    outgoing.fail(&error);
+                }
+            }
+        }
+    }
+}
+
+/// Runs one connection, and fails the calls that it has not answered.
+async fn run_calls<P: Protocol>(
+    stream: Stream,
+    first: Outgoing<P>,
+    queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
+) -> io::Error {
+    let pending = Mutex::new(HashMap::<u64, (Reply<P>, Reservation)>::new());
+    let was_used = AtomicBool::new(false);
+    let prepare_frame = |outgoing: Outgoing<P>| {
+        was_used.store(true, Ordering::Relaxed);
+        match outgoing {
+            Outgoing::Frame { call: Some((_, reply)), .. } if reply.is_closed() => None,
+            Outgoing::Frame { frame, call, reservation } => {
+                if let Some((call_id, reply)) = call {
+                    pending.lock().insert(call_id, (reply, reservation));
+                }
+                Some(frame)
+            }
+            Outgoing::Cancel(call_id) => {
+                let was_sent = pending.lock().remove(&call_id).is_some();
+                was_sent.then(|| codec::encode(&CallerFrame::<(), ()>::Cancel { call_id }).into())
+            }
+        }
+    };
+    let handle_frame = |frame: ResponseFrame<IfKnown<P::Response>>, _| {
+        if let Some((reply, _)) = pending.lock().remove(&frame.call_id) {
+            let describe_unknown = || "this build does not know the response".to_owned();
+            let _ = reply
+                .send(frame.result.and_then(|response| response.0.ok_or_else(describe_unknown)));
+        }
+    };
+    let wait_until_idle = async {
+        loop {
+            sleep(IDLE_TIMEOUT).await;
+            if pending.lock().is_empty() && !was_used.swap(false, Ordering::Relaxed) {
+                return io::Error::other("the connection is idle");
+            }
+        }
+    };
+    let role = Role::Caller(&|| !pending.lock().is_empty());
+    let error = tokio::select! {
+        biased;
+        error = wait_until_idle => error,
+        error = run_connection(stream, role, Some(first), queue, prepare_frame, handle_frame) => error,
+    };
+    for (reply, _) in pending.into_inner().into_values() {
+        let _ = reply.send(Err(error.to_string()));
+    }
+    error
+}

@@ -1,0 +1,143 @@
+//! The transport over loopback sockets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tiermem_storage::Tasks;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+use super::connection::exchange_handshake;
+use super::*;
+use crate::messages::Lane;
+
+struct Echo<const VERSION: u32 = 4>;
+
+impl<const VERSION: u32> Protocol for Echo<VERSION> {
+    type Message = u32;
+    /// The delay of the response, and the response.
+    type Request = (Duration, Bytes);
+    type Response = Bytes;
+
+    fn get_versions() -> VersionRange {
+        VersionRange::new(VERSION, VERSION)
+    }
+}
+
+impl Handler<Echo> for mpsc::UnboundedSender<u32> {
+    fn handle_message(&self, message: u32) {
+        let _ = self.send(message);
+    }
+
+    async fn handle_request(&self, (delay, data): (Duration, Bytes)) -> Bytes {
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        data
+    }
+}
+
+pub(super) async fn bind_listener() -> (Arc<TcpListener>, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (Arc::new(listener), address)
+}
+
+fn start_server(listener: Arc<TcpListener>) -> (Tasks, mpsc::UnboundedReceiver<u32>) {
+    let (tasks, (sender, messages)) = (Tasks::default(), mpsc::unbounded_channel());
+    serve_peers(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    (tasks, messages)
+}
+
+fn create_transport() -> Transport<Echo> {
+    Transport::new("caller", Default::default(), &Tasks::default())
+}
+
+async fn call_once(transport: &Transport<Echo>, address: &str) -> Result<Bytes, TransportError> {
+    transport.call(address, Lane::Foreground, (Duration::ZERO, Bytes::from("data"))).await
+}
+
+#[tokio::test]
+async fn calls_are_multiplexed_and_messages_stay_in_order() {
+    let (listener, address) = bind_listener().await;
+    let (_tasks, mut messages) = start_server(listener);
+    let (transport, address) = (&create_transport(), &address);
+    let calls = (0..200u8).map(|index| async move {
+        let data = Bytes::from(vec![index; if index == 7 { 40 << 20 } else { index.into() }]);
+        let request = (Duration::from_millis(200 - u64::from(index)), data.clone());
+        assert!(transport.call(address, Lane::Background, request).await.unwrap() == data);
+    });
+    (0..1000).for_each(|message| transport.send(address, Lane::Raft, &message));
+    futures::future::join_all(calls).await;
+    for expected in 0..1000 {
+        assert_eq!(messages.recv().await, Some(expected));
+    }
+}
+
+#[tokio::test]
+async fn call_outlasts_the_silence_limit() {
+    let (listener, address) = bind_listener().await;
+    let _server = start_server(listener);
+    let request = (Duration::from_millis(2500), Bytes::new());
+    create_transport().call(&address, Lane::Foreground, request).await.unwrap();
+}
+
+#[tokio::test]
+async fn stopped_peer_fails_pending_calls_and_is_reached_after_a_restart() {
+    let (listener, address) = bind_listener().await;
+    let (tasks, _) = start_server(listener.clone());
+    let transport = create_transport();
+    let pending =
+        transport.call(&address, Lane::Foreground, (Duration::from_secs(600), Bytes::new()));
+    let (result, ()) = tokio::join!(biased; pending, async {
+        call_once(&transport, &address).await.unwrap();
+        tasks.stop();
+    });
+    assert!(result.unwrap_err().to_string().contains(&address));
+    let _server = start_server(listener);
+    call_once(&transport, &address).await.unwrap();
+}
+
+#[tokio::test]
+async fn silent_connection_is_replaced() {
+    let (listener, address) = bind_listener().await;
+    let transport = create_transport();
+    let (result, _open_stream) = tokio::join!(call_once(&transport, &address), async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        exchange_handshake(&mut stream, VersionRange::new(4, 4), "server").await.unwrap();
+        stream
+    });
+    assert!(result.unwrap_err().to_string().contains("no data for 1.5s"));
+    let _server = start_server(listener);
+    call_once(&transport, &address).await.unwrap();
+}
+
+#[tokio::test]
+async fn other_version_is_refused_with_both_versions() {
+    let (listener, address) = bind_listener().await;
+    let _server = start_server(listener);
+    let transport = Transport::<Echo<5>>::new("caller", Default::default(), &Tasks::default());
+    let error = transport.call(&address, Lane::Raft, Default::default()).await.unwrap_err();
+    let expected = "node server has peer protocol version 4, but node caller has version 5";
+    assert!(error.to_string().contains(expected), "{error}");
+}
+
+#[tokio::test]
+async fn malformed_input_closes_only_its_connection() {
+    let (listener, address) = bind_listener().await;
+    let _server = start_server(listener);
+    let cases: [(bool, &[u8]); 3] =
+        [(false, b"GET / HTTP/1.1\r\n\r\n"), (true, &[0xFF; 4]), (true, &[0, 0, 0, 1, 9])];
+    for (has_handshake, bytes) in cases {
+        let mut stream = TcpStream::connect(&address).await.unwrap();
+        if has_handshake {
+            exchange_handshake(&mut stream, VersionRange::new(4, 4), "caller").await.unwrap();
+        }
+        stream.write_all(bytes).await.unwrap();
+        // It returns at the end of the stream or at a reset.
+        let _ = stream.read_to_end(&mut Vec::new()).await;
+        call_once(&create_transport(), &address).await.unwrap();
+    }
+}
