@@ -130,9 +130,12 @@ impl Catalog {
         self.spares.push_back(Spare { id, length, expiry_time: Instant::now() + SPARE_TIMEOUT });
     }
 
-    /// The length of the spare that [`Self::take_spare`] returns next, or 0.
-    pub fn get_next_spare_length(&self) -> u64 {
-        self.spares.front().map_or(0, |spare| spare.length)
+    /// Takes the spare that a new segment reuses, with its length. Small foreground batches in a new
+    /// file are padded with zeros, which doubles their writes, so half of the spares are kept for them.
+    pub fn take_spare_for(&mut self, priority: Priority) -> Option<(SegmentId, u64)> {
+        let is_allowed =
+            priority == Priority::Foreground || self.spares.len() > MAX_SPARE_COUNT / 2;
+        self.spares.pop_front_if(|_| is_allowed).map(|spare| (spare.id, spare.length))
     }
 
     pub fn take_spare(&mut self) -> Option<SegmentId> {
@@ -235,7 +238,12 @@ impl Catalog {
             Priority::Repair | Priority::Demotion | Priority::Compaction | Priority::Scrub => 2,
             Priority::SpaceRelief => 0,
         };
-        let withheld_bytes = self.reserved_bytes + reserve_bytes * quarter_count / 4;
+        // Leaders admit promotions by an outdated utilization, so a burst of them could otherwise
+        // take the last space from commits.
+        let commit_margin_bytes =
+            if priority == Priority::Promotion { capacity_bytes / 20 } else { 0 };
+        let withheld_bytes =
+            self.reserved_bytes + reserve_bytes * quarter_count / 4 + commit_margin_bytes;
         let device_withheld_bytes = self.reserved_bytes + headroom_bytes * (4 + quarter_count) / 4;
         (
             capacity_bytes.saturating_sub(self.used_bytes + withheld_bytes),

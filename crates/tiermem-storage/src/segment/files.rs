@@ -45,25 +45,25 @@ impl SegmentFiles {
 
     /// Durably creates an open segment, and returns it with the length of its file, which is 0
     /// unless a spare was reused.
-    pub async fn create_segment(&self) -> Result<(SegmentId, u64)> {
-        let (id, file_length, spare) = {
+    pub async fn create_segment(&self, priority: Priority) -> Result<(SegmentId, u64)> {
+        let (id, spare) = {
             let mut catalog = self.catalog.lock();
             let id = catalog.allocate_id();
             // Listed at once, so that no listed segment has a later sequence than an unlisted one.
             catalog.update_segment(id, 0, true);
-            (id, catalog.get_next_spare_length(), catalog.take_spare())
+            (id, catalog.take_spare_for(priority))
         };
         let create_file = async {
             let name = FileName::Segment(id);
             match spare {
-                Some(spare) => self.disk.rename_file(FileName::Spare(spare), name).await?,
+                Some((spare, _)) => self.disk.rename_file(FileName::Spare(spare), name).await?,
                 None => self.disk.create_file(name).await?,
             }
             // This precedes any write, so the old name of a spare never returns with new content.
             self.disk.sync_directory().await
         };
         create_file.await.inspect_err(|_| self.catalog.lock().remove_segment(id))?;
-        Ok((id, file_length))
+        Ok((id, spare.map_or(0, |(_, length)| length)))
     }
 
     /// Deletes a segment, and keeps its file as a spare if one is needed.

@@ -184,7 +184,7 @@ impl Writer {
             return;
         }
         if self.segment.is_none() {
-            match self.files.create_segment().await {
+            match self.files.create_segment(priority).await {
                 Ok((id, spare_length)) => self.segment = Some(OpenSegment::new(id, spare_length)),
                 Err(error) => {
                     let error = self.files.stop_if_fatal(Err(error));

@@ -109,7 +109,9 @@ async fn full_tier_keeps_a_reserve_and_recovers() {
     let capacity_bytes = 8 * MIB;
     let (disk, node) = start_memory_node(capacity_bytes).await;
     let initial_available_bytes = node.store.available_bytes();
-    for priority in [Priority::Foreground, Priority::Repair, Priority::SpaceRelief] {
+    for priority in
+        [Priority::Promotion, Priority::Foreground, Priority::Repair, Priority::SpaceRelief]
+    {
         let write = |sequence| node.write(vec![create_write(sequence, 30_000)], priority);
         let results = futures::future::join_all((0..400).map(write)).await;
         assert!(results[0].is_ok(), "no space was left for {priority:?}");
@@ -180,6 +182,20 @@ async fn recycled_file_never_shows_its_stale_content() {
 
     let node = TestNode::start(Arc::new(disk.copy_durable_state(1)), 2, 16 * MIB).await;
     assert_eq!(node.check_segments().await, [(stored.get_segment(), stored.get_entry())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_writes_leave_half_of_the_spare_files() {
+    let (_, node) = start_memory_node(16 * MIB).await;
+    for sequence in 0..8 {
+        node.write_one(sequence, 300_000).await.unwrap();
+    }
+    node.delete_all_segments().await;
+    let spare_bytes = node.store.spare_bytes();
+    for sequence in 0..8 {
+        node.write(vec![create_write(sequence, 300_000)], Priority::Compaction).await.unwrap();
+    }
+    assert_eq!(node.store.spare_bytes(), spare_bytes / 2);
 }
 
 #[tokio::test(start_paused = true)]
