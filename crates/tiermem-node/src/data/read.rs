@@ -2,6 +2,7 @@
 
 mod early_fetch;
 pub(super) mod export;
+mod inline_source;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Once};
@@ -24,6 +25,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use self::early_fetch::EarlyFetch;
+use self::inline_source::InlineSource;
 use super::relay::spawn_relay;
 use crate::node::Node;
 use crate::planted::key_slices_by_name;
@@ -113,6 +115,7 @@ async fn read(
             Some(EarlyFetch { plan, parts, .. }) => ((plan, None), Some(parts)),
             None => (reader.plan_read(&snapshot.rows, request).await?, None),
         };
+        let inline_source = InlineSource::new(&snapshot.rows, &plan.slices);
         drop(snapshot);
         let (mut response, slices) = (plan.response, plan.slices);
         let Some(record) = plan.group else { return Ok((response, None)) };
@@ -124,7 +127,7 @@ async fn read(
         }
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             response.streamed = true;
-            let data = reader.stream(slices, record, plan_reservation);
+            let data = reader.stream(slices, inline_source, record, plan_reservation);
             return Ok((response, Some(spawn_relay(&node.member.tasks, data))));
         }
         let quantity = "the size of a read without ReadStream in bytes";
@@ -138,8 +141,8 @@ async fn read(
         permit.iter_mut().for_each(|permit| permit.charge_bytes(payload_bytes.min(max_bytes)));
         let parts = match fetched_parts {
             Some(parts) => parts?,
-            None if payload_bytes <= max_bytes => reader.fetch(slices).await?,
-            None => Box::pin(reader.fetch_sparse_slices(slices)).await?,
+            None if payload_bytes <= max_bytes => reader.fetch(slices, &inline_source).await?,
+            None => Box::pin(reader.fetch_sparse_slices(slices, &inline_source)).await?,
         };
         if let Some(parts) = parts {
             if is_latency_signal {
@@ -192,7 +195,11 @@ impl Reader {
 
     /// As [`Reader::fetch`], for slices that are much smaller than their payloads. It fetches each
     /// payload once, and holds one window of payloads at a time.
-    async fn fetch_sparse_slices(&self, slices: Vec<Slice>) -> Result<Option<Vec<Bytes>>> {
+    async fn fetch_sparse_slices(
+        &self,
+        slices: Vec<Slice>,
+        inline_source: &InlineSource,
+    ) -> Result<Option<Vec<Bytes>>> {
         let mut parts = vec![Bytes::new(); slices.len()];
         let (mut payloads, mut selections) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (index, slice) in slices.into_iter().enumerate() {
@@ -204,7 +211,7 @@ impl Reader {
         }
         for window in split_windows(payloads, WINDOW_BYTES) {
             let ids: Vec<PayloadId> = window.iter().map(|slice| slice.payload.id).collect();
-            let Some(values) = self.fetch(window).await? else { return Ok(None) };
+            let Some(values) = self.fetch(window, inline_source).await? else { return Ok(None) };
             for (id, data) in ids.iter().zip(values) {
                 for (index, range) in &selections[id] {
                     parts[*index] = Bytes::copy_from_slice(&data[range.clone()]);
@@ -215,10 +222,15 @@ impl Reader {
     }
 
     /// Returns the bytes of `slices`, or `None` if their version has been collected.
-    async fn fetch(&self, mut slices: Vec<Slice>) -> Result<Option<Vec<Bytes>>> {
+    async fn fetch(
+        &self,
+        mut slices: Vec<Slice>,
+        inline_source: &InlineSource,
+    ) -> Result<Option<Vec<Bytes>>> {
         let Self { node, group, .. } = self;
         let ids: Vec<PayloadId> = slices.iter().map(|slice| slice.payload.id).collect();
         let mut values = node.store.dram.get(group, &ids, self.touch_time);
+        self.read_inline_payloads(inline_source, &slices, &mut values)?;
         loop {
             let missing: Vec<usize> = (0..ids.len()).filter(|i| values[*i].is_none()).collect();
             if missing.is_empty() {
@@ -280,6 +292,7 @@ impl Reader {
     fn stream(
         self,
         slices: Vec<Slice>,
+        inline_source: InlineSource,
         record: GroupRecord,
         plan_reservation: Option<OwnedSemaphorePermit>,
     ) -> DataStream {
@@ -295,12 +308,15 @@ impl Reader {
                 }
             }
         });
-        let state = Arc::new((self, record, Once::new(), pin, plan_reservation));
+        let state = Arc::new((self, inline_source, record, Once::new(), pin, plan_reservation));
         let fetch_window = move |(window, reservation)| {
             let state = state.clone();
             async move {
-                let (reader, record, touch, ..) = &*state;
-                let parts = reader.fetch(window).await?.ok_or_else(create_overwritten_error)?;
+                let (reader, inline_source, record, touch, ..) = &*state;
+                let parts = reader
+                    .fetch(window, inline_source)
+                    .await?
+                    .ok_or_else(create_overwritten_error)?;
                 touch.call_once(|| reader.record_touch(record));
                 Ok::<_, Error>(stream::iter(merge_small_parts(parts)).map(move |part| {
                     let _held_until_the_last_part = &reservation;

@@ -10,6 +10,7 @@ use tiermem_replica::ShardSnapshot;
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner};
 use tiermem_storage::catch_violation;
 
+use super::inline_source::InlineSource;
 use super::{Reader, SMALL_READ_BYTES, is_only_in_archive};
 
 /// A read of a snapshot that was not confirmed when it was taken.
@@ -45,12 +46,12 @@ impl Reader {
     /// Returns `None` if the read is large, needs the archive, or is invalid in the applied state.
     async fn fetch_early(&self, request: &api::ReadRequest) -> Result<Option<EarlyFetch>> {
         let Self { node, group, .. } = self;
-        let (plan, applied_index) = {
+        let (inline_source, plan, applied_index) = {
             let snapshot = self.shard.take_snapshot();
             let first_step =
                 catch_violation(|| ReadPlanner::new(&snapshot.rows, group, request)?.advance());
             let Some(Ok(plan)) = node.member.check_index(first_step)? else { return Ok(None) };
-            (plan, snapshot.applied.index)
+            (InlineSource::new(&snapshot.rows, &plan.slices), plan, snapshot.applied.index)
         };
         let payload_bytes: u64 = plan.slices.iter().map(|s| u64::from(s.payload.size)).sum();
         let needs_archive = plan.slices.iter().any(|slice| is_only_in_archive(&slice.payload));
@@ -58,7 +59,7 @@ impl Reader {
             return Ok(None);
         }
         let plan = self.inject_faults(plan).await;
-        let parts = self.fetch(plan.slices.clone()).await;
+        let parts = self.fetch(plan.slices.clone(), &inline_source).await;
         Ok(Some(EarlyFetch { plan, parts, applied_index }))
     }
 }

@@ -18,6 +18,7 @@ use tiermem_replica::ShardSnapshot;
 use tiermem_shard::query::{self, ReadPlan, Slice};
 use tiermem_shard::{GroupRecord, OverrideAddress, Slot};
 
+use super::inline_source::InlineSource;
 use super::{Reader, create_overwritten_error, merge_small_parts, split_windows};
 use crate::data::overrides::convert_overrides;
 use crate::data::relay::spawn_relay;
@@ -36,7 +37,7 @@ pub type ExportStream = BoxStream<'static, Result<Part>>;
 
 enum Step {
     Describe(api::ExportPage),
-    Fetch(Vec<Slice>),
+    Fetch(InlineSource, Vec<Slice>),
 }
 
 /// Divides one version of a group into pages.
@@ -97,8 +98,12 @@ pub(crate) async fn export_group(
         async move {
             let parts = match step {
                 Step::Describe(page) => vec![Part::Page(page)],
-                Step::Fetch(slices) => {
-                    let data = state.0.fetch(slices).await?.ok_or_else(create_overwritten_error)?;
+                Step::Fetch(inline_source, slices) => {
+                    let data = state
+                        .0
+                        .fetch(slices, &inline_source)
+                        .await?
+                        .ok_or_else(create_overwritten_error)?;
                     merge_small_parts(data).into_iter().map(Part::Data).collect()
                 }
             };
@@ -185,7 +190,9 @@ impl Pager {
         }
         self.is_finished = self.pending.is_empty();
         let page = api::ExportPage { entries, is_last: self.is_finished };
-        let windows = split_windows(slices, WINDOW_BYTES).into_iter().map(Step::Fetch);
+        let windows = split_windows(slices, WINDOW_BYTES)
+            .into_iter()
+            .map(|window| Step::Fetch(InlineSource::new(&self.snapshot.rows, &window), window));
         Ok(Some(std::iter::once(Step::Describe(page)).chain(windows).collect()))
     }
 
