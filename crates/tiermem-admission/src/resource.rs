@@ -23,6 +23,8 @@ pub fn compute_call_cost(bytes: u64) -> u64 {
 /// the queues cannot deadlock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resource {
+    /// The running backups of shards. Each holds a pack in memory, and a snapshot of the index.
+    Backups,
     /// The slots of calls that this node passes to a leader. They are separate from [`Self::Calls`],
     /// because two nodes that forward to each other would otherwise wait for each other.
     Forwards,
@@ -54,7 +56,8 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
+        Self::Backups,
         Self::Forwards,
         Self::Calls,
         Self::CallMemory,
@@ -72,6 +75,7 @@ impl Resource {
     /// The value of the label `resource` in the metrics.
     pub fn get_label(self) -> &'static str {
         match self {
+            Self::Backups => "backups",
             Self::Forwards => "forwards",
             Self::Calls => "calls",
             Self::CallMemory => "call_memory",
@@ -121,6 +125,7 @@ impl Resource {
             // A stream takes one step in each round of the queue, and a client gives up on a stream
             // that stalls for 10 s by default.
             Self::Bulk => Limits { max_delay: Duration::from_secs(3), ..Limits::new(16 * MIB) },
+            Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),
             Self::RepairMemory | Self::BackgroundArchiveReads => Limits::new(16 * MIB),
