@@ -15,7 +15,9 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PORT_COUNT = 24
+PORTS_PER_NODE = 4
 START_TIMEOUT_SECONDS = 120
+PORT_RESERVATIONS = ExitStack()
 
 
 @dataclass
@@ -42,12 +44,22 @@ def run_command(*arguments: object) -> str:
 
 
 def find_base_port() -> int:
-    """Find `PORT_COUNT` consecutive free ports below the ephemeral range."""
+    """Find `PORT_COUNT` consecutive free ports below the ephemeral range.
+
+    As in the launcher, a UDP socket on the first port of each node keeps concurrent tests away from
+    that node's ports. The sockets stay open until this process exits.
+    """
     while True:
-        base_port = random.SystemRandom().randrange(10_000, 30_000 - PORT_COUNT)
-        with suppress(OSError), ExitStack() as sockets:
-            for port in range(base_port, base_port + PORT_COUNT):
-                sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+        base_port = random.SystemRandom().randrange(10_000, 30_000 - PORT_COUNT, PORTS_PER_NODE)
+        ports = range(base_port, base_port + PORT_COUNT)
+        with suppress(OSError), ExitStack() as reservations:
+            for port in ports[::PORTS_PER_NODE]:
+                reservation = reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                reservation.bind(("127.0.0.1", port))
+            for port in ports:
+                with socket.socket() as listener:
+                    listener.bind(("127.0.0.1", port))
+            PORT_RESERVATIONS.push(reservations.pop_all())
             return base_port
 
 

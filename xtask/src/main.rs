@@ -1,12 +1,14 @@
 //! Development tasks: `cargo xtask test` and `cargo xtask lint`.
 
 mod fuzz;
+mod test_suites;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use serde::Deserialize;
 
 /// The extras of the Python package that the tests and the linters need.
 const DEVELOPMENT_EXTRAS: [&str; 3] = ["dev", "langgraph", "openai-agents"];
@@ -16,7 +18,7 @@ const DEVELOPMENT_EXTRAS: [&str; 3] = ["dev", "langgraph", "openai-agents"];
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Run every test: Rust, then Python.
+    /// Run every Rust and Python test.
     Test,
     /// Run only the Python tests.
     TestPython {
@@ -52,10 +54,7 @@ enum Task {
 
 fn main() -> Result<()> {
     match Task::parse() {
-        Task::Test => {
-            run_command(create_cargo_command().args(["test", "--workspace", "--no-fail-fast"]))?;
-            test_python(&[])
-        }
+        Task::Test => test_suites::run_all_suites(),
         Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
         Task::TestS3 { pytest_arguments } => test_s3(&pytest_arguments),
         Task::TestPackages => test_packages(),
@@ -116,11 +115,14 @@ fn run_benchmark(script: &str, script_arguments: &[String]) -> Result<()> {
 /// Builds the Python package with the Cargo profile `profile`, and installs it with `extras`.
 fn install_package(extras: &[&str], profile: &str) -> Result<()> {
     create_virtual_environment()?;
-    run_command(
-        create_python_command("pip")
-            .args(["install", "--quiet", &format!(".[{}]", extras.join(","))])
-            .env("MATURIN_PEP517_ARGS", format!("--profile {profile}")),
-    )
+    run_command(&mut create_install_command(extras, profile))
+}
+
+fn create_install_command(extras: &[&str], profile: &str) -> Command {
+    let mut command = create_python_command("pip");
+    command.args(["install", "--quiet", &format!(".[{}]", extras.join(","))]);
+    command.env("MATURIN_PEP517_ARGS", format!("--profile {profile}"));
+    command
 }
 
 fn lint_rust() -> Result<()> {
@@ -150,6 +152,29 @@ fn build_binary() -> Result<PathBuf> {
 
 /// Runs the Cargo command `build`, and returns the paths of the executables that it reports.
 fn build_executables(build: &mut Command) -> Result<Vec<PathBuf>> {
+    Ok(build_artifacts(build)?.into_iter().map(|artifact| artifact.executable).collect())
+}
+
+/// A message in which Cargo reports an executable.
+#[derive(Deserialize)]
+struct Artifact {
+    executable: PathBuf,
+    manifest_path: PathBuf,
+    profile: ArtifactProfile,
+    target: ArtifactTarget,
+}
+
+#[derive(Deserialize)]
+struct ArtifactProfile {
+    test: bool,
+}
+
+#[derive(Deserialize)]
+struct ArtifactTarget {
+    src_path: PathBuf,
+}
+
+fn build_artifacts(build: &mut Command) -> Result<Vec<Artifact>> {
     let output = build
         .arg("--message-format=json-render-diagnostics")
         .stderr(Stdio::inherit())
@@ -158,7 +183,7 @@ fn build_executables(build: &mut Command) -> Result<Vec<PathBuf>> {
     ensure!(output.status.success(), "cargo build failed with {}", output.status);
     Ok(serde_json::Deserializer::from_slice(&output.stdout)
         .into_iter::<serde_json::Value>()
-        .filter_map(|message| Some(message.ok()?["executable"].as_str()?.into()))
+        .filter_map(|message| serde_json::from_value(message.ok()?).ok())
         .collect())
 }
 

@@ -1,0 +1,91 @@
+//! Runs the Rust test executables, the documentation tests and the Python tests side by side.
+//!
+//! Most of their time is spent waiting for clusters. Each executable stays one process, because its
+//! tests share a limit on the number of running clusters.
+
+use std::io::{Read, Write};
+use std::path::Path;
+use std::process::Command;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    DEVELOPMENT_EXTRAS, build_artifacts, create_cargo_command, create_command,
+    create_install_command, create_python_command, create_virtual_environment,
+};
+
+/// Each suite runs its own tests in parallel too, so a machine with fewer cores runs one at a time.
+const CORES_PER_SUITE: usize = 8;
+
+/// Commands that run in order, up to the first failure.
+struct Suite {
+    name: String,
+    commands: Vec<Command>,
+}
+
+pub fn run_all_suites() -> Result<()> {
+    let job_count = (std::thread::available_parallelism()?.get() / CORES_PER_SUITE).max(1);
+    let queue = Mutex::new(build_suites(job_count)?.into_iter());
+    let take_suite = || queue.lock().expect("no thread panics with the lock").next();
+    let run_suites = || Vec::from_iter(std::iter::from_fn(take_suite).filter_map(run_suite));
+    let failures: Vec<String> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..job_count).map(|_| scope.spawn(run_suites)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("no suite panics")).collect()
+    });
+    ensure!(failures.is_empty(), "these test suites failed:\n{}", failures.join("\n"));
+    Ok(())
+}
+
+/// Builds the tests, and lists their suites with the slowest ones first.
+fn build_suites(job_count: usize) -> Result<Vec<Suite>> {
+    create_virtual_environment()?;
+    let artifacts =
+        build_artifacts(create_cargo_command().args(["test", "--workspace", "--no-run"]))?;
+    let (mut tests, programs): (Vec<_>, Vec<_>) =
+        artifacts.into_iter().partition(|artifact| artifact.profile.test);
+    let binary = programs.iter().find(|program| program.executable.ends_with("tiermem"));
+    let binary = binary.context("cargo test reported no executable named tiermem")?;
+    let mut pytest = create_python_command("pytest");
+    pytest.args(["--dist=loadfile", &format!("--numprocesses={job_count}")]);
+    pytest.env("TIERMEM_BINARY", &binary.executable);
+    let commands = vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), pytest];
+    let mut suites = vec![Suite { name: "python/tests".to_owned(), commands }];
+
+    // The package `tiermem`, whose tests start clusters of processes, sorts first.
+    tests.sort_by(|left, right| left.target.src_path.cmp(&right.target.src_path));
+    for test in tests {
+        let package_directory = test.manifest_path.parent().unwrap_or(Path::new("."));
+        let mut command = create_command(&test.executable);
+        command.current_dir(package_directory).env("CARGO_MANIFEST_DIR", package_directory);
+        let name = test.target.src_path.display().to_string();
+        suites.push(Suite { name, commands: vec![command] });
+    }
+    let mut command = create_cargo_command();
+    command.args(["test", "--workspace", "--doc", "--no-fail-fast"]);
+    suites.push(Suite { name: "documentation tests".to_owned(), commands: vec![command] });
+    Ok(suites)
+}
+
+/// Prints the output of `suite` in one piece after its end, and returns the cause of a failure.
+fn run_suite(Suite { name, commands }: Suite) -> Option<String> {
+    eprintln!("starting {name}");
+    let (start_time, mut output) = (Instant::now(), Vec::new());
+    let result = commands.into_iter().try_for_each(|command| capture_output(command, &mut output));
+    let heading = format!("\n{name} ended after {:.0?}\n", start_time.elapsed());
+    let printed = std::io::stdout().write_all(&[heading.as_bytes(), &output].concat());
+    result.and(printed.map_err(Into::into)).err().map(|error| format!("{name}: {error:#}"))
+}
+
+fn capture_output(mut command: Command, output: &mut Vec<u8>) -> Result<()> {
+    let (program, (mut reader, writer)) = (command.get_program().to_owned(), std::io::pipe()?);
+    let child = command.stdout(writer.try_clone()?).stderr(writer).spawn();
+    let mut child = child.with_context(|| format!("cannot start {program:?}"))?;
+    // The pipe ends only after `command` has closed its copies of the writer.
+    drop(command);
+    reader.read_to_end(output)?;
+    let status = child.wait()?;
+    ensure!(status.success(), "{program:?} failed with {status}");
+    Ok(())
+}
