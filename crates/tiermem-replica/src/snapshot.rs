@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::AppliedState;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_storage::index::{Direction, Index, IndexRead, WriteBatch};
-use tiermem_transport::{Lane, PeerCall};
+use tiermem_storage::scheduler::Priority;
+use tiermem_transport::{Lane, PeerCall, split_by_size};
 use tokio::time::Instant;
 
 use crate::host::ReplicaHost;
@@ -18,6 +19,10 @@ use crate::layout::{KEYSPACE_END, KeyspaceId};
 use crate::{ShardSnapshot, load_replica_snapshots};
 
 const CHUNK_BYTES: usize = 512 << 10;
+/// Both ends handle this many bytes of rows at a time, which takes well under a millisecond.
+const STEP_BYTES: usize = 16 << 10;
+/// The charge of a step in the I/O scheduler. Rows cost more CPU time than payloads of their size.
+const STEP_CHARGE_BYTES: u64 = 4 * STEP_BYTES as u64;
 /// A download waits for a flush of the index after this many bytes.
 const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -53,7 +58,7 @@ struct SnapshotChunk {
 
 pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
     host.member.calls.register(host, |host, FetchSnapshot { shard, session, cursor }| async move {
-        host.serve_snapshot_chunk(shard, session, cursor)
+        host.serve_snapshot_chunk(shard, session, cursor).await
     });
 }
 
@@ -73,12 +78,13 @@ impl SnapshotSessions {
 }
 
 impl ReplicaHost {
-    fn serve_snapshot_chunk(
+    /// Returns the snapshot of `session`, which a request without `cursor` opens.
+    fn renew_snapshot_session(
         &self,
         shard: ShardId,
         session: u64,
-        cursor: Option<Bytes>,
-    ) -> Result<SnapshotChunk> {
+        cursor: Option<&Bytes>,
+    ) -> Result<ShardSnapshot> {
         let mut sessions = self.snapshot_sessions.0.lock();
         if cursor.is_none() && !sessions.contains_key(&(shard, session)) {
             let replicas = load_replica_snapshots(self.member.environment.index.snapshot());
@@ -90,21 +96,56 @@ impl ReplicaHost {
             return Err(Error::unavailable(format!("shard {shard} has no snapshot {session}")));
         };
         *last_use = Instant::now();
-        let snapshot = snapshot.clone();
-        drop(sessions);
+        Ok(snapshot.clone())
+    }
 
-        let start = cursor.map(|key| [&key[..], &[0]].concat()).unwrap_or_default();
-        let (mut rows, mut size) = (Vec::new(), 0);
-        for row in snapshot.rows.scan(&start, KEYSPACE_END, Direction::Forward) {
-            let (key, value) = self.member.check_index(row)?;
-            size += key.len() + value.len();
-            rows.push((key, value));
-            if size >= CHUNK_BYTES {
+    /// Waits until foreground latency permits another step, and lets the waiting requests run.
+    async fn pace_snapshot_step(&self) {
+        self.segments.scheduler().acquire(Priority::Repair, STEP_CHARGE_BYTES).await;
+        tokio::task::yield_now().await;
+    }
+
+    async fn serve_snapshot_chunk(
+        &self,
+        shard: ShardId,
+        session: u64,
+        mut cursor: Option<Bytes>,
+    ) -> Result<SnapshotChunk> {
+        let snapshot = self.renew_snapshot_session(shard, session, cursor.as_ref())?;
+        // At a low background rate, a chunk ends early instead of timing out.
+        let (mut rows, deadline) = (Vec::new(), Instant::now() + CHUNK_TIMEOUT / 8);
+        let mut chunk_bytes = 0;
+        while chunk_bytes < CHUNK_BYTES {
+            self.pace_snapshot_step().await;
+            let (step, step_bytes) =
+                self.member.check_index(read_step(&snapshot, cursor.take()))?;
+            cursor = step.last().map(|(key, _)| key.clone());
+            rows.extend(step);
+            chunk_bytes += step_bytes;
+            if cursor.is_none() || Instant::now() >= deadline {
                 break;
             }
         }
         Ok(SnapshotChunk { state: snapshot.applied, rows })
     }
+}
+
+/// Reads `STEP_BYTES` of the rows after `cursor`, or all that remain. Also returns their size.
+fn read_step(
+    snapshot: &ShardSnapshot,
+    cursor: Option<Bytes>,
+) -> tiermem_storage::Result<(Vec<(Bytes, Bytes)>, usize)> {
+    let start = cursor.map(|key| [&key[..], &[0]].concat()).unwrap_or_default();
+    let (mut rows, mut size) = (Vec::new(), 0);
+    for row in snapshot.rows.scan(&start, KEYSPACE_END, Direction::Forward) {
+        let (key, value) = row?;
+        size += key.len() + value.len();
+        rows.push((key, value));
+        if size >= STEP_BYTES {
+            break;
+        }
+    }
+    Ok((rows, size))
 }
 
 /// Copies one applied state of `shard` from `source` into `keyspace`.
@@ -130,7 +171,16 @@ pub(crate) async fn download(
             return Ok(state);
         };
         cursor = Some(last_key.clone());
-        let batch = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        let write_rows = async {
+            for step in split_by_size(rows, STEP_BYTES as u64, |(key, value)| {
+                (key.len() + value.len()) as u32
+            }) {
+                host.pace_snapshot_step().await;
+                let batch = step.into_iter().map(|(key, value)| (key, Some(value))).collect();
+                writer.write_chunk(keyspace.qualify(batch)).await?;
+            }
+            Result::<()>::Ok(())
+        };
         // A flush can outlast `SESSION_TIMEOUT`, and each request renews the session.
         let renew_session = async {
             loop {
@@ -141,7 +191,7 @@ pub(crate) async fn download(
         };
         tokio::select! {
             biased;
-            result = writer.write_chunk(keyspace.qualify(batch)) => result?,
+            result = write_rows => result?,
             () = renew_session => {}
         }
     }
