@@ -14,6 +14,8 @@ mod member;
 pub mod node_rows;
 mod peers;
 mod policy;
+mod probes;
+mod slowness;
 mod view;
 mod warnings;
 
@@ -28,5 +30,7 @@ pub use history::{DirectoryHistory, get_ownership};
 pub use member::{Member, VIOLATION_REMEDY};
 pub use peers::PeerHealth;
 pub use policy::PolicyState;
+pub use probes::start_probing;
+pub use slowness::{LatencyTimer, ReplicaLoad, SlownessMonitor};
 pub use view::{ClusterRecord, ClusterView};
 pub use warnings::{Warning, Warnings};

@@ -20,6 +20,7 @@ use crate::cluster_time::ClusterClock;
 use crate::environment::{Environment, NodeOptions};
 use crate::history::DirectoryHistory;
 use crate::policy::PolicyState;
+use crate::slowness::SlownessMonitor;
 use crate::view::{ClusterRecord, ClusterView};
 use crate::warnings::{Warning, Warnings};
 
@@ -58,6 +59,8 @@ pub struct Member {
     pub warnings: Warnings,
     /// How quickly each peer acknowledges appends.
     pub peer_latencies: PeerLatencies,
+    /// Whether this node is slow.
+    pub slowness: SlownessMonitor,
     pub(crate) segments: Arc<SegmentStore>,
     pub(crate) peer_contacts: Mutex<BTreeMap<NodeId, (Instant, u64)>>,
     random: Mutex<StdRng>,
@@ -94,6 +97,7 @@ impl Member {
             activity: Activity::default(),
             warnings: Warnings::default(),
             peer_latencies: PeerLatencies::default(),
+            slowness: SlownessMonitor::default(),
             segments,
             peer_contacts: Mutex::default(),
             random: Mutex::new(StdRng::from_seed(seed)),

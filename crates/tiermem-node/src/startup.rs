@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tiermem_holder::start_holder;
-use tiermem_member::{NodeOptions, start_clock_sampling};
+use tiermem_member::{NodeOptions, start_clock_sampling, start_probing};
 use tiermem_replica::start_replicas;
 use tiermem_storage::StorageError;
 
@@ -30,6 +30,7 @@ pub(crate) fn start_subsystems(
         }
         members
     });
+    start_probing(member);
     quota::start(node);
     start_holder(store);
     split::start(node);

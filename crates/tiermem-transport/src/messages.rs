@@ -23,6 +23,8 @@ pub enum Lane {
     Foreground,
     /// Migrations, repairs and snapshots.
     Background,
+    /// The measurement of round trips.
+    Probe,
 }
 
 impl From<Priority> for Lane {

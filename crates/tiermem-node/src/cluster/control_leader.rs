@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tiermem_control::{
     Balancer, BalancerOptions, Command, NodeInfo, NodeState, SHARDS_PER_NODE, ShardReport,
 };
@@ -19,15 +20,26 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that has missed more heartbeats takes no part in balancing.
 const MAX_MISSED_HEARTBEATS: u32 = 3;
 
+/// What the balancer needs to know about the sender of a heartbeat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct NodeReport {
+    /// `nvme.capacity`
+    pub capacity_bytes: u64,
+    pub is_slow: bool,
+}
+
 /// What the heartbeats have brought since the last round.
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     senders: Mutex<BTreeMap<NodeId, NodeInfo>>,
+    /// The latest of each node, which a round does not clear.
+    node_reports: Mutex<BTreeMap<NodeId, NodeReport>>,
     reports: Mutex<BTreeMap<ShardId, ShardReport>>,
 }
 
 impl FailureDetector {
-    pub(super) fn record_heartbeat(&self, from: NodeId, info: NodeInfo) {
+    pub(super) fn record_heartbeat(&self, from: NodeId, info: NodeInfo, report: NodeReport) {
+        self.node_reports.lock().insert(from, report);
         self.senders.lock().insert(from, info);
     }
 
@@ -114,7 +126,13 @@ impl ControlLeader {
         let max_silence = self.compute_max_silence();
         let contacts =
             self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_silence);
-        let responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
+        let mut responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
+        for (id, report) in &*self.node.failure_detector.node_reports.lock() {
+            self.balancer.record_capacity(*id, report.capacity_bytes);
+            if report.is_slow {
+                responsive_nodes.remove(id);
+            }
+        }
         self.balancer.set_options(get_balancer_options(&self.node));
         let command =
             self.balancer.plan_command(&self.node.member.get_map(), &responsive_nodes, self.now);

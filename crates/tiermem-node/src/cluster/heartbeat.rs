@@ -21,6 +21,7 @@ use tiermem_storage::StorageError;
 use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 
+use super::control_leader::NodeReport;
 use crate::node::Node;
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -37,6 +38,7 @@ pub(crate) struct Heartbeat {
     from: NodeId,
     pub info: NodeInfo,
     map_version: u64,
+    node_report: NodeReport,
     reports: Vec<ShardReport>,
 }
 
@@ -71,9 +73,9 @@ pub(super) fn compute_heartbeat_interval(node: &Node) -> Duration {
 }
 
 fn answer_heartbeat(node: &Node, heartbeat: Heartbeat) -> HeartbeatReply {
-    let Heartbeat { from, info, map_version, reports } = heartbeat;
+    let Heartbeat { from, info, map_version, node_report, reports } = heartbeat;
     node.failure_detector.record_reports(reports);
-    node.failure_detector.record_heartbeat(from, info);
+    node.failure_detector.record_heartbeat(from, info, node_report);
     HeartbeatReply {
         decided_history: node
             .migrator
@@ -96,7 +98,11 @@ pub(super) async fn send_heartbeat(
     reports: Vec<ShardReport>,
 ) -> Result<Option<NodeId>> {
     let (info, map_version) = (node.member.info.clone(), node.member.get_map().version);
-    let request = Heartbeat { from: node.member.id, info, map_version, reports };
+    let node_report = NodeReport {
+        capacity_bytes: node.member.config.nvme.capacity.as_u64(),
+        is_slow: node.member.slowness.is_slow(),
+    };
+    let request = Heartbeat { from: node.member.id, info, map_version, node_report, reports };
     let reply: HeartbeatReply = node.member.call(to, request, HEARTBEAT_TIMEOUT).await?;
     if let Some(map) = reply.delta.and_then(|delta| node.member.get_map().apply_delta(delta)) {
         node.member.cluster.adopt_map(map);

@@ -39,7 +39,7 @@ pub struct Transport<P: Protocol> {
     tasks: Tasks,
     next_call_id: AtomicU64,
     /// For each lane, by peer address.
-    links: [RwLock<HashMap<String, Link<P>>>; 4],
+    links: [RwLock<HashMap<String, Link<P>>>; Lane::Probe as usize + 1],
 }
 
 /// The queue of one connection.

@@ -1,0 +1,135 @@
+//! The probes with which a node measures round trips to four peers, and exchanges latency scores.
+//!
+//! Probes have their own connection, with one in flight. A lost packet thus costs a retransmission
+//! timeout, as it does for a client with few requests. On a busy connection, the next packet would
+//! reveal the loss at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::TICK_INTERVAL;
+use tiermem_control::{LatencyReport, LatencySignal, SLOWNESS_WINDOW};
+use tiermem_proto::{NodeId, Result};
+use tiermem_transport::{Lane, PeerCall};
+use tokio::time::Instant;
+
+use crate::Member;
+
+/// A peer that takes longer is unreachable instead of slow, and leaves no sample.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// It takes 100 ms there and back at 20 Mbit/s, and 2 ms at 1 Gbit/s.
+static PADDING: [u8; 128 << 10] = [0; _];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Probe {
+    from: NodeId,
+    report: LatencyReport,
+    /// The duration of the sender's previous probe. A process that is stopped most of the time probes
+    /// only while it runs, so its own samples miss the stops.
+    previous_round_trip: Option<Duration>,
+    /// The reply repeats it.
+    padding: Bytes,
+}
+
+impl PeerCall for Probe {
+    const NAME: &str = "Probe";
+    type Reply = (LatencyReport, Bytes);
+
+    fn select_lane(&self) -> Lane {
+        if self.padding.is_empty() { Lane::Probe } else { Lane::Background }
+    }
+}
+
+struct Prober {
+    member: Arc<Member>,
+    /// The target of each running probe. `None` stands for the padded one, of which a node has one.
+    running_probes: Mutex<BTreeSet<Option<NodeId>>>,
+    /// The round trips that have not been reported to their peers.
+    round_trips: Mutex<BTreeMap<NodeId, Duration>>,
+}
+
+/// Serves the probes of other nodes, sends those of `member`, and updates `Member::slowness`.
+pub fn start_probing(member: &Arc<Member>) {
+    member.calls.register(member, answer_probe);
+    let (running_probes, round_trips) = Default::default();
+    let prober = Arc::new(Prober { member: member.clone(), running_probes, round_trips });
+    member.tasks.spawn(prober.run_windows());
+}
+
+async fn answer_probe(member: Arc<Member>, probe: Probe) -> Result<(LatencyReport, Bytes)> {
+    let mut detector = member.slowness.detector.lock();
+    detector.record_report(probe.from, probe.report);
+    if let Some(latency) = probe.previous_round_trip {
+        detector.record_latency(LatencySignal::RoundTrip, Some(probe.from), latency);
+    }
+    Ok((detector.get_report().clone(), probe.padding))
+}
+
+impl Prober {
+    /// Sends one probe in each tick, which is once a second on an idle node.
+    async fn run_windows(self: Arc<Self>) {
+        let (member, detector) = (&self.member, &self.member.slowness.detector);
+        let (start_time, mut tick_count) = (Instant::now(), 0);
+        let get_window_index = || start_time.elapsed().as_millis() / SLOWNESS_WINDOW.as_millis();
+        for window_count in 0.. {
+            let peers = member.get_map().list_probe_peers(member.id);
+            // Only beside a slow node is the bandwidth measured, for its recovery and as its reference.
+            let mut fast_peers = peers.clone();
+            fast_peers.retain(|peer| !detector.lock().is_reported_slow(*peer));
+            if member.slowness.is_slow() || fast_peers.len() < peers.len() {
+                for peer in rotate_peers(&fast_peers, window_count).take(1) {
+                    self.start_probe(peer, LatencySignal::Transfer);
+                }
+            }
+            let window_index = get_window_index();
+            while get_window_index() == window_index {
+                tick_count += 1;
+                let count = if detector.lock().needs_more_samples() { peers.len() } else { 1 };
+                for peer in rotate_peers(&peers, tick_count).take(count) {
+                    self.start_probe(peer, LatencySignal::RoundTrip);
+                }
+                member.activity.sleep_until_tick(TICK_INTERVAL).await;
+            }
+            member.update_slowness(start_time.elapsed());
+        }
+    }
+
+    fn start_probe(self: &Arc<Self>, peer: NodeId, signal: LatencySignal) {
+        let key = (signal == LatencySignal::RoundTrip).then_some(peer);
+        if self.running_probes.lock().insert(key) {
+            let prober = self.clone();
+            self.member.tasks.spawn(async move {
+                prober.run_probe(peer, signal).await;
+                prober.running_probes.lock().remove(&key);
+            });
+        }
+    }
+
+    async fn run_probe(&self, peer: NodeId, signal: LatencySignal) {
+        let (member, is_padded) = (&self.member, signal == LatencySignal::Transfer);
+        let probe = Probe {
+            from: member.id,
+            report: member.slowness.detector.lock().get_report().clone(),
+            previous_round_trip: self.round_trips.lock().remove(&peer),
+            padding: Bytes::from_static(if is_padded { &PADDING } else { &[] }),
+        };
+        let start_time = Instant::now();
+        let Ok((report, _)) = member.call(peer, probe, PROBE_TIMEOUT).await else { return };
+        let latency = start_time.elapsed();
+        if !is_padded {
+            self.round_trips.lock().insert(peer, latency);
+        }
+        let mut detector = member.slowness.detector.lock();
+        detector.record_report(peer, report);
+        detector.record_latency(signal, Some(peer), latency);
+    }
+}
+
+/// Iterates over all `peers`, starting at `start` modulo their count.
+fn rotate_peers(peers: &[NodeId], start: usize) -> impl Iterator<Item = NodeId> {
+    (start..start + peers.len()).map(|index| peers[index % peers.len()])
+}

@@ -1,0 +1,130 @@
+//! The latencies from which this node decides whether it is slow; see [`SlownessDetector`].
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_control::{LatencySignal, Slowness, SlownessDetector, WindowContext};
+use tiermem_proto::NodeId;
+
+use tokio::time::Instant;
+
+use crate::{Member, Warning};
+
+const WARNING_CODE: &str = "node_slow";
+/// Up to this size, the latency of an operation hardly depends on its bytes.
+const CHUNK_BYTES: u64 = 64 << 10;
+
+/// What the replicas of a node do, as of their latest measurement.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReplicaLoad {
+    /// The sum of `TransferableShard::load` over the shards that the node leads.
+    pub leader_load: f32,
+    /// The node leads a data shard whose preferred leader is slow.
+    pub is_substitute: bool,
+    /// Since the start of the node, all its voters that have a leader have been active once.
+    pub has_caught_up: bool,
+}
+
+/// The detector of one node, and its latest result.
+#[derive(Default)]
+pub struct SlownessMonitor {
+    pub(crate) detector: Mutex<SlownessDetector>,
+    is_slow: AtomicBool,
+    /// The start of the running fsync of the Raft log. One that hangs would leave no sample.
+    log_sync_start: Mutex<Option<Instant>>,
+    /// The event loop of the replicas updates it.
+    pub replica_load: Mutex<ReplicaLoad>,
+}
+
+/// Records the latency of an operation when it is dropped, so an operation that a hedge has replaced
+/// counts with the time until its cancellation.
+pub struct LatencyTimer<'a> {
+    monitor: &'a SlownessMonitor,
+    signal: LatencySignal,
+    peer: Option<NodeId>,
+    chunk_count: u32,
+    start_time: Instant,
+}
+
+impl Drop for LatencyTimer<'_> {
+    fn drop(&mut self) {
+        let latency = self.start_time.elapsed() / self.chunk_count;
+        self.monitor.detector.lock().record_latency(self.signal, self.peer, latency);
+    }
+}
+
+impl SlownessMonitor {
+    /// Whether this node is slow.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Ordering::Relaxed)
+    }
+
+    /// Adds the latency of an operation with `peer`.
+    pub fn record_latency(&self, signal: LatencySignal, peer: NodeId, latency: Duration) {
+        self.detector.lock().record_latency(signal, Some(peer), latency);
+    }
+
+    /// Times an operation with `peer`, or a local one. The latency is divided by the chunks of
+    /// `bytes`, so that a node with large requests does not appear slow.
+    pub fn start_timer(
+        &self,
+        signal: LatencySignal,
+        peer: Option<NodeId>,
+        bytes: u64,
+    ) -> LatencyTimer<'_> {
+        let chunk_count = bytes.div_ceil(CHUNK_BYTES).max(1) as u32;
+        LatencyTimer { monitor: self, signal, peer, chunk_count, start_time: Instant::now() }
+    }
+
+    /// Runs and times `sync`, a synced write of the Raft log. Only one may run at a time.
+    pub async fn measure_log_sync<T>(&self, sync: impl Future<Output = T>) -> T {
+        let timer = self.start_timer(LatencySignal::LogSync, None, 0);
+        *self.log_sync_start.lock() = Some(timer.start_time);
+        let output = sync.await;
+        *self.log_sync_start.lock() = None;
+        output
+    }
+}
+
+impl Member {
+    /// Ends a window of the detector at `now`, and publishes the result.
+    pub(crate) fn update_slowness(&self, now: Duration) {
+        let monitor = &self.slowness;
+        let ReplicaLoad { leader_load, is_substitute, .. } = *monitor.replica_load.lock();
+        let log_sync_start = *monitor.log_sync_start.lock();
+        let mut detector = monitor.detector.lock();
+        if let Some(start_time) = log_sync_start {
+            detector.record_latency(LatencySignal::LogSync, None, start_time.elapsed());
+        }
+        let slowness = detector.close_window(&WindowContext {
+            now,
+            margin: self.config.cluster.slow_node_margin,
+            load: leader_load,
+            is_substitute,
+            is_peer_slow: &|_| false,
+        });
+        drop(detector);
+        if monitor.is_slow.swap(slowness.is_some(), Ordering::Relaxed) != slowness.is_some() {
+            // Idle replicas would tell their peers, and pass on their leaderships, a second later.
+            self.activity.record_demand();
+        }
+        match slowness {
+            Some(slowness) => self.warnings.set(create_warning(slowness)),
+            None => self.warnings.clear(WARNING_CODE),
+        }
+    }
+}
+
+fn create_warning(Slowness { signal, latency, reference_latency }: Slowness) -> Warning {
+    let cause = format!(
+        "the node is slow, so it passes its leaderships and copies to other nodes: {} took \
+         {latency:.1?}, against {reference_latency:.1?} on its peers",
+        signal.describe_operations()
+    );
+    let remedy = match signal {
+        LatencySignal::LogSync | LatencySignal::SegmentRead => "check its disk, or drain it",
+        _ => "check its network and its CPU, or drain it",
+    };
+    Warning::new(WARNING_CODE, cause, remedy)
+}
