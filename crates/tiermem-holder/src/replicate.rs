@@ -140,6 +140,18 @@ impl PayloadStore {
         Ok(self.segments.write(writes, priority).await?)
     }
 
+    /// Orders `holders` by preference for new copies of `bytes`.
+    pub fn sort_holders(&self, mut holders: Vec<NodeId>, bytes: u64) -> Vec<NodeId> {
+        self.member.rank_holders(&mut holders);
+        // The leader keeps a copy for its reads.
+        holders.sort_by_cached_key(|holder| {
+            let health = self.member.get_peer_health(*holder);
+            let is_full = health.available_bytes < bytes;
+            (!health.is_responsive, is_full, *holder != self.member.id)
+        });
+        holders
+    }
+
     /// Writes all of `writes` to `copy_count` holders other than `excluded`, and returns the
     /// locations of each write. A slow or failed holder is replaced by the next one.
     pub async fn replicate(
@@ -164,13 +176,7 @@ impl PayloadStore {
             );
             return Err(Error::new(ErrorKind::TierFull, message));
         }
-        self.member.rank_holders(&mut holders);
-        // The leader keeps a copy for its reads.
-        holders.sort_by_cached_key(|holder| {
-            let health = self.member.get_peer_health(*holder);
-            let is_full = health.available_bytes < bytes;
-            (!health.is_responsive, is_full, *holder != self.member.id)
-        });
+        let holders = self.sort_holders(holders, bytes);
         let first_holders = &holders[..copy_count.min(holders.len())];
         let mut holders = holders.iter().copied();
         let warm_holder =
@@ -211,7 +217,7 @@ impl PayloadStore {
 
 /// Returns `writes` for `holder`, with the copies marked that the upload is expected to drop. A
 /// wrong prediction costs only a compaction.
-fn assign_lifetimes(
+pub(crate) fn assign_lifetimes(
     writes: &[SegmentWrite],
     holder: NodeId,
     holders: &[NodeId],
@@ -239,7 +245,7 @@ pub(crate) fn measure_writes(writes: &[SegmentWrite]) -> u64 {
     writes.iter().map(|write| write.payload.data.len() as u64).sum()
 }
 
-fn summarize_errors(shard: &Shard, errors: Vec<Error>) -> Error {
+pub(crate) fn summarize_errors(shard: &Shard, errors: Vec<Error>) -> Error {
     if let Some(full) = errors.iter().find(|error| error.kind() == ErrorKind::TierFull) {
         return full.clone();
     }
