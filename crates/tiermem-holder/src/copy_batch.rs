@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tiermem_proto::{Error, Location, Result, ShardId};
 use tiermem_replica::Shard;
+use tiermem_storage::pack::ArchiveOperation;
 use tiermem_storage::segment::SegmentWrite;
 use tokio::sync::oneshot;
 
@@ -16,6 +17,8 @@ use crate::store::PayloadStore;
 
 /// A larger commit gains nothing from a batch, and could make a nearly full tier refuse the others.
 const MAX_BATCHED_BYTES: u64 = 32 << 10;
+/// An estimate of what a holder reserves beside the payloads, for headers and whole blocks.
+const FRAME_OVERHEAD_BYTES: u64 = 64 << 10;
 
 /// For each write, the locations of its copies.
 type Copies = Vec<Vec<Location>>;
@@ -32,8 +35,31 @@ struct CopyBatch {
 }
 
 impl PayloadStore {
-    /// Writes the durable copies of the payloads of one commit.
+    /// Writes the durable copies of the payloads of one commit. On a full tier, it waits some
+    /// seconds for relief to free space, unless the archive cannot take the data.
     pub async fn write_copies(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        writes: &[SegmentWrite],
+    ) -> Result<Copies> {
+        let can_free_space = || {
+            let is_working = |operation| self.packs.get_health().get_failure(operation).is_none();
+            self.member.policy.get_config().archive.is_durable()
+                && [ArchiveOperation::Read, ArchiveOperation::Write].into_iter().all(is_working)
+        };
+        let has_space = || {
+            let required_bytes = measure_writes(writes) + FRAME_OVERHEAD_BYTES;
+            let healths =
+                self.list_holders(shard).into_iter().map(|id| self.member.get_peer_health(id));
+            let usable = healths
+                .filter(|health| health.is_responsive && health.available_bytes >= required_bytes);
+            usable.count() >= get_copy_count()
+        };
+        let write = || self.try_write_copies(shard, writes);
+        self.space_waiters.retry_while_full(write, can_free_space, has_space).await
+    }
+
+    async fn try_write_copies(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         writes: &[SegmentWrite],

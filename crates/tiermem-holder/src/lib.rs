@@ -13,6 +13,7 @@ mod pins;
 mod reclaim;
 mod replicate;
 mod scrub;
+mod space_wait;
 mod store;
 mod timeouts;
 

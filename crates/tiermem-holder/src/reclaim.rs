@@ -92,7 +92,8 @@ async fn list_key_ranges(store: &PayloadStore, segment: SegmentId) -> Vec<KeyRan
         store.replicas.list_data_shards().iter().map(|s| s.id).collect();
     // A node with a replica of every shard need not read the directory.
     if map.data_shards().any(|(id, _)| !shards.contains(&id)) {
-        match store.segments.read_directory(segment, Priority::SpaceRelief).await {
+        // These reads run in sequence, so they must not each wait behind the queue of a compaction.
+        match store.segments.read_directory(segment, Priority::Repair).await {
             Ok(entries) => {
                 shards.extend(entries.iter().map(|e| map.find_shard(e.group.as_bytes())))
             }

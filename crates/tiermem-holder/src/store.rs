@@ -19,6 +19,7 @@ use crate::dropped::DroppedPayloads;
 use crate::erasure::ErasureState;
 use crate::pins::PackPins;
 use crate::scrub::ScrubState;
+use crate::space_wait::SpaceWaiters;
 
 const REPAIR_BYTES: u64 = 16 << 20;
 
@@ -41,6 +42,7 @@ pub struct PayloadStore {
     /// The progress of erasure.
     pub erasure: ErasureState,
     pub(crate) copy_batches: CopyBatches,
+    pub(crate) space_waiters: SpaceWaiters,
     /// The counters and the archive budget of the scrubs.
     pub scrub: ScrubState,
     pub(crate) check_request: Notify,
@@ -69,6 +71,7 @@ impl PayloadStore {
             dropped_payloads: DroppedPayloads::default(),
             erasure: ErasureState::default(),
             copy_batches: CopyBatches::default(),
+            space_waiters: SpaceWaiters::default(),
             scrub: ScrubState::default(),
             check_request: Notify::new(),
             repair_bytes: Semaphore::new(REPAIR_BYTES as usize),

@@ -14,6 +14,7 @@
 //! No promise of the store depends on these decisions: the shard rejects unsafe changes.
 
 mod attempt;
+pub mod compaction;
 pub mod cost;
 pub mod dram;
 mod durability;

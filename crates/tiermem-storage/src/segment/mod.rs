@@ -301,7 +301,8 @@ impl SegmentStore {
             Err(StorageError::NotFound(_)) => return Ok(()),
             result => result?,
         };
-        self.files.scheduler.acquire(Priority::SpaceRelief, CHUNK_BYTES).await;
+        // Deletions run in sequence, so they must not each wait behind the queue of a compaction.
+        self.files.scheduler.acquire(Priority::Repair, CHUNK_BYTES).await;
         // In a task, so that a cancelled call cannot separate the file from its catalog entry.
         let (reply, receiver) = oneshot::channel();
         let files = self.files.clone();

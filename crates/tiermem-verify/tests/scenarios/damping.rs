@@ -71,18 +71,32 @@ async fn list_move_counts(scenario: &Scenario, groups: &[String]) -> Result<Vec<
 }
 
 /// Writes new groups, without a pause, until the NVMe tier refuses one.
+/// The refusal may follow a wait, which the short timeouts of `scenario.client` would make indefinite.
 async fn fill_nvme(scenario: &Scenario, prefix: &str) -> Result<()> {
+    let client = scenario.connect_directly(scenario.find_leader()?)?;
     for index in 0..1000 {
-        match scenario
-            .client
-            .commit(build_put(&format!("{prefix}-{index}"), "state", GROUP_BYTES / 4))
-            .await
+        match client.commit(build_put(&format!("{prefix}-{index}"), "state", GROUP_BYTES / 4)).await
         {
             Err(error) if error.kind() == ErrorKind::TierFull => return Ok(()),
             result => drop(result?),
         }
     }
     anyhow::bail!("the NVMe tier accepted 1000 commits, expected TIER_FULL")
+}
+
+/// Writes new groups, without a pause, until the NVMe tier is so full that one must wait for space.
+async fn outrun_relief(scenario: &Scenario, prefix: &str) -> Result<()> {
+    for index in 0..1000 {
+        let start_time = tokio::time::Instant::now();
+        scenario
+            .client
+            .commit(build_put(&format!("{prefix}-{index}"), "state", GROUP_BYTES / 4))
+            .await?;
+        if start_time.elapsed() > Duration::from_millis(100) {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("the NVMe tier accepted 1000 commits without a wait")
 }
 
 #[test]
@@ -170,7 +184,7 @@ fn concurrent_scans_neither_displace_groups_nor_force_a_third_move() -> Result<(
         // Repeated scans are real use, and a writer then takes the tier beyond 95%.
         for round in 0..4 {
             scan_groups().await?;
-            fill_nvme(scenario, &format!("writer-{round}")).await?;
+            outrun_relief(scenario, &format!("writer-{round}")).await?;
             sleep_seconds(30).await;
         }
         let move_counts = list_move_counts(scenario, &cold).await?;
