@@ -80,6 +80,11 @@ impl Member {
         self.peer_contacts.lock().insert(peer, (deadline, available_bytes));
     }
 
+    /// The peers from which this node has received a Raft batch.
+    pub fn list_contacts(&self) -> Vec<NodeId> {
+        self.peer_contacts.lock().keys().copied().collect()
+    }
+
     /// The state of `peer`, which may be this node.
     pub fn get_peer_health(&self, peer: NodeId) -> PeerHealth {
         if peer == self.id {

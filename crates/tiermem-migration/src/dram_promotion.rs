@@ -1,15 +1,14 @@
 //! Promotions to DRAM. They load payloads and charge the replicated move budget, and need no
 //! migration attempt, because DRAM is never a durable home.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt};
 use tiermem_holder::is_only_in_archive;
 use tiermem_placement::PACK_BYTES;
 use tiermem_placement::dram::{
     CANDIDATE_ROW_COUNT, compute_residency, is_dram_allowed, select_payloads,
 };
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{AgingTime, GroupKey, Result, Tier};
 use tiermem_shard::{Command, PayloadRecord, Slot, query};
@@ -22,32 +21,29 @@ use crate::touches::BATCH_DELAY;
 const LOAD_CONCURRENCY: usize = 8;
 
 impl Engine {
-    pub(crate) async fn run_dram_promotions(self: Arc<Self>) {
-        tokio::join!(biased; self.serve_dram_loads(), self.serve_dram_entries());
-    }
-
-    async fn serve_dram_loads(&self) {
-        let load_group = |(group, touch_time): (GroupKey, AgingTime)| async move {
-            if let Err(error) = self.load_touched_group(&group, touch_time).await {
-                tracing::debug!(?group, %error, "a promotion to DRAM failed");
+    pub(crate) async fn load_touched_groups(&self) -> Result<TaskReport> {
+        let load_page = |page: Vec<(GroupKey, AgingTime)>| async move {
+            for (group, touch_time) in page {
+                if let Err(error) = self.load_touched_group(&group, touch_time).await {
+                    tracing::debug!(?group, %error, "a promotion to DRAM failed");
+                }
             }
             tokio::task::yield_now().await;
         };
-        let groups = self.dram_promotions.stream_pages(PAGE_LENGTH).flat_map(stream::iter);
-        groups.for_each_concurrent(LOAD_CONCURRENCY, load_group).await;
+        self.dram_promotions.drain_pages(1, LOAD_CONCURRENCY, load_page).await;
+        Ok(TaskReport::DONE)
     }
 
     /// Takes one page at a time, so that each sees the budget that the previous one has spent.
-    async fn serve_dram_entries(&self) {
-        loop {
-            self.touches.dram_entries.wait_for_groups().await;
-            for page in self.touches.dram_entries.take_all().chunks(PAGE_LENGTH) {
-                if let Err(error) = self.complete_dram_promotions(page.to_vec()).await {
-                    tracing::debug!(shard = %self.shard.id, %error, "cannot record DRAM entries");
-                }
+    pub(crate) async fn record_dram_entries(&self) -> Result<TaskReport> {
+        for page in self.touches.dram_entries.take_all().chunks(PAGE_LENGTH) {
+            if let Err(error) = self.complete_dram_promotions(page.to_vec()).await {
+                tracing::debug!(shard = %self.shard.id, %error, "cannot record DRAM entries");
             }
-            tokio::time::sleep(BATCH_DELAY).await;
         }
+        // The groups that arrive during this pause share the next entry.
+        tokio::time::sleep(BATCH_DELAY).await;
+        Ok(TaskReport::DONE)
     }
 
     /// Commits write through meanwhile, so the promotion needs no catch-up round.

@@ -4,13 +4,13 @@
 //! them without a touch.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_placement::dram::{
     FULL_LOAD_ROW_COUNT, compute_group_limit, compute_reservation_limit, estimate_dram_bytes,
     select_all_payloads,
 };
+use tiermem_placement::reconciler::{Event, TaskReport};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Target, query};
 
@@ -24,16 +24,9 @@ const PAGE_DELAY: Duration = Duration::from_millis(20);
 pub(crate) type LoadedVersions = BTreeMap<GroupKey, u64>;
 
 impl Engine {
-    pub(crate) async fn run_dram_targets(self: Arc<Self>) {
-        loop {
-            let result = self.reconcile_dram_index().await;
-            self.pause_after("DRAM targets", result.map(|()| true)).await;
-        }
-    }
-
-    async fn reconcile_dram_index(&self) -> Result<()> {
+    pub(crate) async fn reconcile_dram_targets(&self) -> Result<TaskReport> {
         let mut unlisted: BTreeSet<_> = self.dram_targets.lock().await.keys().cloned().collect();
-        let mut cursor = None;
+        let (mut cursor, mut report) = (None, TaskReport::DONE);
         loop {
             let rows = self.shard.take_snapshot().rows;
             let page = query::list_dram_groups(&rows, cursor.as_ref(), PAGE_LENGTH);
@@ -42,29 +35,36 @@ impl Engine {
             cursor = groups.get(PAGE_LENGTH - 1).cloned();
             for group in &groups {
                 unlisted.remove(group);
+                // An eviction removes a group, and frees the space for which another may wait.
+                report = report.run_on(Event::Dram);
             }
             if cursor.is_none() {
                 groups.extend(std::mem::take(&mut unlisted));
             }
-            self.reconcile_dram_groups(&mut *self.dram_targets.lock().await, groups).await;
+            if !self.reconcile_dram_groups(&mut *self.dram_targets.lock().await, groups).await {
+                report = TaskReport::FAILED;
+            }
             if cursor.is_none() {
-                return Ok(());
+                return Ok(report);
             }
             tokio::time::sleep(PAGE_DELAY).await;
         }
     }
 
-    /// Reserves and loads, or releases, each group. The next pass repeats a failed load.
+    /// Reserves and loads, or releases, each group. Returns whether all loads have succeeded.
     pub(crate) async fn reconcile_dram_groups(
         &self,
         loaded: &mut LoadedVersions,
         groups: Vec<GroupKey>,
-    ) {
+    ) -> bool {
+        let mut has_succeeded = true;
         for group in groups {
             if let Err(error) = self.reconcile_dram_group(loaded, &group).await {
                 tracing::debug!(?group, %error, "a load for a DRAM target failed");
+                has_succeeded = false;
             }
         }
+        has_succeeded
     }
 
     /// Loads a held group once for each leader. An eviction for capacity ends the hold in DRAM.

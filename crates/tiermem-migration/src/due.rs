@@ -3,9 +3,10 @@
 //! A group stays due until its work is done, so a pass may skip or fail any job.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Command, Touch, query};
@@ -17,18 +18,53 @@ const UPLOAD_CONCURRENCY: usize = 3;
 const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
 /// The status counts at most this many due groups of a shard.
 const MAX_COUNTED_GROUPS: usize = 1 << 16;
+/// A fingerprint covers at most this many due groups. With more, it would miss a new one.
+const MAX_BLOCKED_GROUP_COUNT: usize = 1024;
 
 impl Engine {
-    pub(crate) async fn run_due_loop(self: Arc<Self>) {
-        loop {
-            let result = self.recompute_due_times().await;
-            let result = match result {
-                Ok(()) => self.process_due_groups().await,
-                Err(error) => Err(error),
-            };
-            self.has_upload_backlog.store(false, Ordering::Relaxed);
-            self.pause_after("due groups", result).await;
+    pub(crate) async fn reconcile_due_groups(
+        &self,
+        blocked_fingerprint: Option<u64>,
+    ) -> Result<TaskReport> {
+        self.recompute_due_times().await?;
+        if let Some(fingerprint) = blocked_fingerprint {
+            let (report, delay) = self.assess_remaining_groups()?;
+            if report == TaskReport::blocked(fingerprint) {
+                return Ok(report.run_after(delay));
+            }
         }
+        let is_complete = self.process_due_groups().await;
+        self.has_upload_backlog.store(false, Ordering::Relaxed);
+        let (report, delay) = match is_complete? {
+            true => (TaskReport::DONE, self.find_due_delay(None)?),
+            false => self.assess_remaining_groups()?,
+        };
+        Ok(report.run_after(delay))
+    }
+
+    /// Returns the report for the groups that stay due, and the time until a further group is due.
+    fn assess_remaining_groups(&self) -> Result<(TaskReport, Option<Duration>)> {
+        let view = self.take_view()?;
+        let due = query::list_due_groups(&view.rows, None, view.now, MAX_BLOCKED_GROUP_COUNT);
+        let due = self.member.check_index(due)?;
+        if due.len() == MAX_BLOCKED_GROUP_COUNT {
+            return Ok((TaskReport::FAILED, None));
+        }
+        Ok((self.report_remaining_work(&view, &due), self.find_due_delay(due.last())?))
+    }
+
+    /// The time until the first entry of the due-time index above `after` is due.
+    fn find_due_delay(&self, after: Option<&(AgingTime, GroupKey)>) -> Result<Option<Duration>> {
+        self.find_next_delay(|| {
+            let rows = self.shard.take_snapshot().rows;
+            let (now, scale) = (self.member.get_aging_time(), self.member.get_map().clock.scale);
+            let next = query::list_due_groups(&rows, after, AgingTime::NEVER, 1)?;
+            Ok(next.first().and_then(|(due_time, _)| match due_time.duration_since(now) {
+                Duration::ZERO => Some(Duration::ZERO),
+                // A stopped clock has no deadline. The map changes when it starts again.
+                aging_delay => Duration::try_from_secs_f64(aging_delay.as_secs_f64() / scale).ok(),
+            }))
+        })
     }
 
     /// Returns whether it has left nothing due.
@@ -64,7 +100,7 @@ impl Engine {
         }
     }
 
-    /// Stores new due times, hands promotions to their loop, and adds the other jobs to `jobs`.
+    /// Stores new due times, hands promotions to their task, and adds the other jobs to `jobs`.
     /// Returns whether there was no promotion.
     async fn evaluate_groups(&self, groups: Vec<GroupKey>, jobs: &mut Vec<Job>) -> Result<bool> {
         let (mut schedules, mut has_no_promotion) = (Vec::new(), true);

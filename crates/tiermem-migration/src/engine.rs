@@ -1,4 +1,4 @@
-//! The state and the helpers that the loops of one leader share.
+//! The state and the helpers that the tasks of one leader share.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tiermem_holder::PayloadStore;
 use tiermem_member::Member;
+use tiermem_placement::reconciler::Task;
 use tiermem_placement::{Policy, Purpose};
 use tiermem_proto::{AgingTime, FileId, GroupKey, Result};
 use tiermem_replica::{ReplicaHost, Shard};
@@ -21,16 +22,17 @@ use crate::dram_targets::LoadedVersions;
 use crate::migrator::Migrator;
 use crate::queue::GroupQueue;
 use crate::rebuild::SilenceTimes;
+use crate::reconciler::{TaskStates, TaskTrigger};
 use crate::touches::Touches;
 use crate::view::View;
 
-/// The period of the loops that poll.
+/// The period in which events start a task at most once.
 pub(crate) const TICK: Duration = Duration::from_millis(200);
 /// The pause after a pass that has left work undone.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The rows that a loop reads before it lets other tasks run.
+/// The rows that a task reads before it lets other tasks run.
 pub(crate) const PAGE_LENGTH: usize = 128;
-/// The groups that a paced loop evaluates in one step.
+/// The groups that a paced task evaluates in one step.
 pub(crate) const STEP_GROUP_COUNT: usize = 8;
 /// The charge for the index work of one uploaded payload, on all replicas. The default
 /// `scheduler.rate` then permits 1,700 a second. See `journal/wave.md`.
@@ -82,20 +84,26 @@ pub(crate) struct Engine {
     pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
     /// Locked while reservations of DRAM are checked or changed.
     pub dram_targets: tokio::sync::Mutex<LoadedVersions>,
-    /// When the archive is listed next, to find packs without a row.
-    pub sweep_time: Mutex<Instant>,
+    /// The shard had pack rows when its packs were last collected.
+    pub has_packs: AtomicBool,
+    /// The attempts up to this epoch belong to earlier leaders.
+    pub last_inherited_epoch: u64,
+    pub trigger: Arc<TaskTrigger>,
+    pub task_states: TaskStates,
     pub silence_times: SilenceTimes,
-    /// The damaged files, and when they were listed.
-    pub damaged_files: Mutex<(BTreeSet<FileId>, Instant)>,
+    /// The damaged files with live payloads, as of the last view.
+    pub damaged_files: Mutex<BTreeSet<FileId>>,
 }
 
 impl Engine {
     pub fn new(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Self {
         let mut policy = Policy::new(&migrator.member.policy.get_config());
+        let (trigger, mut last_inherited_epoch) = (migrator.reconciler.create_trigger(), u64::MAX);
         if let Ok(record) =
             migrator.member.check_index(query::get_shard(&shard.take_snapshot().rows))
         {
             policy.recover_archive_p99(record.policy_fingerprint);
+            last_inherited_epoch = record.counter;
         }
         Self {
             policy: Mutex::new(policy),
@@ -105,19 +113,22 @@ impl Engine {
             migrator,
             shard,
             claims: Mutex::default(),
-            touches: Touches::default(),
+            touches: Touches::new(&trigger),
             upload_backoff: UploadBackoff::default(),
             has_upload_backlog: AtomicBool::new(false),
             foreign_pack_bytes: AtomicU64::new(0),
-            nvme_promotions: GroupQueue::default(),
-            restorations: GroupQueue::default(),
-            dram_promotions: GroupQueue::default(),
-            evacuations: GroupQueue::default(),
+            nvme_promotions: GroupQueue::new(&trigger, Task::NvmePromotion),
+            restorations: GroupQueue::new(&trigger, Task::Restoration),
+            dram_promotions: GroupQueue::new(&trigger, Task::DramPromotion),
+            evacuations: GroupQueue::new(&trigger, Task::SegmentCompaction),
             repaired_groups: Mutex::default(),
             dram_targets: tokio::sync::Mutex::default(),
-            sweep_time: Mutex::new(Instant::now() + crate::packs::ORPHAN_SWEEP_DELAY),
+            has_packs: AtomicBool::new(false),
+            last_inherited_epoch,
+            trigger,
+            task_states: TaskStates::default(),
             silence_times: SilenceTimes::default(),
-            damaged_files: Mutex::new((BTreeSet::new(), Instant::now())),
+            damaged_files: Mutex::default(),
         }
     }
 
@@ -206,16 +217,5 @@ impl Engine {
             self.store.segments.scheduler().acquire_budget(Budget::IndexChange, charge_bytes).await;
         }
         self.pace_step(purpose).await;
-    }
-
-    /// Sleeps between two passes of a loop: longer if the pass has failed or left work undone.
-    pub async fn pause_after(&self, pass_name: &str, is_complete: Result<bool>) {
-        if let Err(error) = &is_complete {
-            tracing::debug!(shard = %self.shard.id, pass_name, %error, "a migration pass failed");
-        }
-        match is_complete {
-            Ok(true) => self.member.activity.sleep_until_tick(TICK).await,
-            _ => tokio::time::sleep(RETRY_DELAY).await,
-        }
     }
 }

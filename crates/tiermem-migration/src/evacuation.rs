@@ -1,9 +1,10 @@
 //! Moves live payloads out of files, for the compaction of segments and packs and for erasure.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
 use tiermem_proto::{FileId, GroupKey, Result};
@@ -14,31 +15,23 @@ use crate::engine::{Engine, STEP_GROUP_COUNT, TICK};
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
 
 impl Engine {
-    pub(crate) async fn run_segment_compaction(self: Arc<Self>) {
-        loop {
-            self.evacuations.wait_for_groups().await;
-            // The requests of one round share attempts.
-            tokio::time::sleep(TICK).await;
-            // A cooling wave is about to drop many of the copies that compaction would rewrite.
-            let has_space =
-                || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
-            // The move of a replica would fence the compaction, and copy the same payloads again.
-            let is_premature =
-                self.has_upload_backlog.load(Ordering::Relaxed) || self.is_moving_copies();
-            if is_premature && has_space() {
-                continue;
-            }
-            let requests: BTreeMap<_, _> = self.evacuations.take_all().into_iter().collect();
-            match self.evacuate_files(&requests, Purpose::SegmentCompaction).await {
-                Ok(remainder) => {
-                    for group in remainder.deferred {
-                        let deferred_files = &requests[&group];
-                        self.evacuations.update(group, |files| files.extend(deferred_files));
-                    }
-                }
-                Err(error) => self.pause_after("segment compaction", Err(error)).await,
-            }
+    pub(crate) async fn compact_segments(&self) -> Result<TaskReport> {
+        // The requests of one round share attempts.
+        tokio::time::sleep(TICK).await;
+        // A cooling wave is about to drop many of the copies that compaction would rewrite.
+        let has_space = || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
+        // The move of a replica would fence the compaction, and copy the same payloads again.
+        let is_premature =
+            self.has_upload_backlog.load(Ordering::Relaxed) || self.is_moving_copies();
+        if is_premature && has_space() {
+            return Ok(TaskReport::DONE.run_after(Duration::ZERO));
         }
+        let requests: BTreeMap<_, _> = self.evacuations.take_all().into_iter().collect();
+        for group in self.evacuate_files(&requests, Purpose::SegmentCompaction).await?.deferred {
+            let deferred_files = &requests[&group];
+            self.evacuations.update(group, |files| files.extend(deferred_files));
+        }
+        Ok(TaskReport::DONE)
     }
 
     /// Moves the copies of each group out of its files.

@@ -1,33 +1,38 @@
 //! Proposes the deletion of groups whose TTL has ended. The shard decides: a commit or a change of
 //! the TTL that precedes the entry in the log keeps the group.
 
-use std::sync::Arc;
-
-use tiermem_proto::Result;
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{AgingTime, Result};
 use tiermem_shard::{Command, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
 
 impl Engine {
-    pub(crate) async fn run_expiry(self: Arc<Self>) {
-        loop {
-            match self.expire_page().await {
-                Ok(PAGE_LENGTH) => {}
-                result => self.pause_after("expiry", result.map(|_| true)).await,
+    pub(crate) async fn expire_groups(&self) -> Result<TaskReport> {
+        while let Some(time) = self.get_expiry_time() {
+            if self.expire_page(time).await? < PAGE_LENGTH {
+                let delay = self.find_next_delay(|| {
+                    let rows = self.shard.take_snapshot().rows;
+                    let next = query::list_expired_groups(&rows, AgingTime::NEVER, 1)?;
+                    Ok(next.first().map(|(expiry_time, _)| expiry_time.duration_since(time)))
+                })?;
+                return Ok(TaskReport::DONE.run_after(delay));
             }
         }
+        Ok(TaskReport::DONE)
+    }
+
+    /// The time up to which TTLs have ended, if this node can be sure of it.
+    fn get_expiry_time(&self) -> Option<AgingTime> {
+        let (map, time_us) = (self.member.get_map(), self.member.clock.get_confirmed_time_us()?);
+        // A node that has missed the upgrade of the map must not expire by a fast aging clock.
+        (map.has_ttl_clock() || map.clock.scale <= 1.0).then(|| map.convert_to_ttl_time(time_us))
     }
 
     /// Returns the number of proposed deletions.
-    async fn expire_page(&self) -> Result<usize> {
-        let Some(time_us) = self.member.clock.get_confirmed_time_us() else { return Ok(0) };
-        let map = self.member.get_map();
-        // A node that has missed the upgrade of the map must not expire by a fast aging clock.
-        if !map.has_ttl_clock() && map.clock.scale > 1.0 {
-            return Ok(0);
-        }
-        let (rows, time) = (self.shard.take_snapshot().rows, map.convert_to_ttl_time(time_us));
+    async fn expire_page(&self, time: AgingTime) -> Result<usize> {
+        let rows = self.shard.take_snapshot().rows;
         let mut groups = Vec::new();
         for (_, group) in
             self.member.check_index(query::list_expired_groups(&rows, time, PAGE_LENGTH))?

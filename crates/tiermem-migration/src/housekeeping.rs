@@ -1,13 +1,13 @@
 //! Small entries that keep the state of the shard current.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tiermem_config::PlacementTarget;
 use tiermem_control::NodeState;
 use tiermem_member::Warning;
 use tiermem_placement::ArchiveLatencyFilter;
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{Epoch, NodeId, Result};
 use tiermem_shard::{Command, KindTargets, ShardRecord, Target, query};
 use tokio::time::Instant;
@@ -18,8 +18,21 @@ use crate::engine::{Engine, TICK};
 const REQUEST_FLOOR_STEP_US: u64 = 1_000_000;
 /// The pause between two entries that collect garbage, which leaves the log to commits.
 const COLLECTION_DELAY: Duration = Duration::from_millis(2);
-/// Longer than the pause between two passes of an idle node.
+/// One run collects for this long, and then lets the next run do the other steps.
+const COLLECTION_DURATION: Duration = Duration::from_millis(950);
+/// The task renews the warning twice within this time.
 const WARNING_TTL: Duration = Duration::from_secs(5);
+/// The interval of the measurements while the archive latency disagrees with the policy.
+const LATENCY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What housekeeping keeps between its runs.
+pub(crate) struct HousekeepingState {
+    latency_filter: ArchiveLatencyFilter,
+    /// The time of the last run, if the archive latency disagreed with the policy in it.
+    disagreement_time: Option<Instant>,
+    /// When each open attempt was first found without an owner.
+    ownerless_times: BTreeMap<Epoch, Instant>,
+}
 
 fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
     [targets.state, targets.vector, targets.blob, targets.trace].map(|target| {
@@ -33,35 +46,19 @@ fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
 }
 
 impl Engine {
-    /// Starts a loop that moves or discards data by policy, once the cluster has a policy.
-    pub(crate) async fn run_with_policy<F: Future<Output = ()>>(
-        self: Arc<Self>,
-        run_loop: fn(Arc<Self>) -> F,
-    ) {
-        self.member.policy.wait_until_decided().await;
-        self.policy.lock().set_config(&self.member.policy.get_config());
-        run_loop(self).await;
-    }
-
-    pub(crate) async fn run_housekeeping(self: Arc<Self>) {
-        let (mut latency_filter, mut ownerless) =
-            (ArchiveLatencyFilter::new(&self.policy.lock()), BTreeSet::new());
-        loop {
-            self.policy.lock().set_config(&self.member.policy.get_config());
-            let measured = self.store.packs.get_latency_p99();
-            self.policy.lock().set_archive_p99(latency_filter.record_measurement(measured, TICK));
-            match self.update_shard(&mut ownerless).await {
-                Ok(true) => {}
-                result => self.pause_after("housekeeping", result.map(|_| true)).await,
-            }
-        }
-    }
-
-    /// Returns whether garbage remains.
-    async fn update_shard(&self, ownerless: &mut BTreeSet<Epoch>) -> Result<bool> {
+    pub(crate) async fn update_shard(&self) -> Result<TaskReport> {
+        let mut state = self.task_states.housekeeping.lock().await;
+        let state = state.get_or_insert_with(|| HousekeepingState {
+            latency_filter: ArchiveLatencyFilter::new(&self.policy.lock()),
+            disagreement_time: None,
+            ownerless_times: BTreeMap::new(),
+        });
         let shard = self.get_shard_record()?;
-        self.report_single_copies(&shard);
-        self.close_attempts(&shard, ownerless).await?;
+        let report = TaskReport::DONE
+            .run_after(self.follow_archive_latency(state))
+            .run_after(self.report_single_copies(&shard))
+            .run_after((!shard.open_attempts.is_empty()).then_some(Duration::ZERO));
+        self.close_attempts(&shard, &mut state.ownerless_times).await?;
         let map = self.member.get_map();
         let draining = map.nodes.iter().filter(|(_, node)| node.state == NodeState::Draining);
         let members = &self.shard.get_membership().members;
@@ -75,11 +72,24 @@ impl Engine {
             let time = self.member.get_aging_time();
             self.shard.propose(&Command::SetKindTargets { targets, time }).await?;
         }
-        self.collect_garbage().await
+        Ok(report.run_after(self.collect_garbage().await?))
     }
 
-    /// Warns while payloads depend on an archive that is not durable.
-    fn report_single_copies(&self, shard: &ShardRecord) {
+    /// Passes the measured archive latency to the policy. Returns the time until the next measurement.
+    fn follow_archive_latency(&self, state: &mut HousekeepingState) -> Option<Duration> {
+        let (measured, mut policy) = (self.store.packs.get_latency_p99(), self.policy.lock());
+        let elapsed = state.disagreement_time.take().map(|time| time.elapsed()).unwrap_or_default();
+        policy.set_archive_p99(state.latency_filter.record_measurement(measured, elapsed));
+        let mut measured_policy = policy.clone();
+        measured_policy.set_archive_p99(measured?);
+        let disagrees = measured_policy.compute_fingerprint() != policy.compute_fingerprint();
+        state.disagreement_time = disagrees.then(Instant::now);
+        disagrees.then_some(LATENCY_CHECK_INTERVAL)
+    }
+
+    /// Warns while payloads depend on an archive that is not durable, and returns the time until
+    /// that warning must be renewed.
+    fn report_single_copies(&self, shard: &ShardRecord) -> Option<Duration> {
         let archived_bytes = shard.usage.warm_bytes + shard.usage.cold_bytes;
         if archived_bytes > 0 && !self.policy.lock().is_archive_durable() {
             let warning = Warning::new(
@@ -89,42 +99,54 @@ impl Engine {
                  or set archive.durable = true if the archive survives the loss of its machine",
             );
             self.member.warnings.set(warning.with_ttl(WARNING_TTL));
+            return Some(WARNING_TTL / 2);
         }
+        None
     }
 
     /// Closes the attempts that have ended, or belong to an earlier leader. An attempt learns its
-    /// epoch just after the index shows it, so it must have had no owner in the last pass either.
+    /// epoch just after the index shows it, so it must have had no owner for half a tick.
     async fn close_attempts(
         &self,
         shard: &ShardRecord,
-        ownerless: &mut BTreeSet<Epoch>,
+        ownerless_times: &mut BTreeMap<Epoch, Instant>,
     ) -> Result<()> {
         let current = &shard.open_attempts - &self.claims.lock().epochs;
-        let closed: Vec<Epoch> = current.intersection(ownerless).copied().collect();
-        *ownerless = current;
+        ownerless_times.retain(|epoch, _| current.contains(epoch));
+        let has_ended = |epoch: &Epoch| {
+            ownerless_times.entry(*epoch).or_insert_with(Instant::now).elapsed() >= TICK / 2
+        };
+        let closed: Vec<Epoch> = current.into_iter().filter(has_ended).collect();
         if !closed.is_empty() {
             self.shard.propose(&Command::CloseAttempts(closed)).await?;
         }
         Ok(())
     }
 
-    /// Collects garbage for up to one tick. Returns whether some remains.
-    async fn collect_garbage(&self) -> Result<bool> {
+    /// Collects garbage for up to `COLLECTION_DURATION`. Returns the time until there is more.
+    async fn collect_garbage(&self) -> Result<Option<Duration>> {
         // Without a confirmed time, the floor 0 leaves that of the shard unchanged.
         let time_us = self.member.clock.get_confirmed_time_us().unwrap_or(0);
         let window = self.member.policy.get_config().cluster.deduplication_window;
         let floor_us = self.member.get_map().compute_request_floor(time_us, window);
         let request_floor_us = floor_us - floor_us % REQUEST_FLOOR_STEP_US;
         let start_time = Instant::now();
-        while start_time.elapsed() < TICK {
+        while start_time.elapsed() < COLLECTION_DURATION {
             let has_garbage =
                 query::has_garbage(&self.shard.take_snapshot().rows, request_floor_us);
             if !self.member.check_index(has_garbage)? {
-                return Ok(false);
+                return self.find_next_delay(|| {
+                    let rows = self.shard.take_snapshot().rows;
+                    Ok(query::find_oldest_request_time_us(&rows)?.map(|oldest_us| {
+                        Duration::from_micros(
+                            oldest_us.saturating_sub(floor_us).max(REQUEST_FLOOR_STEP_US / 2),
+                        )
+                    }))
+                });
             }
             self.shard.propose(&Command::CollectGarbage { request_floor_us }).await?;
             tokio::time::sleep(COLLECTION_DELAY).await;
         }
-        Ok(true)
+        Ok(Some(Duration::ZERO))
     }
 }

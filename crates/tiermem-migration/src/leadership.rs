@@ -9,7 +9,6 @@ use tiermem_storage::Tasks;
 
 use crate::engine::Engine;
 use crate::migrator::Migrator;
-use crate::time_repair;
 
 /// The engine of one shard during one term. The Raft event loop calls `start` and `stop`, so they
 /// must not block. `record_touch` and `record_commit` are on the path of every turn.
@@ -23,38 +22,15 @@ impl Leadership {
     pub(crate) fn start(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Arc<Self> {
         let tasks = migrator.member.tasks.create_child();
         let engine = Arc::new(Engine::new(migrator, shard));
-        let (waiting_engine, loop_tasks) = (engine.clone(), tasks.clone());
-        tasks.spawn(async move {
-            // The monotonic clock of a machine that was suspended is behind until the next samples.
-            waiting_engine.member.clock.request_sampling();
-            waiting_engine.member.clock.wait_for_estimate().await;
-            Self::spawn_loops(&waiting_engine, &loop_tasks);
-        });
+        // The monotonic clock of a machine that was suspended is behind until the next samples.
+        engine.member.clock.request_sampling();
+        engine.migrator.reconciler.add_engine(&engine, tasks.clone());
         Arc::new(Self { engine, tasks })
-    }
-
-    fn spawn_loops(engine: &Arc<Engine>, tasks: &Tasks) {
-        tasks.spawn(engine.clone().run_with_policy(Engine::run_housekeeping));
-        tasks.spawn_background(engine.clone().run_with_policy(Engine::run_due_loop));
-        tasks.spawn(engine.clone().run_touch_loop());
-        tasks.spawn(engine.clone().run_nvme_promotions());
-        tasks.spawn(engine.clone().run_dram_promotions());
-        tasks.spawn_background(engine.clone().run_repairs());
-        tasks.spawn_background(engine.clone().run_warm_rebuilds());
-        tasks.spawn_background(engine.clone().run_warm_relocations());
-        tasks.spawn_background(engine.clone().run_segment_compaction());
-        tasks.spawn_background(engine.clone().run_with_policy(Engine::run_space_relief));
-        tasks.spawn_background(engine.clone().run_pack_loop());
-        tasks.spawn_background(engine.clone().run_pack_listing());
-        tasks.spawn_background(engine.clone().run_pack_scrub());
-        tasks.spawn(engine.clone().run_latency_probes());
-        tasks.spawn(engine.clone().run_dram_targets());
-        tasks.spawn(engine.clone().run_expiry());
-        tasks.spawn(time_repair::run_time_repair(engine.migrator.clone(), engine.shard.clone()));
     }
 
     pub(crate) fn stop(&self) {
         self.tasks.stop();
+        self.engine.migrator.reconciler.remove_engine(&self.engine);
     }
 
     /// A read has touched the group, and has put what it fetched into DRAM.

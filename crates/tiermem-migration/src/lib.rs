@@ -1,8 +1,9 @@
 //! The placement loop and migration engine of a shard leader. `tiermem_placement` decides, and
 //! this crate performs the I/O.
 //!
-//! Each kind of work has its own loop, so a slow archive delays only the loops that need it. All
-//! loops run their jobs through `Engine::run_batch`.
+//! One `reconciler` for each node runs the work of all its led shards. Each kind of work is a separate
+//! task, so a slow archive delays only the tasks that need it. All tasks run their jobs through
+//! `Engine::run_batch`.
 //!
 //! | Module | Wakes on | Work |
 //! |---|---|---|
@@ -25,7 +26,7 @@
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `pack_erasure` | Deletions of groups | Empties the packs that name them |
 //! | `pack_scrub` | A timer | Finds missing and corrupt packs |
-//! | `housekeeping` | A timer | Closes attempts, collects garbage, tracks draining nodes |
+//! | `housekeeping` | Applied entries | Closes attempts, collects garbage, tracks draining nodes |
 //!
 //! Invariants:
 //! - All state here may be lost at any time: the next leader derives the work from the index.
@@ -43,6 +44,7 @@ mod expiry;
 mod explain;
 mod housekeeping;
 mod job_limits;
+mod latency_probes;
 mod leadership;
 mod lineage;
 mod migrator;
@@ -57,6 +59,7 @@ mod prefetch;
 mod promotion;
 mod queue;
 mod rebuild;
+mod reconciler;
 mod relief;
 mod relocation;
 mod repair;

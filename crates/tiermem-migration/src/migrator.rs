@@ -10,9 +10,10 @@ use tiermem_placement::Policy;
 use tiermem_proto::{AgingTime, Error, Result, ShardId};
 use tiermem_replica::{ReplicaHost, Shard};
 
-use crate::engine::TICK;
+use crate::latency_probes::run_latency_probes;
 use crate::leadership::Leadership;
 use crate::ownership::{ClaimManager, SweepForeignPacks};
+use crate::reconciler::{Reconciler, run_observer};
 use crate::resources::{Counters, MemoryBudget};
 use crate::salvage::UnreadablePayloads;
 
@@ -27,7 +28,8 @@ pub struct Migrator {
     pub counters: Counters,
     pub(crate) memory: MemoryBudget,
     pub(crate) unreadable_payloads: UnreadablePayloads,
-    leaderships: RwLock<BTreeMap<ShardId, Arc<Leadership>>>,
+    pub(crate) reconciler: Arc<Reconciler>,
+    pub(crate) leaderships: RwLock<BTreeMap<ShardId, Arc<Leadership>>>,
 }
 
 impl Migrator {
@@ -41,11 +43,12 @@ impl Migrator {
             counters: Counters::default(),
             memory: MemoryBudget::default(),
             unreadable_payloads: UnreadablePayloads::default(),
+            reconciler: Arc::default(),
             leaderships: RwLock::default(),
         })
     }
 
-    /// Serves the calls of other nodes, and starts to drop idle groups from DRAM.
+    /// Serves the calls of other nodes, and starts the reconciler.
     pub fn start(self: &Arc<Self>) {
         crate::lineage::register_calls(self);
         self.member.calls.register(self, |migrator, Evacuate { shard, file, groups }| async move {
@@ -60,21 +63,27 @@ impl Migrator {
                 .sweep_foreign_packs()
                 .await
         });
-        let (member, dram) = (self.member.clone(), self.store.dram.clone());
-        self.member.tasks.spawn(async move {
-            member.clock.wait_for_estimate().await;
-            loop {
-                member.activity.sleep_until_tick(TICK).await;
-                let hot_window = Policy::new(&member.policy.get_config()).hot_window();
-                dram.evict_idle(member.get_aging_time() - hot_window);
-            }
-        });
+        self.member.tasks.spawn(self.reconciler.clone().run_dispatcher());
+        self.member.tasks.spawn(run_observer(self.clone()));
+        self.member.tasks.spawn(run_latency_probes(self.clone()));
+    }
+
+    /// The background tasks that this node has started for its led shards.
+    pub fn count_task_runs(&self) -> u64 {
+        self.reconciler.get_run_count()
     }
 
     /// Starts the engine of `shard` for its new term. It does not block.
     pub fn start_leading(self: &Arc<Self>, shard: &Arc<Shard>) {
         let leadership = Leadership::start(self.clone(), shard.clone());
         self.leaderships.write().insert(shard.id, leadership);
+    }
+
+    /// The led `shard` has applied entries. It does not block.
+    pub fn record_apply(&self, shard: &Shard) {
+        if let Some(leadership) = self.leaderships.read().get(&shard.id) {
+            leadership.engine.trigger.record_apply();
+        }
     }
 
     /// Stops the engine of `shard`, which also ends its reference to this migrator.

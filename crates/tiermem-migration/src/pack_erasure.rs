@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tiermem_holder::{LiveBytes, load_hashes, measure_age, request_evacuation};
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{FileId, KeyRange, PackId, Result};
 use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
@@ -28,25 +29,17 @@ const MAX_POLLED_COUNT: usize = 4096;
 /// The bounds of the time between two requests to empty one pack, each of which costs a GET.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
-/// The longest pause before a poll or a failed pass is repeated. The first is `RETRY_DELAY`.
+/// The longest pause before a poll is repeated. The first is `RETRY_DELAY`.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// What the directories of packs without recorded contents say; `None` for a corrupt or missing one.
-type Contents = BTreeMap<PackId, Option<PackContents>>;
+pub(crate) type DirectoryContents = BTreeMap<PackId, Option<PackContents>>;
 
 impl Engine {
-    pub(crate) async fn run_pack_erasure(&self) {
-        let (mut contents, mut delay) = (Contents::new(), RETRY_DELAY);
-        loop {
-            sleep(delay).await;
-            delay = match self.erase_packs_if_due(&mut contents).await {
-                Ok(()) => RETRY_DELAY,
-                Err(error) => {
-                    self.report_activity(format!("retries after an error: {error}"));
-                    (2 * delay).min(MAX_RETRY_DELAY)
-                }
-            };
-        }
+    pub(crate) async fn erase_packs(&self) -> Result<TaskReport> {
+        let result =
+            self.erase_packs_if_due(&mut *self.task_states.pack_erasure.lock().await).await;
+        result.inspect_err(|error| self.report_activity(format!("retries after an error: {error}")))
     }
 
     fn report_activity(&self, activity: String) {
@@ -57,7 +50,7 @@ impl Engine {
         self.shard.propose(&Command::Erasure(step)).await.map(drop)
     }
 
-    async fn erase_packs_if_due(&self, contents: &mut Contents) -> Result<()> {
+    async fn erase_packs_if_due(&self, contents: &mut DirectoryContents) -> Result<TaskReport> {
         let (migrator, rows) = (&self.migrator, self.shard.take_snapshot().rows);
         let ErasureRecord {
             deletion_count,
@@ -67,21 +60,21 @@ impl Engine {
             ..
         } = migrator.member.check_index(get_erasure(&rows))?;
         if archive_count == deletion_count {
-            return Ok(());
+            return Ok(TaskReport::DONE);
         }
         let start_time_us = migrator.member.get_unix_time_us();
         let Some(wait_start_us) = archive_wait_start_us else {
             let step = ErasureStep::StartArchiveWait { time_us: start_time_us };
-            return self.propose_erasure_step(step).await;
+            return self.propose_erasure_step(step).await.map(|()| TaskReport::DONE);
         };
-        let is_due = measure_age(&migrator.store, wait_start_us)
-            >= migrator.member.policy.get_config().erasure.compute_pass_interval();
-        if !is_due && forced_count <= archive_count {
-            return Ok(());
+        let interval = migrator.member.policy.get_config().erasure.compute_pass_interval();
+        let delay = interval.saturating_sub(measure_age(&migrator.store, wait_start_us));
+        if !delay.is_zero() && forced_count <= archive_count {
+            return Ok(TaskReport::DONE.run_after(delay));
         }
         if let Some(reason) = describe_erasure_hold(&self.migrator.ownership) {
             self.report_activity(format!("waits, because {reason}"));
-            return Ok(());
+            return Ok(TaskReport::DONE);
         }
         let hashes = load_hashes(&migrator.store, &rows, archive_count..deletion_count).await?;
         drop(rows);
@@ -98,7 +91,7 @@ impl Engine {
         {
             self.report_activity("waits for running migrations".to_owned());
             sleep(RETRY_DELAY).await;
-            // The pack loop does this too, but does not report its errors.
+            // The collection of packs does this too, but does not report its errors.
             self.fence_abandoned_uploads().await?;
         }
         self.report_activity("reads their directories".to_owned());
@@ -110,7 +103,7 @@ impl Engine {
         let candidates = self.find_candidate_packs(&root_range, query, &hashes, contents).await?;
         self.evacuate_packs(&root_range, self.select_packs(candidates, &hashes).await?).await?;
         let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
-        self.propose_erasure_step(step).await
+        self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
     }
 
     /// Selects the `candidates` that may have a dead payload of the deletions with `hashes`.
@@ -151,7 +144,7 @@ impl Engine {
         range: &KeyRange,
         query: InventoryQuery,
         hashes: &BTreeSet<u64>,
-        contents: &mut Contents,
+        contents: &mut DirectoryContents,
     ) -> Result<BTreeSet<PackId>> {
         let hashes = BTreeSet::from_iter(hashes.iter().map(|hash| *hash as u32));
         let is_affected =

@@ -4,12 +4,12 @@
 //! pass reads every pack. A damaged pack is marked, and repair then replaces its copies.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tiermem_holder::{MAX_START_DELAY, measure_age};
 use tiermem_member::node_rows::{PACK_SCRUB_PREFIX, encode_row, encode_shard_key, load_row};
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::api::ScrubCounters;
 use tiermem_proto::{FileId, PackId, Result, ShardId};
 use tiermem_shard::{Command, FileRecord, query};
@@ -17,7 +17,6 @@ use tiermem_storage::StorageError;
 use tiermem_storage::pack::format_pack_path;
 use tiermem_storage::scheduler::Priority;
 use tiermem_transport::split_by_size;
-use tokio::time::sleep;
 
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
@@ -87,14 +86,12 @@ impl Engine {
         Ok(packs)
     }
 
-    pub(crate) async fn run_pack_listing(self: Arc<Self>) {
+    pub(crate) async fn run_pack_listing(&self) -> Result<TaskReport> {
         let interval = self.member.config.scrub.metadata_interval;
-        let mut delay = interval.min(MAX_START_DELAY);
-        loop {
-            sleep(delay).await;
-            let result = self.compare_listing_with_rows().await;
-            delay = if result.is_ok() { interval } else { interval.min(MAX_START_DELAY) };
-        }
+        Ok(TaskReport::DONE.run_after(match self.compare_listing_with_rows().await {
+            Ok(()) => interval,
+            Err(_) => interval.min(MAX_START_DELAY),
+        }))
     }
 
     async fn list_packs_within_budget(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
@@ -127,19 +124,12 @@ impl Engine {
         }
     }
 
-    pub(crate) async fn run_pack_scrub(self: Arc<Self>) {
-        let interval = self.member.config.scrub.pack_interval;
-        // A short term, as during a restart of the preferred leader, costs no requests.
-        sleep(interval.min(MAX_START_DELAY)).await;
-        loop {
-            match self.continue_pass().await {
-                Ok(delay) => sleep(delay.min(interval)).await,
-                Err(error) => {
-                    tracing::debug!(shard = %self.shard.id, %error, "the pack scrub was interrupted");
-                    sleep(interval.min(MAX_RETRY_DELAY)).await;
-                }
-            }
-        }
+    pub(crate) async fn run_pack_scrub(&self) -> Result<TaskReport> {
+        let delay = self.continue_pass().await.unwrap_or_else(|error| {
+            tracing::debug!(shard = %self.shard.id, %error, "the pack scrub was interrupted");
+            MAX_RETRY_DELAY
+        });
+        Ok(TaskReport::DONE.run_after(delay.min(self.member.config.scrub.pack_interval)))
     }
 
     /// Completes the stored pass, or a new one that is due. Returns the time until the next.

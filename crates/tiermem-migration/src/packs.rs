@@ -7,29 +7,30 @@
 //! the pack.
 
 mod orphans;
+mod removals;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tiermem_config::Prices;
 use tiermem_placement::packs::{count_excess_bytes, count_garbage_bytes, does_compaction_pay};
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::{PACK_BYTES, Purpose};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{FileId, GroupKey, PackId, Result};
 use tiermem_shard::uploads::needs_tombstone;
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::PROBE_INTERVAL;
 
-use crate::engine::{Engine, PAGE_LENGTH};
+use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY};
 use crate::ownership::{DELETION_BATCH_LENGTH, authorize_deletions};
 use crate::shared_packs::SharedPacks;
 
 /// The time from a change of leader to the first listing of a shard that has had none.
 /// The entry that records the listing wakes an idle shard, once in its life, so it comes early.
-pub(crate) const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const FIRST_LISTING_DELAY: Duration = Duration::from_secs(5);
 pub(crate) const REQUEST_CONCURRENCY: usize = 8;
 /// The limits of one round of compaction.
 const COMPACTED_BYTES: u64 = 6 * PACK_BYTES;
@@ -38,7 +39,7 @@ const COMPACTED_PACK_COUNT: usize = 64;
 const PAGE_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-struct PackState {
+pub(crate) struct PackState {
     /// The garbage bytes at the last scan that left nothing to do.
     settled_garbage_bytes: u64,
     /// The bytes of all payloads of a pack, dead or live. The rest of it is its directory.
@@ -55,43 +56,19 @@ impl PackState {
 }
 
 impl Engine {
-    pub(crate) async fn run_pack_loop(self: Arc<Self>) {
-        futures::future::join4(
-            self.run_pack_collection(),
-            self.run_pack_erasure(),
-            self.run_first_listing(),
-            self.run_tombstone_checks(),
-        )
-        .await;
-    }
-
-    async fn run_pack_collection(&self) {
-        let mut state = PackState::default();
-        loop {
-            if self.member.is_archive_shared() {
-                // Compaction would only add packs while none may be deleted.
-                self.pause_after("packs", self.fence_abandoned_uploads().await.map(|()| true))
-                    .await;
-                continue;
-            }
-            let mut result = self.process_packs(&mut state).await;
-            result = self.fence_abandoned_uploads().await.and(result);
-            self.pause_after("packs", result).await;
+    pub(crate) async fn collect_packs(&self) -> Result<TaskReport> {
+        self.has_packs.store(self.get_shard_record()?.pack_bytes > 0, Ordering::Relaxed);
+        let result = match self.member.is_archive_shared() {
+            // Compaction would only add packs while none may be deleted.
+            true => Ok(true),
+            false => self.process_packs(&mut *self.task_states.packs.lock().await).await,
+        };
+        if self.fence_abandoned_uploads().await.and(result)? {
+            return Ok(TaskReport::DONE);
         }
-    }
-
-    /// Without probes, a node that reads nothing from the archive would never learn its latency.
-    pub(crate) async fn run_latency_probes(self: Arc<Self>) {
-        let mut after = None;
-        loop {
-            tokio::time::sleep(PROBE_INTERVAL).await;
-            // Each probe takes the next pack, so that the archive does not answer from a cache.
-            let page = query::list_packs(&self.shard.take_snapshot().rows, after.take(), 2);
-            if let Ok([(pack, _), rest @ ..]) = self.member.check_index(page).as_deref() {
-                after = (!rest.is_empty()).then_some(*pack);
-                self.store.packs.probe_latency(*pack).await;
-            }
-        }
+        // An open attempt or a pin keeps a pack. The pause limits the scans of the rows until it ends.
+        tokio::time::sleep(RETRY_DELAY).await;
+        Ok(TaskReport::DONE.run_after(Duration::ZERO))
     }
 
     /// Scans the pack rows if the garbage has changed. Returns whether nothing is left to do.
@@ -166,6 +143,7 @@ impl Engine {
             let deletions = stream::iter(batch.to_vec()).map(|pack| self.delete_pack(pack));
             let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
             results.into_iter().collect::<Result<()>>()?;
+            self.record_removal(batch.to_vec()).await?;
         }
         Ok(())
     }

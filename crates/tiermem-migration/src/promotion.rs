@@ -1,11 +1,10 @@
 //! Promotions from the archive to NVMe, as far as space allows.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::StreamExt;
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{
     Context, Decision, Purpose, evaluate_group, is_promotion_admitted, split_into_batches,
@@ -45,11 +44,14 @@ impl Drop for SpaceReservation<'_> {
 
 impl Engine {
     /// A failed promotion needs no retry here, because its group stays due.
-    pub(crate) async fn run_nvme_promotions(self: Arc<Self>) {
-        tokio::join!(
-            self.serve_promotion_queue(&self.nvme_promotions, TOUCHED_CONCURRENCY),
-            self.serve_promotion_queue(&self.restorations, RESTORATION_CONCURRENCY),
-        );
+    pub(crate) async fn promote_touched_groups(&self) -> Result<TaskReport> {
+        self.serve_promotion_queue(&self.nvme_promotions, TOUCHED_CONCURRENCY).await;
+        Ok(TaskReport::DONE)
+    }
+
+    pub(crate) async fn restore_groups(&self) -> Result<TaskReport> {
+        self.serve_promotion_queue(&self.restorations, RESTORATION_CONCURRENCY).await;
+        Ok(TaskReport::DONE)
     }
 
     async fn serve_promotion_queue(&self, queue: &GroupQueue<AgingTime>, concurrency: usize) {
@@ -58,7 +60,7 @@ impl Engine {
                 tracing::debug!(shard = %self.shard.id, %error, "a promotion to NVMe failed");
             }
         };
-        queue.stream_pages(PAGE_LENGTH).for_each_concurrent(concurrency, promote_page).await;
+        queue.drain_pages(PAGE_LENGTH, concurrency, promote_page).await;
     }
 
     /// The context in which `record` is promoted: with the pressure that the tier has once it and

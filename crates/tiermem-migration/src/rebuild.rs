@@ -5,12 +5,12 @@
 //! the new one is durable, and the work stops when the node answers again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tiermem_placement::Job;
 use tiermem_placement::planner::Topology;
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_proto::{GroupKey, NodeId, Result};
 use tiermem_shard::GroupRecord;
@@ -26,6 +26,9 @@ const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
 
 type PlanJob =
     fn(&dyn IndexRead, &GroupKey, &GroupRecord, &Topology) -> tiermem_storage::Result<Option<Job>>;
+
+/// The silent nodes whose warm copies have been rebuilt.
+pub(crate) type RebuiltNodes = BTreeSet<NodeId>;
 
 /// The time at which each unresponsive holder was first found so.
 #[derive(Default)]
@@ -47,30 +50,30 @@ impl SilenceTimes {
 }
 
 impl Engine {
-    pub(crate) async fn run_warm_rebuilds(self: Arc<Self>) {
-        let mut rebuilt_nodes = BTreeSet::new();
-        loop {
-            self.member.activity.sleep_until_tick(RETRY_DELAY).await;
-            let Ok(Topology { silent, .. }) = self.take_view().map(|view| view.topology) else {
-                continue;
-            };
-            rebuilt_nodes.retain(|node| silent.contains(node));
-            if silent != rebuilt_nodes {
-                let may_continue = |view: &View| {
-                    // Without a durable archive, nothing can free the space of the new copies.
-                    let limit = if view.policy.is_archive_durable() {
-                        Pressure::High
-                    } else {
-                        Pressure::Elevated
-                    };
-                    !view.topology.silent.is_empty() && view.get_pressure() < limit
-                };
-                match self.replace_warm_copies(may_continue, Job::plan_rebuild).await {
-                    Ok(true) => rebuilt_nodes = silent,
-                    result => self.pause_after("warm rebuild", result).await,
-                }
-            }
+    pub(crate) async fn rebuild_warm_copies(
+        &self,
+        blocked_fingerprint: Option<u64>,
+    ) -> Result<TaskReport> {
+        let mut rebuilt_nodes = self.task_states.rebuild.lock().await;
+        let (mut report, silent) = self
+            .take_view()
+            .map(|view| (self.report_remaining_work(&view, ()), view.topology.silent))?;
+        rebuilt_nodes.retain(|node| silent.contains(node));
+        let may_continue = |view: &View| {
+            // Without a durable archive, nothing can free the space of the new copies.
+            let limit =
+                if view.policy.is_archive_durable() { Pressure::High } else { Pressure::Elevated };
+            !view.topology.silent.is_empty() && view.get_pressure() < limit
+        };
+        let is_blocked = blocked_fingerprint.map(TaskReport::blocked) == Some(report);
+        if silent == *rebuilt_nodes
+            || !is_blocked && self.replace_warm_copies(may_continue, Job::plan_rebuild).await?
+        {
+            (*rebuilt_nodes, report) = (silent.clone(), TaskReport::DONE);
         }
+        // An unresponsive holder becomes silent without a further event.
+        let has_new_silence = self.silence_times.0.lock().len() > silent.len();
+        Ok(report.run_after(has_new_silence.then_some(RETRY_DELAY / 2)))
     }
 
     /// Scans the groups, as a repair does, while `may_continue`. Returns whether all jobs have completed.

@@ -3,16 +3,16 @@
 mod missed_target;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::{Pressure, count_local_bytes, plan_relief};
 use tiermem_proto::{Result, SegmentId};
 use tiermem_shard::query;
 use tokio::time::Instant;
 
 use self::missed_target::MissedTargetMonitor;
-use crate::engine::{Engine, TICK};
+use crate::engine::{Engine, RETRY_DELAY, TICK};
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
 use crate::view::View;
 
@@ -25,34 +25,45 @@ const RECLAIM_TIMEOUT: Duration = Duration::from_secs(20);
 /// An estimate of the segment bytes for each live byte after compaction.
 const SEGMENT_EXPANSION: f64 = 1.1;
 
+/// What space relief keeps between its runs.
+pub(crate) struct ReliefState {
+    /// The segments of this node at the last run, if space was short in it.
+    previous_segments: Option<BTreeSet<SegmentId>>,
+    /// When space last was sufficient, or this node last deleted a segment.
+    progress_time: Instant,
+    monitor: MissedTargetMonitor,
+}
+
 impl Engine {
-    pub(crate) async fn run_space_relief(self: Arc<Self>) {
-        let (mut previous_segments, mut progress_time) = (BTreeSet::new(), Instant::now());
-        let mut monitor = MissedTargetMonitor::new(self.member.warnings.clone(), self.shard.id);
-        loop {
-            let pressure = self.take_view().and_then(|view| {
-                monitor.update_warning(&self, &view)?;
-                Ok(view.get_pressure())
+    pub(crate) async fn reconcile_space(&self) -> Result<TaskReport> {
+        let mut state = self.task_states.relief.lock().await;
+        let ReliefState { previous_segments, progress_time, monitor } =
+            state.get_or_insert_with(|| ReliefState {
+                previous_segments: None,
+                progress_time: Instant::now(),
+                monitor: MissedTargetMonitor::new(self.member.warnings.clone(), self.shard.id),
             });
-            let has_space = pressure.is_ok_and(|pressure| pressure < Pressure::High);
-            // A writer may refill the space at once, so the used bytes do not show a deletion.
-            let summaries =
-                if has_space { Vec::new() } else { self.store.segments.list_segments() };
-            let segments: BTreeSet<SegmentId> =
-                summaries.iter().map(|summary| summary.id).collect();
-            if has_space || !previous_segments.is_subset(&segments) {
-                progress_time = Instant::now();
-            }
-            previous_segments = segments;
-            let result = match has_space {
-                true => Ok(true),
-                false => self.relieve_space(progress_time.elapsed() < RECLAIM_TIMEOUT).await,
-            };
-            if !has_space && !matches!(result, Ok(false)) {
-                monitor.record_eviction();
-            }
-            self.pause_after("space relief", result).await;
+        let pressure = self.take_view().and_then(|view| {
+            monitor.update_warning(self, &view)?;
+            Ok(view.get_pressure())
+        });
+        if pressure? < Pressure::High {
+            *previous_segments = None;
+            return Ok(TaskReport::DONE.run_after(monitor.needs_update().then_some(TICK)));
         }
+        // A writer may refill the space at once, so the used bytes do not show a deletion.
+        let summaries = self.store.segments.list_segments();
+        let segments: BTreeSet<SegmentId> = summaries.iter().map(|summary| summary.id).collect();
+        if previous_segments.as_ref().is_none_or(|previous| !previous.is_subset(&segments)) {
+            *progress_time = Instant::now();
+        }
+        *previous_segments = Some(segments);
+        let result = self.relieve_space(progress_time.elapsed() < RECLAIM_TIMEOUT).await;
+        match result {
+            Ok(false) => tokio::time::sleep(RETRY_DELAY).await,
+            _ => monitor.record_eviction(),
+        }
+        result.map(|_| TaskReport::DONE.run_after(Duration::ZERO))
     }
 
     /// The utilization of an average holder after compaction. It is relative to the capacity of this

@@ -1,13 +1,12 @@
 //! Moves warm copies to the preferred leader after a leadership has moved. Reads then stay on one
 //! node again, and a node that has joined gets the warm bytes of the shards that it leads.
 
-use std::sync::Arc;
-
 use tiermem_placement::Job;
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_proto::{NodeId, Result};
 
-use crate::engine::Engine;
+use crate::engine::{Engine, RETRY_DELAY};
 use crate::repair::get_last_segment;
 use crate::view::View;
 
@@ -15,14 +14,10 @@ use crate::view::View;
 const MIN_LOCAL_FRACTION: f64 = 0.95;
 
 impl Engine {
-    /// The first check follows a whole `balance_interval`, so a short term moves no bytes.
-    pub(crate) async fn run_warm_relocations(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(self.member.policy.get_config().cluster.balance_interval).await;
-            if let Err(error) = self.relocate_warm_copies().await {
-                self.pause_after("warm relocation", Err(error)).await;
-            }
-        }
+    pub(crate) async fn reconcile_warm_holder(&self) -> Result<TaskReport> {
+        self.relocate_warm_copies().await?;
+        let interval = self.member.policy.get_config().cluster.balance_interval;
+        Ok(TaskReport::DONE.run_after(interval.max(RETRY_DELAY)))
     }
 
     fn accepts_warm_copies(&self, view: &View) -> bool {

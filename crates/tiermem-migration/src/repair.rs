@@ -1,16 +1,34 @@
 //! Repair and drain: replaces the copies in damaged files and on nodes that have failed or left.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
-use tiermem_proto::{BootId, FileId, NodeId, Result, SegmentId};
-use tiermem_shard::{DurableTier, FileRecord, query};
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
+use tiermem_shard::{DurableTier, FileRecord, GroupRecord, query};
 
-use crate::engine::Engine;
+use crate::engine::{Engine, PAGE_LENGTH};
 use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 use crate::view::View;
+
+/// The result of the last scan. A damaged file takes no new reference, so a retry needs no further
+/// scan unless another file must be repaired.
+#[derive(Default)]
+pub(crate) struct RepairState {
+    damaged_files: BTreeSet<FileId>,
+    /// They include every group with a copy in `damaged_files`.
+    groups: Vec<GroupKey>,
+}
+
+/// Jobs that have been planned and not started.
+#[derive(Default)]
+struct RepairBatch {
+    jobs: Vec<Job>,
+    /// The groups whose job may drop a lost warm copy.
+    warm_groups: Vec<GroupKey>,
+}
 
 /// The highest ID of a segment on `migrator`.
 pub(crate) fn get_last_segment(node: NodeId) -> FileId {
@@ -72,46 +90,110 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) async fn run_repairs(self: Arc<Self>) {
-        loop {
-            let result = self.repair_files().await;
-            self.pause_after("repair", result).await;
+    pub(crate) async fn repair_files(
+        &self,
+        blocked_fingerprint: Option<u64>,
+    ) -> Result<TaskReport> {
+        let mut state = self.task_states.repair.lock().await;
+        let (files, report) = self.assess_files()?;
+        let mut scopes = files.iter().map(|(file, record)| Scope::new(*file, record));
+        let Some(mut scope) = scopes.next() else {
+            *state = RepairState::default();
+            return Ok(report);
+        };
+        if blocked_fingerprint.map(TaskReport::blocked) == Some(report) {
+            return Ok(report);
         }
+        scopes.for_each(|other| scope.merge(&other));
+        scope.files.clear();
+        if files.keys().all(|file| state.damaged_files.contains(file)) {
+            state.groups = self.repair_known_groups(&scope, &state.groups).await?;
+        } else {
+            let damaged = files.iter().filter(|(_, record)| record.is_damaged);
+            let damaged_files = BTreeSet::from_iter(damaged.map(|(file, _)| *file));
+            *state = RepairState { groups: self.repair_all_groups(&scope).await?, damaged_files };
+        }
+        Ok(self.assess_files()?.1)
     }
 
-    /// Scans the groups for copies that need repair. Returns whether it has replaced them all.
-    async fn repair_files(&self) -> Result<bool> {
-        let scope = {
-            let view = self.take_view()?;
-            let files = self.list_files_to_repair(&view)?;
-            let mut scopes = files.iter().map(|(file, record)| Scope::new(*file, record));
-            let Some(mut scope) = scopes.next() else {
-                return self.forget_restored_groups(&view).map(|()| true);
-            };
-            scopes.for_each(|other| scope.merge(&other));
-            Scope { files: BTreeSet::new(), ..scope }
-        };
-        let (mut cursor, mut jobs, mut warm_groups) = (None, Vec::<Job>::new(), Vec::new());
+    /// Returns the files to repair, and the report of a run that leaves them as they are.
+    fn assess_files(&self) -> Result<(BTreeMap<FileId, FileRecord>, TaskReport)> {
+        let view = self.take_view()?;
+        let files = self.list_files_to_repair(&view)?;
+        if files.is_empty() {
+            return self.forget_restored_groups(&view).map(|()| (files, TaskReport::DONE));
+        }
+        let work = Vec::from_iter(files.iter().map(|(file, record)| (*file, record.live_bytes)));
+        Ok((files, self.report_remaining_work(&view, work)))
+    }
+
+    /// Scans the groups for copies that need repair. Returns the groups that had one.
+    async fn repair_all_groups(&self, scope: &Scope) -> Result<Vec<GroupKey>> {
+        reach_failpoint(self.member.id, "Repair.before_scan").await;
+        let (mut cursor, mut batch, mut groups) = (None, RepairBatch::default(), Vec::new());
         loop {
             let view = self.take_view()?;
             for (group, record) in self.read_group_page(&view, &mut cursor)? {
-                let (rows, scope, topology) = (&view.rows, scope.clone(), &view.topology);
-                let job =
-                    Job::plan_maintenance(rows, &group, &record, Purpose::Repair, scope, topology);
-                let Some(job) = self.member.check_index(job)? else { continue };
-                warm_groups.extend((record.usage.warm_bytes > 0).then_some(group));
-                jobs.push(job);
+                self.plan_repair(&view, scope, &group, &record, &mut batch)?;
             }
             drop(view);
-            if cursor.is_none() || JobLimits::REPAIR.are_reached(&jobs) {
-                self.repaired_groups.lock().extend(warm_groups.iter().cloned());
-                self.run_jobs(std::mem::take(&mut jobs), MAINTENANCE_CONCURRENCY).await;
-                warm_groups.drain(..).for_each(|group| self.restorations.push(group));
+            if cursor.is_none() || JobLimits::REPAIR.are_reached(&batch.jobs) {
+                groups.extend(self.run_repair_batch(std::mem::take(&mut batch)).await);
             }
             if cursor.is_none() {
-                return Ok(self.list_files_to_repair(&self.take_view()?)?.is_empty());
+                return Ok(groups);
             }
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Repairs `groups`, and returns those that had a copy to repair.
+    async fn repair_known_groups(
+        &self,
+        scope: &Scope,
+        groups: &[GroupKey],
+    ) -> Result<Vec<GroupKey>> {
+        let mut remaining = Vec::new();
+        for page in groups.chunks(PAGE_LENGTH) {
+            let (view, mut batch) = (self.take_view()?, RepairBatch::default());
+            for group in page {
+                if let Some(record) = self.get_group(&view.rows, group)? {
+                    self.plan_repair(&view, scope, group, &record, &mut batch)?;
+                }
+            }
+            drop(view);
+            remaining.extend(self.run_repair_batch(batch).await);
+            tokio::task::yield_now().await;
+        }
+        Ok(remaining)
+    }
+
+    fn plan_repair(
+        &self,
+        view: &View,
+        scope: &Scope,
+        group: &GroupKey,
+        record: &GroupRecord,
+        batch: &mut RepairBatch,
+    ) -> Result<()> {
+        let (rows, scope, topology) = (&view.rows, scope.clone(), &view.topology);
+        let job = Job::plan_maintenance(rows, group, record, Purpose::Repair, scope, topology);
+        if let Some(job) = self.member.check_index(job)? {
+            batch.warm_groups.extend((record.usage.warm_bytes > 0).then(|| group.clone()));
+            batch.jobs.push(job);
+        }
+        Ok(())
+    }
+
+    /// Returns the groups of `batch`.
+    async fn run_repair_batch(
+        &self,
+        RepairBatch { jobs, warm_groups }: RepairBatch,
+    ) -> Vec<GroupKey> {
+        let groups = jobs.iter().map(|job| job.group.clone()).collect();
+        self.repaired_groups.lock().extend(warm_groups.iter().cloned());
+        self.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await;
+        warm_groups.into_iter().for_each(|group| self.restorations.push(group));
+        groups
     }
 }

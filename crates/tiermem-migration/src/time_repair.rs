@@ -2,25 +2,23 @@
 //! one node, and more than two wrong clocks still produce them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tiermem_control::Command::AdvanceRequestClock;
 use tiermem_member::MAX_STORED_TIME_LEAD;
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::Result;
 use tiermem_replica::{Shard, submit_and_broadcast};
 use tiermem_shard::{Command, query};
 
+use crate::engine::Engine;
 use crate::migrator::Migrator;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-
-pub(crate) async fn run_time_repair(migrator: Arc<Migrator>, shard: Arc<Shard>) {
-    loop {
-        let result = repair_request_clock(&migrator, &shard).await;
-        if let Err(error) = result.and(repair_stored_times(&migrator, &shard).await) {
-            tracing::debug!(shard = %shard.id, %error, "cannot repair the times of the shard");
-        }
-        migrator.member.activity.sleep_until_tick(CHECK_INTERVAL).await;
+impl Engine {
+    pub(crate) async fn repair_times(&self) -> Result<TaskReport> {
+        let result = repair_request_clock(&self.migrator, &self.shard).await;
+        result
+            .and(repair_stored_times(&self.migrator, &self.shard).await)
+            .map(|()| TaskReport::DONE)
     }
 }
 

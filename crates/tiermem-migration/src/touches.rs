@@ -7,19 +7,20 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tiermem_placement::plan_touch;
+use tiermem_placement::reconciler::{Task, TaskReport};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Command, GroupRecord};
 
 use crate::engine::Engine;
 use crate::promotion::lacks_local_copies;
 use crate::queue::GroupQueue;
+use crate::reconciler::TaskTrigger;
 
 /// The time for which touches are collected into one entry.
 pub(crate) const BATCH_DELAY: Duration = Duration::from_millis(15);
 const ENTRY_TOUCH_COUNT: usize = 1024;
 const MAX_RECENT_COUNT: usize = 1 << 15;
 
-#[derive(Default)]
 pub(crate) struct Touches {
     /// Touches that must be persisted or need a promotion.
     pub pending: GroupQueue<AgingTime>,
@@ -35,6 +36,13 @@ pub(crate) struct Touches {
 }
 
 impl Touches {
+    pub fn new(trigger: &Arc<TaskTrigger>) -> Self {
+        let (flush_lock, promoting_bytes, recent) = Default::default();
+        let pending = GroupQueue::new(trigger, Task::Touches);
+        let dram_entries = GroupQueue::new(trigger, Task::DramEntries);
+        Self { pending, flush_lock, dram_entries, promoting_bytes, recent }
+    }
+
     /// The latest recent touch of `group`, or time 0.
     pub fn get_recent_time(&self, group: &GroupKey) -> AgingTime {
         self.recent.lock().iter().find_map(|times| times.get(group)).copied().unwrap_or_default()
@@ -67,25 +75,19 @@ impl Engine {
         }
     }
 
-    pub(crate) async fn run_touch_loop(self: Arc<Self>) {
-        loop {
-            self.touches.pending.wait_for_groups().await;
-            tokio::time::sleep(BATCH_DELAY).await;
-            let flush_guard = self.touches.flush_lock.lock().await;
-            let mut result = Ok(true);
-            for touches in self.touches.pending.take_all().chunks(ENTRY_TOUCH_COUNT) {
-                if let Err(error) = self.flush_touches(touches).await {
-                    touches.iter().for_each(|(group, time)| {
-                        self.touches.pending.record_time(group.clone(), *time)
-                    });
-                    result = Err(error);
-                }
-            }
-            drop(flush_guard);
-            if result.is_err() {
-                self.pause_after("touches", result).await;
+    pub(crate) async fn persist_touches(&self) -> Result<TaskReport> {
+        tokio::time::sleep(BATCH_DELAY).await;
+        let _flush_guard = self.touches.flush_lock.lock().await;
+        let mut result = Ok(TaskReport::DONE);
+        for touches in self.touches.pending.take_all().chunks(ENTRY_TOUCH_COUNT) {
+            if let Err(error) = self.flush_touches(touches).await {
+                touches.iter().for_each(|(group, time)| {
+                    self.touches.pending.record_time(group.clone(), *time)
+                });
+                result = Err(error);
             }
         }
+        result
     }
 
     /// Persists the touches that need it, then queues the promotions.

@@ -52,6 +52,7 @@ impl Engine {
         requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         // Some of the packs may have arrived before their fence.
         self.register_packs(self.measure_packs(packs.clone()).await?).await?;
+        self.record_removal(packs.clone()).await?;
         self.propose_upload_step(UploadStep::Fence(packs)).await.map(drop)
     }
 

@@ -1,17 +1,18 @@
 //! What a leader knows about its shard and its holders at one moment.
 
 use std::collections::BTreeSet;
+use std::hash::Hash;
 
 use tiermem_control::{ClusterMap, NodeState, ReplicaMove};
 use tiermem_placement::planner::Topology;
+use tiermem_placement::reconciler::{TaskReport, compute_fingerprint};
 use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
 use tiermem_placement::{Context, Policy};
 use tiermem_proto::{AgingTime, FileId, NodeId, Result};
 use tiermem_shard::{ShardRecord, query};
 use tiermem_storage::index::Keyspace;
-use tokio::time::Instant;
 
-use crate::engine::{Engine, RETRY_DELAY};
+use crate::engine::Engine;
 
 /// One snapshot, with everything that decisions about it need.
 pub(crate) struct View {
@@ -85,18 +86,34 @@ impl Engine {
         })
     }
 
-    /// Scans the file table only while a file is damaged, and then about once a second.
+    /// The report of a task that has left `work` undone. Unless the archive fails, a retry is expected
+    /// to succeed only after a change of that work or of the holders in `view`.
+    pub(crate) fn report_remaining_work(&self, view: &View, work: impl Hash) -> TaskReport {
+        if self.store.packs.get_health().has_failure() {
+            return TaskReport::FAILED;
+        }
+        let Topology { eligible, retained, silent, draining, full, damaged, .. } = &view.topology;
+        let holders = ([eligible, retained, silent, draining, full], view.get_pressure() as u8);
+        TaskReport::blocked(compute_fingerprint((work, holders, damaged)))
+    }
+
+    /// Scans the file table only when the damaged files have changed.
     fn get_damaged_files(&self, rows: &Keyspace, shard: &ShardRecord) -> Result<BTreeSet<FileId>> {
         if shard.damaged_file_count == 0 {
             return Ok(BTreeSet::new());
         }
         let mut cache = self.damaged_files.lock();
-        if cache.0.len() as u64 != shard.damaged_file_count || cache.1.elapsed() > RETRY_DELAY {
+        let is_current = |file: &FileId| {
+            let record = query::get_file(rows, *file);
+            record.is_ok_and(|record| record.is_some_and(|r| r.is_damaged && r.live_bytes > 0))
+        };
+        cache.retain(is_current);
+        if cache.len() as u64 != shard.damaged_file_count {
             let files = self.list_files_while(rows, None, |_| true)?.into_iter();
             let damaged = files.filter(|(_, record)| record.is_damaged && record.live_bytes > 0);
-            *cache = (damaged.map(|(file, _)| file).collect(), Instant::now());
+            *cache = damaged.map(|(file, _)| file).collect();
         }
-        Ok(cache.0.clone())
+        Ok(cache.clone())
     }
 }
 

@@ -73,6 +73,10 @@ impl ReplicaObserver for Node {
         self.migrator.stop_leading(shard);
     }
 
+    fn record_leader_apply(&self, shard: &Shard) {
+        self.migrator.record_apply(shard);
+    }
+
     fn record_membership_change(&self) {
         self.store.request_check();
     }

@@ -27,6 +27,9 @@ pub trait ReplicaObserver: Send + Sync {
     /// The term of the last [`Self::start_leading`] of `shard` has ended.
     fn stop_leading(&self, shard: &Shard);
 
+    /// A shard for which [`Self::start_leading`] was called has applied and published entries.
+    fn record_leader_apply(&self, shard: &Shard);
+
     /// A replica is new, or its members have changed.
     fn record_membership_change(&self);
 

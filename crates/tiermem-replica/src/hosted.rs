@@ -412,11 +412,15 @@ impl HostedReplica {
         if view.applied.membership != self.row.applied.membership {
             self.observer.record_membership_change();
         }
+        let has_leader_applied = view.is_leading && view.applied.index != self.row.applied.index;
         *view = create_view(&self.replica, &self.row, view.is_leading);
         let starts_leading = !view.is_leading
             && self.shard.id != ShardId::CONTROL
             && self.led_term == Some(self.row.applied.term);
         drop(view);
+        if has_leader_applied {
+            self.observer.record_leader_apply(&self.shard);
+        }
         if starts_leading {
             self.observer.start_leading(&self.shard);
             self.shard.view.write().is_leading = true;

@@ -59,7 +59,7 @@ impl Migrator {
             return Err(Error::unavailable(message));
         }
         if query.after.is_none() && shard.id <= query.shard {
-            self.get_leadership(shard)?.check_tombstones().await?;
+            self.get_leadership(shard)?.check_removed_packs().await?;
         }
         self.member
             .check_index(read_inventory(&shard.take_linearizable_snapshot().await?.rows, query))

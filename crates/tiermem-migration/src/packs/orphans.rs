@@ -1,28 +1,18 @@
 //! Finds the packs that exist without a row, and registers them so that `packs` deletes them.
 //!
 //! An upload registers its own pack, so only two kinds remain: the orphans that format 3 left, and the
-//! packs of a late PUT that a service has accepted in spite of its tombstone. The first listing of a
-//! shard finds the former, and checks of the newest tombstones find the latter. The listing of the
-//! scrub finds whatever both miss.
-
-use std::time::Duration;
+//! packs that reappear after their removal. The first listing of a shard finds the former, and
+//! `removals` finds the latter. The listing of the scrub finds whatever both miss.
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{FileId, PackId, Result};
-use tiermem_shard::uploads::{
-    UploadStep, find_oldest_uploading_epoch, is_inventory_complete, list_newest_fenced_uploads,
-};
+use tiermem_shard::uploads::{UploadStep, find_oldest_uploading_epoch, is_inventory_complete};
 use tiermem_shard::{Command, is_pack_released, query};
-use tokio::time::{Instant, sleep};
 
 use super::REQUEST_CONCURRENCY;
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
-
-/// The first pause between two checks of tombstones, or two attempts of the first listing.
-const MIN_DELAY: Duration = Duration::from_secs(10);
-const MAX_LISTING_DELAY: Duration = Duration::from_secs(80);
-const CHECKED_TOMBSTONE_COUNT: usize = 64;
 
 impl Leadership {
     /// Deletes or registers the packs that a forgotten copy of the cluster has written as this shard.
@@ -36,31 +26,17 @@ impl Leadership {
         let packs = listed.into_iter().map(|(pack, _)| pack);
         engine.delete_packs(packs.filter(|pack| pack.epoch.0 > last_epoch).collect()).await
     }
-
-    /// Registers the packs that have replaced their tombstones.
-    pub async fn check_tombstones(&self) -> Result<()> {
-        self.engine.check_tombstones(self.engine.list_tombstones()?).await
-    }
 }
 
 impl Engine {
-    /// Returns once the shard has had its first listing.
-    pub async fn run_first_listing(&self) {
-        let Ok(initial) = self.get_shard_record() else { return };
-        let mut delay = MIN_DELAY;
-        loop {
-            let sweep_time = *self.sweep_time.lock();
-            tokio::time::sleep_until(sweep_time).await;
-            delay = (2 * delay).min(MAX_LISTING_DELAY);
-            *self.sweep_time.lock() = Instant::now() + delay;
-            let oldest_epoch = find_oldest_uploading_epoch(&self.shard.take_snapshot().rows);
-            let Ok(oldest_epoch) = self.member.check_index(oldest_epoch) else { continue };
-            if oldest_epoch.is_none_or(|epoch| epoch.0 > initial.counter)
-                && self.complete_inventory().await.is_ok()
-            {
-                return;
-            }
+    /// Fails while an attempt of an earlier leader can still add a pack.
+    pub async fn run_first_listing(&self) -> Result<TaskReport> {
+        let oldest_epoch = find_oldest_uploading_epoch(&self.shard.take_snapshot().rows);
+        if self.member.check_index(oldest_epoch)?.is_some_and(|e| e.0 <= self.last_inherited_epoch)
+        {
+            return Ok(TaskReport::FAILED);
         }
+        self.complete_inventory().await.map(|()| TaskReport::DONE)
     }
 
     /// Lists the packs of the shard, unless it or an ancestor has done so. The attempts of earlier
@@ -97,37 +73,6 @@ impl Engine {
             self.shard.propose(&Command::Upload(UploadStep::Register(packs))).await?;
         }
         Ok(())
-    }
-
-    /// Checks the newest tombstones at intervals that double from the latest one. A PUT that takes
-    /// effect some time after its tombstone is thus found within twice that time.
-    pub async fn run_tombstone_checks(&self) {
-        let (mut known_packs, mut delay, mut check_time) = (Vec::new(), MIN_DELAY, Instant::now());
-        loop {
-            sleep(MIN_DELAY).await;
-            let Ok(packs) = self.list_tombstones() else { continue };
-            if packs != known_packs {
-                (known_packs, delay, check_time) = (packs.clone(), MIN_DELAY, Instant::now());
-            }
-            if check_time <= Instant::now() && self.check_tombstones(packs).await.is_ok() {
-                (check_time, delay) = (Instant::now() + delay, 2 * delay);
-            }
-        }
-    }
-
-    /// Lists the newest fenced uploads whose packs have no row.
-    fn list_tombstones(&self) -> Result<Vec<PackId>> {
-        let (rows, mut packs) = (self.shard.take_snapshot().rows, Vec::new());
-        let fenced = list_newest_fenced_uploads(&rows, self.shard.id, CHECKED_TOMBSTONE_COUNT);
-        for pack in self.member.check_index(fenced)? {
-            let record = self.member.check_index(query::get_file(&rows, FileId::Pack(pack)))?;
-            packs.extend(record.is_none().then_some(pack));
-        }
-        Ok(packs)
-    }
-
-    async fn check_tombstones(&self, packs: Vec<PackId>) -> Result<()> {
-        self.register_orphans(&self.measure_packs(packs).await?).await
     }
 
     /// Returns those of `packs` that exist and are not tombstones, with their sizes.

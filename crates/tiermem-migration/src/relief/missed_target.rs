@@ -41,6 +41,11 @@ impl MissedTargetMonitor {
         (self.cursor, self.remaining_page_count) = (None, usize::MAX);
     }
 
+    /// Whether a search is unfinished, or a witness may age out of its recall window.
+    pub fn needs_update(&self) -> bool {
+        self.remaining_page_count > 0
+    }
+
     /// Checks the witness, or searches one page of groups for a new one.
     pub fn update_warning(&mut self, engine: &Engine, view: &View) -> Result<()> {
         if let Some(group) = &self.witness {

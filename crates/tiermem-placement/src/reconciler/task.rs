@@ -53,8 +53,8 @@ pub enum Task {
     PackCollection,
     /// Repairs stored times that are in the future.
     TimeRepair,
-    /// Finds the packs that have replaced their tombstone.
-    TombstoneCheck,
+    /// Finds the packs that have reappeared after their removal.
+    RemovalCheck,
     /// Lists the packs of a shard that has never done so.
     FirstListing,
     /// Moves warm copies to the preferred leader.
@@ -79,7 +79,7 @@ impl Task {
             | Self::Expiry
             | Self::PackErasure
             | Self::TimeRepair => &[Apply, Cluster],
-            Self::TombstoneCheck => &[Apply],
+            Self::RemovalCheck => &[Apply],
             _ => &[],
         }
     }
@@ -88,7 +88,7 @@ impl Task {
     pub(super) fn get_coalescing_period(self) -> Duration {
         match self {
             _ if self.list_triggers().is_empty() => Duration::ZERO,
-            Self::TimeRepair | Self::TombstoneCheck => Duration::from_secs(5),
+            Self::TimeRepair | Self::RemovalCheck => Duration::from_secs(5),
             Self::PackErasure => Duration::from_secs(1),
             _ => Duration::from_millis(200),
         }
@@ -99,7 +99,7 @@ impl Task {
     pub(super) fn get_concurrency_limit(self) -> usize {
         match self {
             Self::Repair | Self::WarmRebuild | Self::DueGroups | Self::PackCollection => 32,
-            Self::TombstoneCheck | Self::FirstListing => 16,
+            Self::RemovalCheck | Self::FirstListing => 16,
             Self::WarmRelocation | Self::PackListing | Self::PackScrub => 4,
             _ => usize::MAX,
         }

@@ -1,0 +1,115 @@
+//! Maps each task to the function of the engine that performs it.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tiermem_holder::MAX_START_DELAY;
+use tiermem_placement::reconciler::{Task, TaskReport};
+use tiermem_proto::Result;
+use tokio::sync::Mutex;
+
+use crate::engine::{Engine, TICK};
+use crate::housekeeping::HousekeepingState;
+use crate::pack_erasure::DirectoryContents;
+use crate::packs::{FIRST_LISTING_DELAY, PackState};
+use crate::rebuild::RebuiltNodes;
+use crate::relief::ReliefState;
+use crate::repair::RepairState;
+
+/// A shard that has applied an entry within this time counts as busy.
+const BUSY_DURATION: Duration = Duration::from_secs(1);
+
+/// What the tasks of one engine keep between their runs. Only its task locks a field.
+#[derive(Default)]
+pub(crate) struct TaskStates {
+    pub housekeeping: Mutex<Option<HousekeepingState>>,
+    pub repair: Mutex<RepairState>,
+    pub rebuild: Mutex<RebuiltNodes>,
+    pub relief: Mutex<Option<ReliefState>>,
+    pub packs: Mutex<PackState>,
+    pub pack_erasure: Mutex<DirectoryContents>,
+    /// The cluster time of the last check of the removed packs.
+    pub removal_check_time_us: Mutex<Option<u64>>,
+}
+
+impl Engine {
+    /// The delay of the first run of each task in a term. The queues of groups request the others.
+    pub(super) fn list_first_runs(&self) -> impl Iterator<Item = (Task, Duration)> {
+        let immediate_tasks = [
+            Task::Repair,
+            Task::Housekeeping,
+            Task::WarmRebuild,
+            Task::SpaceRelief,
+            Task::DramTargets,
+            Task::Expiry,
+            Task::DueGroups,
+            Task::PackErasure,
+            Task::PackCollection,
+            Task::TimeRepair,
+            Task::RemovalCheck,
+        ];
+        // A short term, as during a restart of the preferred leader, must move no bytes and send no
+        // requests to the archive.
+        let scrub = &self.member.config.scrub;
+        immediate_tasks.into_iter().map(|task| (task, Duration::ZERO)).chain([
+            (Task::FirstListing, FIRST_LISTING_DELAY),
+            (Task::WarmRelocation, self.member.policy.get_config().cluster.balance_interval),
+            (Task::PackListing, scrub.metadata_interval.min(MAX_START_DELAY)),
+            (Task::PackScrub, scrub.pack_interval.min(MAX_START_DELAY)),
+        ])
+    }
+
+    pub(super) async fn run_task(
+        &self,
+        task: Task,
+        blocked_fingerprint: Option<u64>,
+    ) -> TaskReport {
+        self.member.clock.wait_for_estimate().await;
+        // These tasks move or discard data by policy, so they wait until the cluster has one.
+        if matches!(task, Task::Housekeeping | Task::DueGroups | Task::SpaceRelief) {
+            self.member.policy.wait_until_decided().await;
+            self.policy.lock().set_config(&self.member.policy.get_config());
+        }
+        // Each future is boxed, so that a short run does not allocate the size of the largest.
+        let run = match task {
+            Task::Repair => self.repair_files(blocked_fingerprint).boxed(),
+            Task::Touches => self.persist_touches().boxed(),
+            Task::NvmePromotion => self.promote_touched_groups().boxed(),
+            Task::DramPromotion => self.load_touched_groups().boxed(),
+            Task::DramEntries => self.record_dram_entries().boxed(),
+            Task::Housekeeping => self.update_shard().boxed(),
+            Task::WarmRebuild => self.rebuild_warm_copies(blocked_fingerprint).boxed(),
+            Task::Restoration => self.restore_groups().boxed(),
+            Task::SpaceRelief => self.reconcile_space().boxed(),
+            Task::SegmentCompaction => self.compact_segments().boxed(),
+            Task::DramTargets => self.reconcile_dram_targets().boxed(),
+            Task::Expiry => self.expire_groups().boxed(),
+            Task::DueGroups => self.reconcile_due_groups(blocked_fingerprint).boxed(),
+            Task::PackErasure => self.erase_packs().boxed(),
+            Task::PackCollection => self.collect_packs().boxed(),
+            Task::TimeRepair => self.repair_times().boxed(),
+            Task::RemovalCheck => self.check_due_removals().boxed(),
+            Task::FirstListing => self.run_first_listing().boxed(),
+            Task::WarmRelocation => self.reconcile_warm_holder().boxed(),
+            Task::PackListing => self.run_pack_listing().boxed(),
+            Task::PackScrub => self.run_pack_scrub().boxed(),
+        };
+        run.await.unwrap_or_else(|error| {
+            tracing::debug!(shard = %self.shard.id, ?task, %error, "a task failed");
+            TaskReport::FAILED
+        })
+    }
+
+    /// The time until a task has work again, which `read_delay` takes from the first entry of an
+    /// index by time. A busy shard skips that read: its tasks run in each tick anyway, and many
+    /// deleted rows may precede that entry.
+    pub fn find_next_delay(
+        &self,
+        read_delay: impl FnOnce() -> tiermem_storage::Result<Option<Duration>>,
+    ) -> Result<Option<Duration>> {
+        match self.trigger.measure_idle_time() < BUSY_DURATION {
+            true => Ok(Some(TICK / 2)),
+            false => self.member.check_index(read_delay()),
+        }
+    }
+}
