@@ -78,13 +78,20 @@ impl NodeService {
         self.node.get().map_or(0, |node| node.replicas.list_shards().len())
     }
 
+    /// The admission control of this node.
+    pub fn get_admission(&self) -> Result<&tiermem_admission::Admission> {
+        Ok(&self.get_node()?.load_limiter.admission)
+    }
+
     /// Serves `Memory.Commit`.
     pub async fn commit<'a>(
         &self,
         caller: impl Into<Caller<'a>>,
         request: &api::CommitRequest,
     ) -> Result<api::CommitResponse> {
-        self.begin_commit(caller, request)?.finish().await
+        let mut upload = CommitUpload::begin(self.get_node()?.clone(), caller.into(), request)?;
+        upload.admit_call().await?;
+        upload.finish().await
     }
 
     /// Starts to serve `Memory.CommitStream`. It fails at once if this node does not lead.
@@ -93,7 +100,7 @@ impl NodeService {
         caller: impl Into<Caller<'a>>,
         header: &api::CommitRequest,
     ) -> Result<CommitUpload> {
-        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header)
+        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header)?.admit_stream()
     }
 
     /// Serves `Memory.Read`.

@@ -1,6 +1,7 @@
 //! The gRPC server, and what its services share.
 
 pub(crate) mod connections;
+pub(crate) mod deadline;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

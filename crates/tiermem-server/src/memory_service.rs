@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use tiermem_client::Client;
+use tiermem_admission::run_with_deadline;
+use tiermem_client::{Client, ClientOptions};
 use tiermem_node::{Caller, CommitUpload, NodeService};
 use tiermem_proto::api::memory_server::Memory;
 use tiermem_proto::api::{self, commit_part, read_part};
 use tiermem_proto::{DIRECT_METADATA_KEY, Error, ErrorKind, Result};
+use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::access::{Metering, Principal};
+use crate::grpc::deadline::{parse_deadline, run_forwarded_call};
 use crate::grpc::{Effect, Gateway, Reply, convert_receive_error, run_until_stopped};
 use crate::monitoring::{Measured, Operation};
 
@@ -48,20 +51,27 @@ impl Gateway {
     ) -> Result<T> {
         let mut timer = self.request_metrics.start_timer(T::OPERATION);
         let (service, principal) = timer.check(self.authorize(&request, metering))?;
+        let deadline = parse_deadline(request.metadata());
         let (may_forward, message) = (allows_forwarding(&request), request.into_inner());
         let tenant = principal.get_tenant();
-        let result =
-            run_until_stopped(&service, effect, run_locally(&service, tenant, &message)).await;
-        let result = timer.record(result);
+        let call = run_with_deadline(deadline, run_locally(&service, tenant, &message));
+        let result = timer.record(run_until_stopped(&service, effect, call).await);
         if matches!(effect, Effect::None) {
             // A query that was delayed past the deletion of its tenant may have read the next one.
             self.access.admit(&service, &principal, Metering::Exempt)?;
         }
         if may_forward && is_not_leader(&result) {
-            let forwarder = self.get_principal_forwarder(&principal)?;
+            let (admission, client) =
+                (service.get_admission()?, self.get_principal_forwarder(&principal)?);
+            let call = run_forwarded_call(admission, tenant, async {
+                let max_timeout = ClientOptions::default().timeout;
+                let timeout =
+                    deadline.map_or(max_timeout, |time| max_timeout.min(time - Instant::now()));
+                forward(client.with_timeout(timeout), message).await
+            });
             // Boxed, so that the common path does not carry the state of a whole client call.
-            return run_until_stopped(&service, effect, Box::pin(forward(forwarder, message)))
-                .await;
+            let call = Box::pin(run_with_deadline(deadline, call));
+            return run_until_stopped(&service, effect, call).await;
         }
         result
     }

@@ -2,9 +2,11 @@
 //! that arrive together also reach the log, the peers and the socket together.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use tiermem_admission::run_with_deadline;
 use tiermem_consensus::ReadNonce;
 use tiermem_node::{NodeService, read_small};
 use tiermem_proto::api::pipeline_request::Call;
@@ -13,6 +15,7 @@ use tiermem_proto::api::pipeline_server::Pipeline;
 use tiermem_proto::api::{PipelineRequest, PipelineResponse, ReadConfirmation};
 use tiermem_proto::{Error, Result, ShardId};
 use tiermem_security::ConnectionHandle;
+use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::access::{AccessControl, Metering, Principal};
@@ -81,8 +84,10 @@ impl Caller {
         self: Arc<Self>,
         request: PipelineRequest,
     ) -> Result<PipelineResponse, Status> {
-        let result =
-            self.run_call(request.call, request.confirmation.as_ref().and_then(parse_nonce)).await;
+        let timeout = Duration::from_millis(request.timeout_ms.into());
+        let deadline = (!timeout.is_zero()).then(|| Instant::now() + timeout);
+        let nonce = request.confirmation.as_ref().and_then(parse_nonce);
+        let result = run_with_deadline(deadline, self.run_call(request.call, nonce)).await;
         let result = result.unwrap_or_else(|error| CallResult::Failure(error.into()));
         let shard_id = request.confirmation.map(|confirmation| confirmation.shard_id);
         let voter_ids = shard_id.and_then(|id| self.list_confirming_voters(id)).unwrap_or_default();

@@ -19,6 +19,7 @@ use crate::*;
 mod abandoned_reads;
 #[cfg(debug_assertions)]
 mod copies;
+mod deadlines;
 mod halts;
 
 const TIMEOUT: Duration = Duration::from_secs(60);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tiermem_admission::{BULK_STEP_BYTES, FlowId, Permit, Resource, compute_call_cost};
 use tiermem_migration::{create_absent_group_error, describe_group};
 use tiermem_proto::{Error, GroupKey, Result, ShardId, Tier, api, limits};
 use tiermem_shard::query;
@@ -9,6 +10,17 @@ use tiermem_shard::query;
 use crate::node::Node;
 
 const DEFAULT_PREFETCH_BYTES: u64 = 64 << 20;
+/// Listing one name takes about as long as sending this many bytes.
+const NAME_COST: u64 = 1 << 10;
+
+/// Admits a call that reads up to `row_count` rows of the index without a pause.
+async fn admit_query(node: &Node, tenant: &str, row_count: usize) -> Result<Permit> {
+    let (resource, cost) = match row_count as u64 * NAME_COST {
+        bytes @ ..=BULK_STEP_BYTES => (Resource::Calls, compute_call_cost(bytes)),
+        bytes => (Resource::Bulk, bytes),
+    };
+    Ok(node.load_limiter.admission.admit(resource, FlowId::of_tenant(tenant), cost).await?)
+}
 
 fn resolve_group(tenant: &str, namespace: &str, group: &str) -> Result<GroupKey> {
     limits::validate_group(namespace, group)?;
@@ -22,6 +34,7 @@ pub(crate) async fn stat(
 ) -> Result<api::StatResponse> {
     let group = resolve_group(tenant, &request.namespace, &request.group)?;
     let shard = node.replicas.find_led_shard(&group)?;
+    let _permit = admit_query(node, tenant, 1).await?;
     let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
     let Some(record) = node.member.check_index(query::get_group(&snapshot.rows, &group))? else {
         return Ok(api::StatResponse::default());
@@ -98,6 +111,7 @@ pub(crate) async fn list_groups(
     let limit = limits::resolve_page_length(*limit)?;
     let key = tiermem_proto::tags::encode_listing_start(tenant, request);
     let rows = node.replicas.find_key_leader(&key)?.take_owning_snapshot(&key).await?.rows;
+    let _permit = admit_query(node, tenant, limit).await?;
     node.member.check_index(match tags {
         Some(tags) => tiermem_shard::tags::list_tagged_groups(&rows, tenant, request, tags, limit),
         None if *unmarked => {
@@ -121,6 +135,7 @@ pub(crate) async fn list_namespaces(
         return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
     }
     let rows = node.replicas.get_led_shard(shard)?.take_linearizable_snapshot().await?.rows;
+    let _permit = admit_query(node, tenant, limit).await?;
     let (end, map) =
         (node.member.check_index(query::get_shard(&rows))?.range.end, node.member.get_map());
     let next_shard = (!end.is_empty()).then(|| map.find_shard(&end));

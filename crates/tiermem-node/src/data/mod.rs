@@ -2,11 +2,13 @@
 
 mod caller;
 mod commit;
+mod commit_permit;
 mod group;
 mod load;
 mod overrides;
 mod read;
 mod relay;
+mod subtask;
 mod upload;
 
 pub use caller::Caller;

@@ -1,16 +1,20 @@
 //! Linearizable reads: one confirmed snapshot of the index, then exactly its payload IDs.
 
+pub(super) mod archive_fetch;
+mod bulk;
 mod early_fetch;
 pub(super) mod export;
 mod inline_source;
+mod permits;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Once};
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::stream::BoxStream;
+use tiermem_admission::{BULK_STEP_BYTES, FlowId, Resource, SMALL_CALL_BYTES};
 use tiermem_consensus::ReadNonce;
-use tiermem_holder::{Pin, is_cached_on_read, is_only_in_archive};
+use tiermem_holder::{is_cached_on_read, is_only_in_archive};
 use tiermem_migration::get_serving_tier;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
@@ -21,11 +25,12 @@ use tiermem_storage::catch_violation;
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
 use tiermem_transport::split_by_size;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use self::bulk::PlanSource;
 use self::early_fetch::EarlyFetch;
 use self::inline_source::InlineSource;
+use self::permits::ReadPermits;
 use super::relay::spawn_relay;
 use crate::node::Node;
 use crate::planted::key_slices_by_name;
@@ -36,9 +41,10 @@ const INLINE_BYTES: u64 = 4 << 20;
 const SMALL_READ_BYTES: u64 = 1 << 20;
 /// A streamed read fetches this many bytes at a time, so that a cold group takes few GETs.
 const WINDOW_BYTES: u64 = 16 << 20;
-/// It fetches this many while other streams have reserved the memory for larger windows.
-const MIN_WINDOW_BYTES: u64 = limits::MAX_PAYLOAD_BYTES as u64;
-const WINDOWS_IN_FLIGHT: usize = 3;
+/// The first reservation of a large plan. It covers a page of 10,000 objects with short names.
+const INITIAL_PLAN_BYTES: u64 = 8 << 20;
+/// Building one byte of a plan takes about as long as sending this many bytes of a payload.
+const PLAN_COST_FACTOR: u64 = 8;
 const MAX_RESTARTS: usize = 8;
 
 /// The data of a streamed read, in parts of at most 1 MiB.
@@ -53,11 +59,17 @@ enum LargeData {
 }
 
 /// Fetches the slices of one version of a group.
+#[derive(Clone)]
 struct Reader {
     node: Arc<Node>,
     shard: Arc<Shard>,
     group: GroupKey,
     touch_time: Option<AgingTime>,
+    flow: FlowId,
+}
+
+fn measure_payloads<'a>(slices: impl IntoIterator<Item = &'a Slice>) -> u64 {
+    slices.into_iter().map(|slice| u64::from(slice.payload.size)).sum()
 }
 
 fn measure_slices(slices: &[Slice]) -> u64 {
@@ -99,22 +111,28 @@ async fn read(
     large_data: LargeData,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
     limits::validate_read(request)?;
-    let start_time = Instant::now();
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
     let shard = node.replicas.find_led_shard(&group)?;
-    let mut permit = Some(node.load_limiter.admit(tenant)?);
+    let flow = FlowId::of_tenant(tenant);
+    let mut permits = ReadPermits::admit(&node.load_limiter.admission, flow).await?;
+    let start_time = Instant::now();
     let touch_time = (!request.no_touch).then(|| node.member.get_aging_time());
-    let reader = Reader { node: node.clone(), shard, group, touch_time };
-    let mut first_attempt = Some(reader.confirm_while_fetching(request, nonce).await?);
+    let reader = Reader { node: node.clone(), shard, group, touch_time, flow };
+    let mut first_attempt =
+        Some(reader.confirm_while_fetching(request, nonce, &mut permits).await?);
     for _ in 0..MAX_RESTARTS {
         let (snapshot, early_fetch) = match first_attempt.take() {
             Some(attempt) => attempt,
             None => (reader.shard.take_owning_snapshot(reader.group.as_bytes()).await?, None),
         };
-        let ((plan, plan_reservation), fetched_parts) = match early_fetch {
-            Some(EarlyFetch { plan, parts, .. }) => ((plan, None), Some(parts)),
-            None => (reader.plan_read(&snapshot.rows, request).await?, None),
+        let (plan, fetched_parts) = match early_fetch {
+            Some(EarlyFetch { plan, parts, .. }) => (Some(plan), Some(parts)),
+            None => {
+                let plan = reader.plan_read(&snapshot.rows, request, large_data, &mut permits);
+                (Box::pin(plan).await?, None)
+            }
         };
+        let Some(plan) = plan else { return Ok((create_omitted_response(), None)) };
         let inline_source = InlineSource::new(&snapshot.rows, &plan.slices);
         drop(snapshot);
         let (mut response, slices) = (plan.response, plan.slices);
@@ -122,27 +140,36 @@ async fn read(
         response.set_tier(get_serving_tier(&node.store, &reader.group, &record));
         let data_bytes = measure_slices(&slices);
         let needs_archive = slices.iter().any(|slice| is_only_in_archive(&slice.payload));
-        if large_data == LargeData::Omitted && (data_bytes > SMALL_READ_BYTES || needs_archive) {
-            return Ok((api::ReadResponse { streamed: true, ..Default::default() }, None));
+        let payload_bytes = measure_payloads(&slices);
+        // A range of `SMALL_READ_BYTES` may cross the boundary of two payloads.
+        let is_bulk_work = data_bytes > SMALL_READ_BYTES
+            || payload_bytes > 2 * SMALL_READ_BYTES
+            || needs_archive
+            || permits.get_reserved_bytes() > 0;
+        if large_data == LargeData::Omitted && is_bulk_work {
+            return Ok((create_omitted_response(), None));
         }
+        let source = PlanSource { record, inline_source };
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             response.streamed = true;
-            let data = reader.stream(slices, inline_source, record, plan_reservation);
+            let reader = Reader { flow: flow.to_stream_flow(), ..reader };
+            node.load_limiter.admission.check_delay(Resource::Bulk, reader.flow)?;
+            let data = reader.stream(slices, source, permits.into_memory_permit());
             return Ok((response, Some(spawn_relay(&node.member.tasks, data))));
         }
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;
         // The latency of other reads depends on their size or on the archive, not on interference.
-        let is_latency_signal = data_bytes <= CHUNK_BYTES && !needs_archive;
-        // Reads that wait for a slow archive must not take the slots of commits and local reads.
-        permit.take_if(|_| needs_archive);
-        let payload_bytes: u64 = slices.iter().map(|slice| u64::from(slice.payload.size)).sum();
-        let max_bytes = data_bytes + WINDOW_BYTES;
-        permit.iter_mut().for_each(|permit| permit.charge_bytes(payload_bytes.min(max_bytes)));
+        let is_latency_signal = data_bytes <= CHUNK_BYTES && !is_bulk_work;
         let parts = match fetched_parts {
             Some(parts) => parts?,
-            None if payload_bytes <= max_bytes => reader.fetch(slices, &inline_source).await?,
-            None => Box::pin(reader.fetch_sparse_slices(slices, &inline_source)).await?,
+            None if is_bulk_work => {
+                Box::pin(reader.fetch_inline(slices, &source, &mut permits)).await?
+            }
+            None => {
+                permits.charge_call(payload_bytes);
+                Box::pin(reader.fetch(slices, &source.inline_source)).await?
+            }
         };
         if let Some(parts) = parts {
             if is_latency_signal {
@@ -151,12 +178,17 @@ async fn read(
                     .scheduler()
                     .record_latency(LatencyClass::Request, start_time.elapsed());
             }
-            reader.record_touch(&record);
+            reader.record_touch(&source.record);
             fill_response(&mut response, parts.into());
+            permits.finish_call();
             return Ok((response, None));
         }
     }
     Err(create_overwritten_error())
+}
+
+fn create_omitted_response() -> api::ReadResponse {
+    api::ReadResponse { streamed: true, ..Default::default() }
 }
 
 fn create_overwritten_error() -> Error {
@@ -164,22 +196,34 @@ fn create_overwritten_error() -> Error {
 }
 
 impl Reader {
-    /// Plans `request` in a confirmed snapshot. A plan that takes more than one step reserves its
-    /// memory and yields after each, so that it delays no other task and ends with its call.
+    /// Plans `request` in a confirmed snapshot, and yields after each step. A large plan is bulk work,
+    /// or `None` if `large_data` is omitted.
     async fn plan_read(
         &self,
         rows: &Keyspace,
         request: &api::ReadRequest,
-    ) -> Result<(ReadPlan, Option<OwnedSemaphorePermit>)> {
+        large_data: LargeData,
+        permits: &mut ReadPermits<'_>,
+    ) -> Result<Option<ReadPlan>> {
         let Self { node, group, .. } = self;
         let mut planner =
             node.member.check_index(catch_violation(|| ReadPlanner::new(rows, group, request)))?;
-        let mut reservation = None;
+        let mut step_permit = None;
         loop {
-            if let Some(plan) = node.member.check_index(catch_violation(|| planner.advance()))? {
-                return Ok((self.inject_faults(plan?).await, reservation));
+            let result = catch_violation(|| planner.advance());
+            drop(step_permit.take());
+            if let Some(plan) = node.member.check_index(result)? {
+                return Ok(Some(self.inject_faults(plan?).await));
             }
-            node.load_limiter.reserve_plan_bytes(&mut reservation, planner.get_plan_bytes())?;
+            let plan_bytes = planner.get_plan_bytes();
+            if plan_bytes <= SMALL_CALL_BYTES {
+                permits.charge_call(plan_bytes * PLAN_COST_FACTOR);
+            } else if large_data == LargeData::Omitted {
+                return Ok(None);
+            } else {
+                permits.reserve_memory(plan_bytes.max(INITIAL_PLAN_BYTES)).await?;
+                step_permit = Some(self.admit_step(BULK_STEP_BYTES).await);
+            }
             tokio::task::yield_now().await;
         }
     }
@@ -191,34 +235,6 @@ impl Reader {
         }
         reach_failpoint(self.node.member.id, "Read.after_snapshot").await;
         plan
-    }
-
-    /// As [`Reader::fetch`], for slices that are much smaller than their payloads. It fetches each
-    /// payload once, and holds one window of payloads at a time.
-    async fn fetch_sparse_slices(
-        &self,
-        slices: Vec<Slice>,
-        inline_source: &InlineSource,
-    ) -> Result<Option<Vec<Bytes>>> {
-        let mut parts = vec![Bytes::new(); slices.len()];
-        let (mut payloads, mut selections) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (index, slice) in slices.into_iter().enumerate() {
-            let ranges = selections.entry(slice.payload.id).or_default();
-            ranges.push((index, slice.range.start as usize..slice.range.end as usize));
-            if ranges.len() == 1 {
-                payloads.push(Slice { range: 0..slice.payload.size, ..slice });
-            }
-        }
-        for window in split_windows(payloads, WINDOW_BYTES) {
-            let ids: Vec<PayloadId> = window.iter().map(|slice| slice.payload.id).collect();
-            let Some(values) = self.fetch(window, inline_source).await? else { return Ok(None) };
-            for (id, data) in ids.iter().zip(values) {
-                for (index, range) in &selections[id] {
-                    parts[*index] = Bytes::copy_from_slice(&data[range.clone()]);
-                }
-            }
-        }
-        Ok(Some(parts))
     }
 
     /// Returns the bytes of `slices`, or `None` if their version has been collected.
@@ -287,44 +303,6 @@ impl Reader {
         {
             leadership.record_touch(&self.group, record, time);
         }
-    }
-
-    fn stream(
-        self,
-        slices: Vec<Slice>,
-        inline_source: InlineSource,
-        record: GroupRecord,
-        plan_reservation: Option<OwnedSemaphorePermit>,
-    ) -> DataStream {
-        let pin =
-            Pin::new(&self.node.store, slices.iter().flat_map(|slice| &slice.payload.locations));
-        let node = self.node.clone();
-        let windows = split_windows(slices, WINDOW_BYTES).into_iter().flat_map(move |window| {
-            let bytes = window.iter().map(|slice| slice.payload.size).sum();
-            match node.load_limiter.reserve_stream_bytes(bytes) {
-                Some(reservation) => vec![(window, Some(reservation))],
-                None => {
-                    split_windows(window, MIN_WINDOW_BYTES).into_iter().map(|w| (w, None)).collect()
-                }
-            }
-        });
-        let state = Arc::new((self, inline_source, record, Once::new(), pin, plan_reservation));
-        let fetch_window = move |(window, reservation)| {
-            let state = state.clone();
-            async move {
-                let (reader, inline_source, record, touch, ..) = &*state;
-                let parts = reader
-                    .fetch(window, inline_source)
-                    .await?
-                    .ok_or_else(create_overwritten_error)?;
-                touch.call_once(|| reader.record_touch(record));
-                Ok::<_, Error>(stream::iter(merge_small_parts(parts)).map(move |part| {
-                    let _held_until_the_last_part = &reservation;
-                    Ok(part)
-                }))
-            }
-        };
-        stream::iter(windows).map(fetch_window).buffered(WINDOWS_IN_FLIGHT).try_flatten().boxed()
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource};
 use tiermem_holder::{Pin, is_cacheable};
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::reach_failpoint;
@@ -14,18 +15,18 @@ use tiermem_replica::Shard;
 use tiermem_shard::{NewPayload, ObjectKind, accounting, query};
 use tiermem_storage::Payload;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
-use tokio::sync::oneshot;
 
 use super::caller::{Caller, TenantScope};
 use super::commit::{self, PreparedCommit};
-use super::load::LoadPermit;
+use super::commit_permit::CommitPermit;
+use super::subtask::Subtask;
 use crate::node::Node;
 use crate::quota::CommitQuota;
 
 /// Smaller than for values, because a read of the newest records fetches whole payloads.
 const TRACE_PAYLOAD_BYTES: usize = 256 << 10;
-const BATCH_BYTES: usize = 4 << 20;
-const MAX_BATCHES_IN_FLIGHT: usize = 4;
+const BATCH_BYTES: usize = BULK_STEP_BYTES as usize;
+const MAX_BATCHES_IN_FLIGHT: usize = 16;
 /// Bounds the size of the Raft entry.
 const MAX_PAYLOAD_COUNT: u64 = 65_536;
 /// Bounds what one commit writes through to DRAM.
@@ -71,12 +72,13 @@ pub struct CommitUpload {
     received: VecDeque<(usize, Bytes)>,
     received_bytes: usize,
     batch: Batch,
-    in_flight: VecDeque<oneshot::Receiver<WrittenBatch>>,
+    /// A batch that started beside another one has a buffer.
+    in_flight: VecDeque<(Subtask<WrittenBatch>, Option<Permit>)>,
     cached: Vec<Payload>,
     cached_bytes: usize,
     pin: Option<Arc<Pin>>,
     quota: Option<CommitQuota>,
-    permit: LoadPermit,
+    permit: CommitPermit,
 }
 
 impl CommitUpload {
@@ -94,7 +96,7 @@ impl CommitUpload {
             shard,
             scope,
             hashers: Vec::with_capacity(request.puts.len() + request.appends.len()),
-            permit: node.load_limiter.admit(tenant)?,
+            permit: CommitPermit::new(tenant, request),
             quota: CommitQuota::find(&node, tenant),
             node,
             group,
@@ -123,6 +125,16 @@ impl CommitUpload {
         Ok(upload)
     }
 
+    /// Admits a commit whose whole request has arrived.
+    pub(crate) async fn admit_call(&mut self) -> Result<()> {
+        self.permit.admit_call(&self.node.load_limiter.admission, self.operation_count).await
+    }
+
+    /// Admits a commit whose data follows in a stream.
+    pub(crate) fn admit_stream(mut self) -> Result<Self> {
+        self.permit.admit_stream(&self.node.load_limiter.admission).map(|()| self)
+    }
+
     fn add_value(&mut self, kind: ObjectKind) {
         self.hashers.push(ValueHasher::default());
         self.values.push(Value { kind, size: 0, record_sizes: Vec::new(), payloads: Vec::new() });
@@ -135,8 +147,6 @@ impl CommitUpload {
         if let Some(pin) = &self.pin {
             pin.expire_after(IDLE_TIMEOUT);
         }
-        let buffered_bytes = self.received_bytes + self.in_flight.len() * BATCH_BYTES;
-        self.permit.charge_bytes((buffered_bytes + self.batch.size) as u64);
         if !data.is_empty() {
             self.received.push_back((value_index, data));
         }
@@ -190,18 +200,18 @@ impl CommitUpload {
             Some(quota) => Some((quota, self.group.clone(), self.measure_commit()?)),
             None => None,
         };
-        let Self { node, shard, group, header, values, cached, pin: _pin, permit: _permit, .. } =
-            self;
+        let Self { node, shard, group, header, values, cached, pin: _pin, permit, .. } = self;
         reach_failpoint(node.member.id, "Commit.after_copies").await;
         let commit = PreparedCommit { group, request, scope, digest, header, values, cached };
-        match counting {
+        let result = match counting {
             None => commit.run(&node, &shard).await,
             Some((quota, group, bytes)) => {
                 // Boxed, so that a commit without a quota does not carry the state twice.
                 let commit = Box::pin(commit.run(&node, &shard));
                 quota.count_commit(&node, &shard, (&group, bytes), commit).await
             }
-        }
+        };
+        result.inspect(|_| permit.finish_call())
     }
 
     /// The most that the commit, as received so far, can add to the stored bytes of its tenant.
@@ -241,6 +251,9 @@ impl CommitUpload {
     async fn write_remaining_payloads(&mut self) -> Result<()> {
         self.check_quota()?;
         self.cut_payloads(1).await?;
+        if self.permit.is_bulk_work() && self.batch.size > 0 {
+            self.start_batch().await?;
+        }
         let last = std::mem::take(&mut self.batch);
         let last = write_batch(&self.node, &self.shard, last).await;
         while !self.in_flight.is_empty() {
@@ -298,27 +311,33 @@ impl CommitUpload {
     }
 
     async fn start_batch(&mut self) -> Result<()> {
-        if self.in_flight.len() >= MAX_BATCHES_IN_FLIGHT {
-            self.complete_oldest_batch().await?;
+        let (flow, cost) = (self.permit.flow, self.batch.size as u64);
+        let mut buffer = None;
+        while buffer.is_none() && !self.in_flight.is_empty() {
+            if self.in_flight.len() < MAX_BATCHES_IN_FLIGHT {
+                buffer = self.node.load_limiter.admission.try_admit_buffer(flow, cost);
+            }
+            if buffer.is_none() {
+                self.complete_oldest_batch().await?;
+            }
         }
         let pin = self.pin.get_or_insert_with(|| Arc::new(Pin::new(&self.node.store, []))).clone();
         pin.expire_after(IDLE_TIMEOUT);
         let (node, shard) = (self.node.clone(), self.shard.clone());
         let batch = std::mem::take(&mut self.batch);
-        let (sender, receiver) = oneshot::channel();
-        self.node.member.tasks.spawn(async move {
+        let write = Subtask::spawn(&self.node.member.tasks, async move {
+            let _permit = node.load_limiter.admission.admit_step(Resource::Bulk, flow, cost).await;
             let written = write_batch(&node, &shard, batch).await;
             pin.add(written.1.iter().flatten().flatten());
-            let _ = sender.send(written);
+            written
         });
-        self.in_flight.push_back(receiver);
+        self.in_flight.push_back((write, buffer));
         Ok(())
     }
 
     async fn complete_oldest_batch(&mut self) -> Result<()> {
-        let Some(receiver) = self.in_flight.pop_front() else { return Ok(()) };
-        let written = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))?;
-        self.record_batch(written)
+        let Some((write, _buffer)) = self.in_flight.pop_front() else { return Ok(()) };
+        self.record_batch(write.join().await?)
     }
 
     fn record_batch(&mut self, (batch, locations): WrittenBatch) -> Result<()> {

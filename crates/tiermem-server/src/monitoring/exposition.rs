@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use prometheus::TextEncoder;
 use prometheus::proto::{LabelPair, Metric, MetricFamily, MetricType};
+use tiermem_admission::{Admission, QueueStatus, RejectionReason, Resource};
 use tiermem_placement::Policy;
 use tiermem_proto::api::ScrubCounters;
 
@@ -186,6 +187,42 @@ impl Families {
         );
     }
 
+    fn add_admission(&mut self, admission: &Admission) {
+        let queues =
+            Resource::ALL.map(|resource| (resource.get_label(), admission.get_status(resource)));
+        let mut add_family = |description, select: fn(QueueStatus) -> f64| {
+            let series = queues.map(|(resource, status)| ([resource], select(status)));
+            self.add_series(description, ["resource"], series);
+        };
+        add_family(("admission_capacity", "Current capacity, in slots or bytes."), |s| {
+            s.capacity as f64
+        });
+        add_family(("admission_used", "Slots or bytes of the running work."), |s| {
+            s.used_cost as f64
+        });
+        add_family(("admission_queued", "Slots or bytes of the waiting work."), |s| {
+            s.queued_cost as f64
+        });
+        add_family(("admission_delay_seconds", "Age of the oldest waiter."), |s| {
+            s.delay.as_secs_f64()
+        });
+        add_family(("admission_admitted_total", "Admitted calls and steps."), |s| {
+            s.admitted_count as f64
+        });
+        add_family(("admission_wait_seconds_total", "Queueing delay of admitted work."), |s| {
+            s.total_delay.as_secs_f64()
+        });
+        let rejections = queues.into_iter().flat_map(|(resource, status)| {
+            let labels = RejectionReason::ALL.map(|reason| [resource, reason.get_label()]);
+            labels.into_iter().zip(status.rejected_counts.map(|count| count as f64))
+        });
+        self.add_series(
+            ("admission_rejected_total", "Calls that were not admitted."),
+            ["resource", "reason"],
+            rejections,
+        );
+    }
+
     fn add_scrub(&mut self, Sample { status, .. }: &Sample) {
         let scrub = status.scrub.clone().unwrap_or_default();
         let stores = [
@@ -207,13 +244,18 @@ impl Families {
 }
 
 /// The body of `/metrics`.
-pub(super) fn encode_metrics(sample: &Sample, requests: &RequestMetrics) -> String {
+pub(super) fn encode_metrics(
+    sample: &Sample,
+    requests: &RequestMetrics,
+    admission: &Admission,
+) -> String {
     let mut families = Families(requests.collect_families());
     families.add_node(sample);
     families.add_conditions(sample);
     families.add_storage(sample);
     families.add_migrations(sample);
     families.add_scrub(sample);
+    families.add_admission(admission);
     TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
 }
 
@@ -227,7 +269,7 @@ mod tests {
         sample.status.zone = "a\"} 1\nb\\".into();
         sample.status.conditions =
             vec![tiermem_member::Warning::new("disk_full", "", "").into(); 2];
-        let text = encode_metrics(&sample, &RequestMetrics::default());
+        let text = encode_metrics(&sample, &RequestMetrics::default(), &Admission::default());
         assert_eq!(text.matches(r#"condition{code="disk_full",kind="warning"} 1"#).count(), 1);
         assert!(text.contains(r#"zone="a\"} 1\nb\\""#), "{text}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/monitoring.md");

@@ -162,7 +162,9 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
     }
     match request.uri.path() {
         "/metrics" => {
-            let text = encode_metrics(&monitor.take_sample().await?, &gateway.request_metrics);
+            let admission = service.get_admission().cloned().unwrap_or_default();
+            let text =
+                encode_metrics(&monitor.take_sample().await?, &gateway.request_metrics, &admission);
             Ok(create_response("text/plain; version=0.0.4; charset=utf-8", text))
         }
         "/api/overview" => {

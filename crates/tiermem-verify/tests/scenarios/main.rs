@@ -6,6 +6,7 @@
 
 #![cfg(debug_assertions)]
 
+mod admission;
 mod archive_durability;
 mod breakpoint;
 mod clocks;

@@ -9,6 +9,8 @@ use crate::fixture::{DATA_SHARD, run_script, wait_until};
 
 #[test]
 fn shed_commits_have_no_effect_and_spare_another_tenant() -> Result<()> {
+    // More than the slots and the queue of a node together.
+    const BURST_LENGTH: usize = 9000;
     run_script(async |scenario| {
         scenario.write_turn(0).await?;
         let service = scenario.get_service(scenario.find_leader()?)?;
@@ -22,12 +24,12 @@ fn shed_commits_have_no_effect_and_spare_another_tenant() -> Result<()> {
             appends,
             ..Default::default()
         };
-        let burst = join_all((0..2000).map(|_| service.commit(DEFAULT_TENANT, &commit)));
+        let burst = join_all((0..BURST_LENGTH).map(|_| service.commit(DEFAULT_TENANT, &commit)));
         let (results, quiet) = join(burst, service.commit("quiet", &commit)).await;
         quiet?;
 
         let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
-        ensure!((1..2000).contains(&errors.len()), "{} commits were shed", errors.len());
+        ensure!((1..BURST_LENGTH).contains(&errors.len()), "{} commits were shed", errors.len());
         for error in &errors {
             let is_retryable = error.kind() == ErrorKind::Unavailable;
             ensure!(is_retryable && error.detail.retry_after_ms > 0, "{error:?}");
@@ -35,7 +37,7 @@ fn shed_commits_have_no_effect_and_spare_another_tenant() -> Result<()> {
         let traces = vec![api::TraceRead { name: "trace".into(), ..Default::default() }];
         let read = api::ReadRequest { namespace, group, traces, ..Default::default() };
         let length = service.read(DEFAULT_TENANT, &read).await?.traces[0].length;
-        ensure!(length as usize == 2000 - errors.len(), "length={length}");
+        ensure!(length as usize == BURST_LENGTH - errors.len(), "length={length}");
         Ok(())
     })
 }

@@ -11,7 +11,8 @@ use tiermem_shard::query::{self, ReadPlan, ReadPlanner};
 use tiermem_storage::catch_violation;
 
 use super::inline_source::InlineSource;
-use super::{Reader, SMALL_READ_BYTES, is_only_in_archive};
+use super::permits::ReadPermits;
+use super::{Reader, SMALL_READ_BYTES, is_only_in_archive, measure_payloads};
 
 /// A read of a snapshot that was not confirmed when it was taken.
 pub(super) struct EarlyFetch {
@@ -27,12 +28,14 @@ impl Reader {
         &self,
         request: &api::ReadRequest,
         nonce: Option<ReadNonce>,
+        permits: &mut ReadPermits<'_>,
     ) -> Result<(ShardSnapshot, Option<EarlyFetch>)> {
         let confirmation = async {
             let snapshot = self.shard.take_confirmed_snapshot(nonce).await?;
             self.shard.check_ownership(self.group.as_bytes()).map(|()| snapshot)
         };
-        let (snapshot, mut fetch) = futures::try_join!(confirmation, self.fetch_early(request))?;
+        let (snapshot, mut fetch) =
+            futures::try_join!(confirmation, self.fetch_early(request, permits))?;
         if fetch.as_ref().is_some_and(|fetch| fetch.applied_index < snapshot.applied.index)
             && !is_planted(Bug::UncheckedEarlyFetch)
         {
@@ -44,7 +47,11 @@ impl Reader {
     }
 
     /// Returns `None` if the read is large, needs the archive, or is invalid in the applied state.
-    async fn fetch_early(&self, request: &api::ReadRequest) -> Result<Option<EarlyFetch>> {
+    async fn fetch_early(
+        &self,
+        request: &api::ReadRequest,
+        permits: &mut ReadPermits<'_>,
+    ) -> Result<Option<EarlyFetch>> {
         let Self { node, group, .. } = self;
         let (inline_source, plan, applied_index) = {
             let snapshot = self.shard.take_snapshot();
@@ -53,11 +60,12 @@ impl Reader {
             let Some(Ok(plan)) = node.member.check_index(first_step)? else { return Ok(None) };
             (InlineSource::new(&snapshot.rows, &plan.slices), plan, snapshot.applied.index)
         };
-        let payload_bytes: u64 = plan.slices.iter().map(|s| u64::from(s.payload.size)).sum();
+        let payload_bytes = measure_payloads(&plan.slices);
         let needs_archive = plan.slices.iter().any(|slice| is_only_in_archive(&slice.payload));
         if payload_bytes > SMALL_READ_BYTES || needs_archive {
             return Ok(None);
         }
+        permits.charge_call(payload_bytes);
         let plan = self.inject_faults(plan).await;
         let parts = self.fetch(plan.slices.clone(), &inline_source).await;
         Ok(Some(EarlyFetch { plan, parts, applied_index }))

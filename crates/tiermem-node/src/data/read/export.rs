@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tiermem_admission::{BULK_STEP_BYTES, FlowId, Resource};
 use tiermem_holder::Pin;
 use tiermem_migration::create_absent_group_error;
 use tiermem_proto::api::export_part::Part;
@@ -18,10 +19,12 @@ use tiermem_replica::ShardSnapshot;
 use tiermem_shard::query::{self, ReadPlan, Slice};
 use tiermem_shard::{GroupRecord, OverrideAddress, Slot};
 
+use super::bulk::PlanSource;
 use super::inline_source::InlineSource;
 use super::{Reader, create_overwritten_error, merge_small_parts, split_windows};
 use crate::data::overrides::convert_overrides;
 use crate::data::relay::spawn_relay;
+use crate::data::subtask::Subtask;
 use crate::node::Node;
 
 const PAGE_BYTES: u64 = 8 << 20;
@@ -29,6 +32,8 @@ const PAGE_ENTRY_COUNT: usize = 1000;
 const PAGE_RECORD_COUNT: u64 = 8000;
 const WINDOW_BYTES: u64 = 4 << 20;
 const STEPS_IN_FLIGHT: usize = 4;
+/// Planning one entry takes about as long as sending this many bytes.
+const ENTRY_COST: u64 = 4 << 10;
 /// The payload rows that are read without yielding to other tasks.
 const PIN_BATCH_LENGTH: usize = 1000;
 
@@ -62,11 +67,14 @@ pub(crate) async fn export_group(
     limits::validate_group(&request.namespace, &request.group)?;
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
     let shard = node.replicas.find_led_shard(&group)?;
-    // Without a charge for its bytes, which would make the node shed the turns of the same tenant.
-    let permit = node.load_limiter.admit(tenant)?;
+    let flow = FlowId::of_tenant(tenant).to_stream_flow();
+    node.load_limiter.admission.check_delay(Resource::Bulk, flow)?;
+    let mut permit =
+        node.load_limiter.admission.admit(Resource::CallMemory, flow, BULK_STEP_BYTES).await?;
     let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
     let record = node.member.check_index(query::get_group(&snapshot.rows, &group))?;
     let record = record.ok_or_else(|| create_absent_group_error(&group))?;
+    permit.grow(record.logical_bytes.min(STEPS_IN_FLIGHT as u64 * WINDOW_BYTES));
     let last_access_time =
         node.migrator.get_leadership(&shard)?.get_last_access_time(&group, &record);
     // No access is later than the upper bound, so the subtraction of `idle_time` loses nothing.
@@ -79,7 +87,7 @@ pub(crate) async fn export_group(
         last_access_time_us: now_us.saturating_sub(idle_time.as_micros() as u64),
         overrides: Some(convert_overrides(record.overrides.own)),
     };
-    let reader = Arc::new(Reader { node: node.clone(), shard, group, touch_time: None });
+    let reader = Arc::new(Reader { node: node.clone(), shard, group, touch_time: None, flow });
     let pager = Pager {
         reader: reader.clone(),
         snapshot,
@@ -92,18 +100,18 @@ pub(crate) async fn export_group(
     let is_large = pager.record.logical_bytes > WINDOW_BYTES
         || pager.record.object_count > PAGE_ENTRY_COUNT as u64;
     let pin = if is_large { Some(pager.pin_files().await?) } else { None };
-    let state = Arc::new((reader, pin, permit));
+    let state = Arc::new((reader, pager.record.clone(), pin, permit));
     let run_step = move |step| {
         let state = state.clone();
         async move {
             let parts = match step {
                 Step::Describe(page) => vec![Part::Page(page)],
                 Step::Fetch(inline_source, slices) => {
-                    let data = state
-                        .0
-                        .fetch(slices, &inline_source)
-                        .await?
-                        .ok_or_else(create_overwritten_error)?;
+                    let source = PlanSource { record: state.1.clone(), inline_source };
+                    let tasks = state.0.node.member.tasks.clone();
+                    let fetch = async move { state.0.fetch_in_steps(slices, &source).await };
+                    let data = Subtask::spawn(&tasks, fetch).join().await??;
+                    let data = data.ok_or_else(create_overwritten_error)?;
                     merge_small_parts(data).into_iter().map(Part::Data).collect()
                 }
             };
@@ -111,8 +119,16 @@ pub(crate) async fn export_group(
         }
     };
     let steps = stream::try_unfold(pager, |mut pager| async {
-        let steps = pager.plan_page()?;
-        Result::<_>::Ok(steps.map(|steps| (stream::iter(steps).map(Ok), pager)))
+        if pager.is_finished {
+            return Ok(None);
+        }
+        let tasks = pager.reader.node.member.tasks.clone();
+        let plan_page = async move {
+            let entry_count = pager.record.object_count.min(PAGE_ENTRY_COUNT as u64);
+            let _permit = pager.reader.admit_step(entry_count * ENTRY_COST).await;
+            Result::<_>::Ok(Some((stream::iter(pager.plan_page()?).map(Ok), pager)))
+        };
+        Subtask::spawn(&tasks, plan_page).join().await?
     });
     let parts = steps.try_flatten().map_ok(run_step).try_buffered(STEPS_IN_FLIGHT).try_flatten();
     Ok(spawn_relay(
@@ -155,11 +171,8 @@ impl Pager {
         Ok(())
     }
 
-    /// Returns the steps of the next page, or `None` after the last page.
-    fn plan_page(&mut self) -> Result<Option<Vec<Step>>> {
-        if self.is_finished {
-            return Ok(None);
-        }
+    /// Returns the steps of the next page.
+    fn plan_page(&mut self) -> Result<Vec<Step>> {
         let (mut entries, mut slices) = (Vec::new(), Vec::new());
         let (mut free_bytes, mut free_record_count) = (PAGE_BYTES, PAGE_RECORD_COUNT);
         self.list_objects()?;
@@ -193,7 +206,7 @@ impl Pager {
         let windows = split_windows(slices, WINDOW_BYTES)
             .into_iter()
             .map(|window| Step::Fetch(InlineSource::new(&self.snapshot.rows, &window), window));
-        Ok(Some(std::iter::once(Step::Describe(page)).chain(windows).collect()))
+        Ok(std::iter::once(Step::Describe(page)).chain(windows).collect())
     }
 
     /// Selects a whole value, or the next records of a trace: those that fit, but at least one.

@@ -1,0 +1,63 @@
+//! The deadline of a gRPC call, and the admission of the calls that a node forwards.
+
+use std::time::Duration;
+
+use tiermem_admission::{Admission, FlowId, Resource};
+use tiermem_proto::{Result, TIMEOUT_METADATA_KEY};
+use tokio::time::Instant;
+use tonic::metadata::MetadataMap;
+
+/// A forwarded call that takes longer waits for a leader or for the archive, and not for a CPU. It
+/// returns its slot, so that one unavailable shard does not block the calls to the others.
+const MAX_FORWARD_SLOT_DURATION: Duration = Duration::from_millis(250);
+
+/// The time at which the client stops waiting. A malformed timeout is ignored, as tonic does.
+pub(crate) fn parse_deadline(metadata: &MetadataMap) -> Option<Instant> {
+    let value = metadata.get("grpc-timeout").or_else(|| metadata.get(TIMEOUT_METADATA_KEY))?;
+    Instant::now().checked_add(parse_timeout(value.to_str().ok()?)?)
+}
+
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    Some(unit * count.parse().ok()?)
+}
+
+/// Runs `call`, which passes a request of `tenant` to a leader, once it is admitted.
+pub(crate) async fn run_forwarded_call<T>(
+    admission: &Admission,
+    tenant: &str,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let permit = admission.admit(Resource::Forwards, FlowId::of_tenant(tenant), 1).await?;
+    let mut call = std::pin::pin!(call);
+    if let Ok(result) = tokio::time::timeout(MAX_FORWARD_SLOT_DURATION, &mut call).await {
+        return result;
+    }
+    drop(permit);
+    call.await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_are_parsed_or_ignored() {
+        let valid = [("200m", 200_000), ("199987u", 199_987), ("2S", 2_000_000), ("0n", 0)];
+        for (text, expected_us) in valid {
+            assert_eq!(parse_timeout(text), Some(Duration::from_micros(expected_us)), "{text}");
+        }
+        for text in ["", "m", "5", "-1S", "1.5S", "99999999999999999999H", "5µ"] {
+            assert_eq!(parse_timeout(text), None, "{text}");
+        }
+    }
+}
