@@ -3,20 +3,19 @@
 //! A request only raises the committed demand of the shard, and its caller repeats it until the work
 //! is done. It thus survives a change of either leader.
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{FileId, KeyRange, PackId, Result};
+use tiermem_replica::ReplicaHost;
 use tiermem_shard::backup::{BackupRecord, Demand, Threshold, get_backups, has_foreign_rows};
 use tiermem_shard::query;
 use tiermem_storage::index::IndexRead;
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use crate::schedule::is_backup_current;
 
 /// A request to the leader of a shard. With `is_forced`, backups expire ahead of their retention.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub enum BackupCall {
+pub(crate) enum BackupCall {
     /// Back up the present state. A later call must be `BackUpAfter`, because that state changes.
     BackUpNow,
     /// Back up a state that began after `counter`.
@@ -31,39 +30,33 @@ pub enum BackupCall {
 
 /// The answer to a [`BackupCall`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum BackupReply {
+pub(crate) enum BackupReply {
     /// Nothing is left to do.
     Done,
     /// The work is not complete. It has the counter of the shard.
     Pending(u64),
 }
 
-/// Reaches the leaders of all shards.
-#[async_trait]
-pub trait ShardCaller: Send + Sync {
-    /// Calls the shard that owns `key`, and also returns the end of the range of its reply.
-    async fn call_backup_owner(
-        &self,
-        key: &Bytes,
-        call: BackupCall,
-    ) -> Result<(BackupReply, Bytes)>;
+impl PeerCall for BackupCall {
+    const NAME: &str = "Backup";
+    type Reply = BackupReply;
+}
 
-    /// Calls every shard in `range`, and lists the pending parts with their counters.
-    async fn call_backup_owners(
-        &self,
-        range: &KeyRange,
-        call: BackupCall,
-    ) -> Result<Vec<(KeyRange, u64)>> {
-        let (mut key, mut pending) = (Some(range.start.clone()), Vec::new());
-        while let Some(start) = key {
-            let (reply, end) = self.call_backup_owner(&start, call.clone()).await?;
-            key = Some(end.clone()).filter(|end| !end.is_empty() && range.contains(end));
-            if let BackupReply::Pending(counter) = reply {
-                pending.push((KeyRange { start, end }, counter));
-            }
+/// Calls every shard in `range`, and lists the pending parts with their counters.
+pub(crate) async fn call_owners(
+    replicas: &ReplicaHost,
+    range: &KeyRange,
+    call: BackupCall,
+) -> Result<Vec<(KeyRange, u64)>> {
+    let (mut key, mut pending) = (Some(range.start.clone()), Vec::new());
+    while let Some(start) = key {
+        let reply = replicas.call_owner(&start, call.clone(), CALL_TIMEOUT).await?;
+        key = Some(reply.end.clone()).filter(|end| !end.is_empty() && range.contains(end));
+        if let BackupReply::Pending(counter) = reply.result {
+            pending.push((KeyRange { start, end: reply.end }, counter));
         }
-        Ok(pending)
     }
+    Ok(pending)
 }
 
 fn create_demand(threshold: Threshold, is_forced: bool) -> Demand {
@@ -84,7 +77,7 @@ fn demand_erasure(record: &BackupRecord, counter: u64, is_forced: bool) -> Optio
 }
 
 /// Answers `call` from a linearizable snapshot. The leader must commit the returned demand.
-pub fn answer_call(
+pub(crate) fn answer_call(
     rows: &dyn IndexRead,
     call: &BackupCall,
 ) -> tiermem_storage::Result<(BackupReply, Option<Demand>)> {

@@ -1,64 +1,54 @@
-//! What the backups of a shard need from the node that leads it.
+//! The handles with which the leader of a shard works on its backups.
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use bytes::Bytes;
-use tiermem_proto::{BootId, GroupKey, Location, NodeId, Result, ShardId};
-use tiermem_shard::backup::BackupStep;
-use tiermem_shard::{Outcome, PayloadRecord};
-use tiermem_storage::StorageError;
+use tiermem_holder::PayloadStore;
+use tiermem_proto::Result;
+use tiermem_replica::Shard;
+use tiermem_shard::backup::{BackupRecord, BackupStep, get_backups};
+use tiermem_shard::{Command, Outcome};
 use tiermem_storage::index::Keyspace;
-use tiermem_storage::pack::PackStore;
 
-use crate::KeyLog;
-use crate::calls::ShardCaller;
+use crate::control::ControlBackups;
 
-/// The replica of a shard on its leader.
+/// Decides whether this cluster may change the archive, which it may share with copies of itself.
 #[async_trait]
-pub trait ShardHost: ShardCaller {
-    /// The shard, and the boot of the node.
-    fn get_identity(&self) -> (ShardId, BootId);
-
-    /// The archive.
-    fn get_packs(&self) -> &PackStore;
-
-    /// The cluster time.
-    fn get_time_us(&self) -> u64;
-
-    /// The applied rows.
-    fn take_snapshot(&self) -> Keyspace;
-
-    /// The rows with every entry that was committed before the call.
-    async fn take_linearizable_snapshot(&self) -> Result<Keyspace>;
-
-    /// Returns the applied rows with the keys that were written since the previous call, and starts
-    /// a new log. The keys are `None` if they are unknown.
-    fn take_changes(&self) -> (Keyspace, Option<KeyLog>);
-
-    /// Commits and applies `step`.
-    async fn propose_step(&self, step: BackupStep) -> Result<Outcome>;
-
-    /// Reads and verifies `payloads` as background work.
-    async fn fetch_payloads(
-        &self,
-        payloads: &[(&GroupKey, &PayloadRecord)],
-    ) -> Vec<Result<Bytes, StorageError>>;
-
-    /// Delays the deletion of the files of `locations` until the result is dropped.
-    fn hold_files(&self, locations: &[Location]) -> Box<dyn Send>;
-
-    /// Whether an operator has declared that `node` never returns.
-    fn is_node_lost(&self, node: NodeId) -> bool;
-
-    /// Waits until background work may use the CPU for another step.
-    async fn pace_step(&self);
-
+pub trait ArchiveAuthority: Send + Sync {
     /// Must succeed before an upload.
     async fn authorize_upload(&self) -> Result<()>;
 
-    /// Must succeed between the selection of up to 64 objects and their deletion.
+    /// Must succeed between the selection of a few objects and their deletion.
     async fn authorize_deletions(&self) -> Result<()>;
+}
 
-    /// Ensures that the archive has a backup of the cluster map with the state of the map of this node,
-    /// and of the map with `min_version`. Returns the version of that backup.
-    async fn back_up_map(&self, min_version: u64) -> Result<u64>;
+/// The replica of a shard on its leader.
+pub(crate) struct ShardHost {
+    pub store: Arc<PayloadStore>,
+    pub shard: Arc<Shard>,
+    pub authority: Arc<dyn ArchiveAuthority>,
+    pub control: Arc<ControlBackups>,
+}
+
+impl ShardHost {
+    /// The applied rows.
+    pub fn take_snapshot(&self) -> Keyspace {
+        self.shard.take_snapshot().rows
+    }
+
+    /// The applied record of the backups.
+    pub fn read_record(&self) -> Result<BackupRecord> {
+        self.store.member.check_index(get_backups(&self.take_snapshot()))
+    }
+
+    /// Commits and applies `step`.
+    pub async fn propose_step(&self, step: BackupStep) -> Result<Outcome> {
+        self.shard.propose(&Command::Backup(step)).await
+    }
+
+    /// Waits until background work may use the CPU for another step.
+    pub async fn pace_step(&self) {
+        self.store.segments.scheduler().acquire_cpu_step().await;
+        tokio::task::yield_now().await;
+    }
 }

@@ -9,16 +9,18 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BackupObjectKind, Error, ErrorKind, KeyRange, PackId, Result};
 use tiermem_shard::backup::export::is_payload_key;
-use tiermem_shard::backup::{Backup, BackupRecord, BackupStep, get_backups};
+use tiermem_shard::backup::{Backup, BackupStep};
 use tiermem_shard::query;
 use tiermem_storage::index::Keyspace;
 
 use self::payloads::{PayloadCopier, PayloadCopies};
 use self::uploads::Uploader;
 use crate::format::{Manifest, add_block};
-use crate::{Schedule, ShardHost};
+use crate::host::ShardHost;
+use crate::schedule::Schedule;
 
 /// A restore reads every object of a chain. At the default interval, this is one day of changes.
 const MAX_INCREMENT_COUNT: usize = 144;
@@ -60,26 +62,26 @@ struct Base {
 /// Writes and deletes the backups of a shard. Its state may be lost at any time: the first backup
 /// of a term has all rows, and reuses the payload packs of its predecessor.
 #[derive(Default)]
-pub struct BackupLeader {
+pub(crate) struct BackupLeader {
     base: Option<Base>,
     has_completed_backup: bool,
 }
 
 impl BackupLeader {
-    /// Performs all work that is due. `age` is the result of [`crate::ChangeClock::measure_age`].
+    /// Performs all work that is due. `age` is the result of `ChangeClock::measure_age`.
     /// Without such work, it reads one row.
     pub async fn run_due_work(
         &mut self,
-        host: &dyn ShardHost,
+        host: &ShardHost,
         schedule: Schedule,
         age: Option<Duration>,
         may_delete: bool,
     ) -> Result<()> {
-        let (record, mut result) = (read_record(host)?, Ok(()));
+        let (record, mut result) = (host.read_record()?, Ok(()));
         if let Some(number) = record.running_number {
             host.propose_step(BackupStep::Abandon(number)).await?;
         }
-        if schedule.is_backup_due(host.get_identity().0, &record, age) {
+        if schedule.is_backup_due(host.shard.id, &record, age) {
             result = self.back_up_shard(host).await;
         } else if !schedule.is_enabled {
             self.base = None;
@@ -95,8 +97,10 @@ impl BackupLeader {
         result
     }
 
-    async fn back_up_shard(&mut self, host: &dyn ShardHost) -> Result<()> {
+    async fn back_up_shard(&mut self, host: &ShardHost) -> Result<()> {
+        let member = &host.store.member;
         let mut uploader = Uploader::begin_backup(host).await?;
+        reach_failpoint(member.id, "Backup.after_begin").await;
         let result = self.write_backup(host, &mut uploader).await;
         if result.is_err() {
             host.propose_step(BackupStep::Abandon(uploader.number)).await?;
@@ -104,12 +108,8 @@ impl BackupLeader {
         result
     }
 
-    async fn write_backup(
-        &mut self,
-        host: &dyn ShardHost,
-        uploader: &mut Uploader<'_>,
-    ) -> Result<()> {
-        let (record, number) = (read_record(host)?, uploader.number);
+    async fn write_backup(&mut self, host: &ShardHost, uploader: &mut Uploader<'_>) -> Result<()> {
+        let (record, number) = (host.read_record()?, uploader.number);
         let previous =
             record.backups.last().filter(|backup| record.demand.newest.admits_objects(backup));
         let base =
@@ -119,13 +119,16 @@ impl BackupLeader {
         // The unchanged rows of the chain refer to the earlier copies.
         let chain = chain.filter(|_| copier.has_previous_positions());
         let (rows, time_us, keys) = copy_payloads(host, &mut copier, uploader).await?;
+        reach_failpoint(host.store.member.id, "Backup.after_snapshot").await;
         let copies = copier.finish(uploader).await?;
 
         let shard = query::get_shard(&rows)?;
         let chain = chain.filter(|chain| keys.is_some() && chain.can_extend(&shard.range));
         let keys = keys.filter(|_| chain.is_some());
-        let map_version =
-            host.back_up_map(query::get_shard_extension(&rows)?.tenant_fence_version).await?;
+        let map_version = host
+            .control
+            .back_up_map(query::get_shard_extension(&rows)?.tenant_fence_version)
+            .await?;
         let mut written = rows::write_rows(host, uploader, &rows, &keys, &copies).await?;
         drop(rows);
         let mut chain = match chain {
@@ -163,6 +166,7 @@ impl BackupLeader {
             first_row_number: chain.objects[0].epoch.0,
             first_pack_number: pack_numbers.min().unwrap_or(number + 1),
         };
+        reach_failpoint(host.store.member.id, "Backup.before_complete").await;
         // After a loss of committed entries, the archive can have backups with higher numbers.
         let needs_sweep = !self.has_completed_backup;
         uploader.propose_if_running(BackupStep::Complete { backup, needs_sweep }).await?;
@@ -171,13 +175,9 @@ impl BackupLeader {
     }
 }
 
-fn read_record(host: &dyn ShardHost) -> Result<BackupRecord> {
-    Ok(get_backups(&host.take_snapshot())?)
-}
-
-/// As [`ShardHost::take_changes`], with the keys of payload rows only. It adds all keys to `all_keys`.
-async fn take_changes(host: &dyn ShardHost, all_keys: &mut ChangedKeys) -> (Keyspace, ChangedKeys) {
-    let (rows, log) = host.take_changes();
+/// As `Shard::take_changes`, with the keys of payload rows only. It adds all keys to `all_keys`.
+async fn take_changes(host: &ShardHost, all_keys: &mut ChangedKeys) -> (Keyspace, ChangedKeys) {
+    let (rows, log) = host.shard.take_changes();
     let Some(log) = log else {
         *all_keys = None;
         return (rows, None);
@@ -196,7 +196,7 @@ async fn take_changes(host: &dyn ShardHost, all_keys: &mut ChangedKeys) -> (Keys
 /// Copies payloads until it has all those of one state. Returns that state with its cluster time, and
 /// the keys that have changed since the previous backup.
 async fn copy_payloads(
-    host: &dyn ShardHost,
+    host: &ShardHost,
     copier: &mut PayloadCopier<'_>,
     uploader: &mut Uploader<'_>,
 ) -> Result<(Keyspace, u64, ChangedKeys)> {
@@ -209,7 +209,7 @@ async fn copy_payloads(
     }
     let mut attempt_count = 0;
     loop {
-        let time_us = host.get_time_us();
+        let time_us = host.store.member.get_unix_time_us();
         let (rows, keys) = take_changes(host, &mut all_keys).await;
         let Some(error) = copier.copy_snapshot_payloads(uploader, &rows, keys).await? else {
             return Ok((rows, time_us, all_keys));

@@ -10,16 +10,16 @@
 //! - Before a manifest is written, the archive has a cluster map with the shard boundaries and the
 //!   tenants of its state.
 
-pub mod calls;
-pub mod control;
+mod calls;
+mod control;
+mod erasure;
 mod format;
 mod host;
-mod key_log;
 mod leader;
 pub mod restore;
 mod schedule;
+mod service;
 
-pub use host::ShardHost;
-pub use key_log::KeyLog;
-pub use leader::BackupLeader;
-pub use schedule::{ChangeClock, Schedule};
+pub use erasure::{erase_backups, unpin_packs};
+pub use host::ArchiveAuthority;
+pub use service::BackupService;

@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_config::Config;
 use tiermem_control::{ArchiveOwnership, ClusterMap, ClusterPolicy, Founder, RestoreOrigin};
+use tiermem_member::get_ownership;
 use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, PackBuilder, PackStore};
@@ -67,6 +68,20 @@ impl RestorePlan {
         *self.map.extension.restore_origin.as_deref().expect("create_plan sets the origin")
     }
 
+    /// The result of [`compute_claim_id`] for the nodes of the plan.
+    pub fn get_claim_id(&self) -> u64 {
+        get_ownership(&self.map).claim.expect("create_plan sets the claim")
+    }
+
+    /// Writes the first claim of the new cluster, which stops the deletions of all other clusters.
+    pub async fn write_claim(&self, packs: &PackStore) -> Result<()> {
+        let replicas = self.map.shards[&ShardId::CONTROL].replicas.iter();
+        let endpoints = replicas.map(|id| self.map.nodes[id].info.endpoint.clone()).collect();
+        let claim =
+            Claim { is_copy: true, write_time_us: self.time_us, endpoints, ..Claim::default() };
+        Ok(packs.write_claim(self.get_claim_id(), claim).await?)
+    }
+
     /// Records the first counter in the archive, so that a later restore starts above it. It must
     /// succeed before a cluster that is no clone serves a request.
     pub async fn reserve_counter(&self, packs: &PackStore) -> Result<()> {
@@ -102,25 +117,20 @@ pub fn compute_claim_id(founders: &[Founder]) -> u64 {
     xxh3_64(&codec::encode(&Vec::from_iter(founders.iter().map(|founder| &founder.info))))
 }
 
-/// Writes a claim, and selects the backups of the cluster of `packs`. `restore_id` is random.
+/// Selects the backups of the cluster of `packs`. `restore_id` is random.
 pub async fn create_plan(
     packs: &PackStore,
     options: RestoreOptions,
-    founders: Founders,
+    founders: &Founders,
     restore_id: u64,
 ) -> Result<RestorePlan> {
-    let Founders { nodes, policy, time_us } = founders;
-    let claim_id = compute_claim_id(&nodes);
-    let endpoints = nodes.iter().take(tiermem_proto::VOTER_COUNT);
-    let endpoints = endpoints.map(|founder| founder.info.endpoint.clone()).collect();
-    let claim = Claim { is_copy: true, write_time_us: time_us, endpoints, ..Claim::default() };
-    packs.write_claim(claim_id, claim).await?;
-
+    let (nodes, time_us) = (&founders.nodes, founders.time_us);
+    let claim_id = compute_claim_id(nodes);
     let Selection { state, manifests, backup_time_us, max_counter } =
         select_backups(packs, options).await?;
     let source_addresses =
         state.nodes.values().map(|node| node.info.peer_address.clone()).collect();
-    let mut map = state.assign_to_founders(&nodes, max_counter + COUNTER_STEP)?;
+    let mut map = state.assign_to_founders(nodes, max_counter + COUNTER_STEP)?;
     let RestoreOptions { is_clone, .. } = options;
     let mut ownership =
         ArchiveOwnership { claim: Some(claim_id), is_copy: is_clone, ..Default::default() };
@@ -128,7 +138,7 @@ pub async fn create_plan(
         adopt_source_claims(packs, &mut ownership).await?;
     }
     map.extension.ownership = Some(Box::new(ownership));
-    map.extension.policy = merge_policies(&map.extension.policy, policy);
+    map.extension.policy = merge_policies(&map.extension.policy, founders.policy.clone());
     map.extension.restore_origin =
         Some(Box::new(RestoreOrigin { restore_id, is_clone, backup_time_us }));
     Ok(RestorePlan { options, time_us, manifests, source_addresses, map })

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tiermem_config::Config;
-use tiermem_proto::ShardId;
+use tiermem_member::{Member, get_ownership};
+use tiermem_proto::{Error, ErrorKind, ShardId};
 use tiermem_shard::backup::{Backup, BackupRecord, BackupState, RESTORED_BACKUP_NUMBER, Threshold};
 use tiermem_shard::query;
 use tiermem_storage::Result;
@@ -15,7 +15,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The policy and the time from which decisions follow.
 #[derive(Clone, Copy, Debug)]
-pub struct Schedule {
+pub(crate) struct Schedule {
     /// Whether backups are written.
     pub is_enabled: bool,
     /// The time between two backups of a changing shard.
@@ -27,8 +27,10 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Combines the cluster policy `config` with a time.
-    pub fn new(config: &Config, confirmed_time_us: Option<u64>) -> Self {
+    /// Reads the policy and the time of `member`.
+    pub fn new(member: &Member) -> Self {
+        let (config, confirmed_time_us) =
+            (member.policy.get_config(), member.clock.get_confirmed_time_us());
         Self {
             is_enabled: config.are_backups_enabled(),
             interval: config.backup.compute_interval(),
@@ -43,13 +45,13 @@ impl Schedule {
     }
 
     /// Whether the retention that began at `start_time_us` has ended.
-    pub(crate) fn has_retention_ended(&self, start_time_us: u64) -> bool {
+    pub fn has_retention_ended(&self, start_time_us: u64) -> bool {
         let age_us = self.confirmed_time_us.and_then(|time_us| time_us.checked_sub(start_time_us));
         age_us.is_some_and(|age_us| Duration::from_micros(age_us) >= self.retention)
     }
 
     /// Whether `shard` needs a backup. `age` is the result of [`ChangeClock::measure_age`].
-    pub(crate) fn is_backup_due(
+    pub fn is_backup_due(
         &self,
         shard: ShardId,
         record: &BackupRecord,
@@ -68,7 +70,7 @@ impl Schedule {
     }
 
     /// Selects the backups that expire, provided that all their keys have a newer backup.
-    pub(crate) fn select_expired_backups<'a>(&self, record: &'a BackupRecord) -> Vec<&'a Backup> {
+    pub fn select_expired_backups<'a>(&self, record: &'a BackupRecord) -> Vec<&'a Backup> {
         let is_expired = |(index, backup): &(usize, &Backup)| {
             let is_forced = !record.demand.retained.admits(backup);
             match record.backups.get(index + 1) {
@@ -80,6 +82,23 @@ impl Schedule {
     }
 }
 
+/// A restore would take the backups of a copy or a clone for those of its source.
+pub(crate) fn is_copy(member: &Member) -> bool {
+    get_ownership(&member.get_map()).is_copy
+}
+
+/// Fails unless the cluster writes backups.
+pub(crate) fn check_backups_enabled(member: &Member) -> tiermem_proto::Result<()> {
+    let config = member.policy.get_config();
+    let cause = match () {
+        () if is_copy(member) => "it is a copy or a clone of another cluster",
+        () if !config.backup.enabled => "backup.enabled is false",
+        () if !config.are_backups_enabled() => "archive.durable is false",
+        () => return Ok(()),
+    };
+    Err(Error::new(ErrorKind::Conflict, format!("the cluster writes no backups, because {cause}")))
+}
+
 /// Whether the newest backup has all data of the shard.
 pub(crate) fn is_backup_current(rows: &dyn IndexRead, record: &BackupRecord) -> Result<bool> {
     Ok(record.running_number.is_none()
@@ -88,7 +107,7 @@ pub(crate) fn is_backup_current(rows: &dyn IndexRead, record: &BackupRecord) -> 
 
 /// Measures for how long a shard has had changes that are in no backup.
 #[derive(Clone, Copy, Debug)]
-pub struct ChangeClock {
+pub(crate) struct ChangeClock {
     node_start_time: Instant,
     /// When the backup was last seen to be current.
     current_time: Option<Instant>,

@@ -33,6 +33,11 @@ impl ClusterMap {
         self.extension.restore_origin.as_ref().is_some_and(|origin| origin.is_clone)
     }
 
+    /// The ID of the restore that created the cluster, if one did.
+    pub fn get_restore_id(&self) -> Option<u64> {
+        self.extension.restore_origin.as_ref().map(|origin| origin.restore_id)
+    }
+
     /// Returns the part of the map that a restore uses. Failures and the balancer do not change it.
     /// A requested split counts as done, because the log of the parent may have committed it.
     pub fn extract_restorable_state(&self) -> Self {

@@ -86,6 +86,7 @@ impl HostedReplica {
             final_snapshot: OnceLock::new(),
             confirming_voters: RwLock::default(),
             halt_cause: OnceLock::new(),
+            key_log: Default::default(),
         });
         host.shards.write().insert(id, shard.clone());
         observer.record_membership_change();
@@ -337,7 +338,9 @@ impl HostedReplica {
             let changes = transaction.into_changes();
             // Without a live snapshot, the index overwrites rows in place.
             drop(rows);
-            self.row.layers.write_changes(&**index, &changes, self.row.to_row(self.shard.id));
+            self.shard.write_with_key_log(&changes, || {
+                self.row.layers.write_changes(&**index, &changes, self.row.to_row(self.shard.id));
+            });
             if split.is_some() {
                 return Ok(split);
             }

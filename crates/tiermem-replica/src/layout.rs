@@ -35,14 +35,15 @@ const DELETION_BATCH_ROWS: usize = 256;
 
 /// Names a keyspace. The default one never has rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct KeyspaceId(pub u32);
+pub struct KeyspaceId(pub u32);
 
 impl KeyspaceId {
-    pub(crate) fn encode_prefix(self) -> Bytes {
+    /// The prefix of all keys of the keyspace.
+    pub fn encode_prefix(self) -> Bytes {
         [&[KEYSPACE_TAG][..], &self.0.to_be_bytes()].concat().into()
     }
 
-    pub fn open(self, snapshot: Arc<dyn IndexRead>) -> Keyspace {
+    pub(crate) fn open(self, snapshot: Arc<dyn IndexRead>) -> Keyspace {
         Keyspace::new(snapshot, self.encode_prefix())
     }
 
@@ -127,7 +128,7 @@ pub fn has_surplus_keyspaces(index: &dyn IndexRead) -> Result<bool> {
 }
 
 /// Deletes the rows of a keyspace that no replica uses.
-pub(crate) async fn delete_keyspace(index: &dyn Index, keyspace: KeyspaceId) -> Result<()> {
+pub async fn delete_keyspace(index: &dyn Index, keyspace: KeyspaceId) -> Result<()> {
     let mut start = keyspace.encode_prefix();
     let end = compute_prefix_end(&start);
     loop {
@@ -151,15 +152,23 @@ pub struct Genesis {
     pub boots: Vec<BootId>,
 }
 
-/// Creates the rows of the replicas that the founder `host` starts with.
+/// Lists the replicas that the founder `node` starts with, and their keyspaces.
+pub fn list_initial_keyspaces(node: NodeId, map: &ClusterMap) -> Vec<(ShardId, KeyspaceId)> {
+    let shards = map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&node));
+    shards.map(|(id, _)| *id).zip((1..).map(KeyspaceId)).collect()
+}
+
+/// Creates the rows of the replicas that the founder `node` starts with. A restore must have filled
+/// the keyspaces of the data shards.
 pub fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch {
     let empty_index = MemoryIndex::default().snapshot();
     let mut batch = WriteBatch::new();
-    let shards = genesis.map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&node));
-    for (keyspace, (&id, shard)) in (1..).map(KeyspaceId).zip(shards) {
+    for (id, keyspace) in list_initial_keyspaces(node, &genesis.map) {
+        let shard = &genesis.map.shards[&id];
         let mut transaction = Transaction::new(&*empty_index);
         match id {
             ShardId::CONTROL => transaction.put(MAP_KEY, codec::encode(&genesis.map)),
+            _ if genesis.map.get_restore_id().is_some() => {}
             _ => tiermem_shard::initialize(&mut transaction, shard.range.clone()),
         }
         batch.extend(keyspace.qualify(transaction.into_batch()));

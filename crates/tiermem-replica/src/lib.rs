@@ -11,6 +11,7 @@ mod host;
 mod hosted;
 mod inbox_budget;
 mod input;
+mod key_log;
 mod latency_samples;
 mod layers;
 mod layout;
@@ -26,7 +27,11 @@ mod waiters;
 pub use control::{require_control_majority, submit, submit_and_broadcast};
 pub use event_loop::start_replicas;
 pub use host::{ReplicaHost, ReplicaObserver};
-pub use layout::{Genesis, create_initial_rows, has_surplus_keyspaces, load_replica_snapshots};
+pub use key_log::KeyLog;
+pub use layout::{
+    Genesis, KeyspaceId, create_initial_rows, delete_keyspace, has_surplus_keyspaces,
+    list_initial_keyspaces, load_replica_snapshots,
+};
 pub use load::LoadSampler;
 pub use owner_calls::{OwnerReply, SCAN_TIMEOUT};
 pub use shard::{Shard, ShardSnapshot, ShardView};

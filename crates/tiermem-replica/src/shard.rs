@@ -63,6 +63,8 @@ pub struct Shard {
     /// The voters that clients should ask to confirm their reads; empty if they should ask none.
     pub confirming_voters: RwLock<Vec<NodeId>>,
     pub(crate) halt_cause: OnceLock<String>,
+    /// Present from the first backup of a leader until the end of its term, unless it overflows.
+    pub(crate) key_log: parking_lot::Mutex<Option<crate::KeyLog>>,
 }
 
 impl Shard {

@@ -5,22 +5,22 @@ use tiermem_proto::{BackupObjectKind, PackId, Result};
 use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
 use tiermem_shard::query;
 
-use super::read_record;
-use crate::calls::BackupCall;
-use crate::{Schedule, ShardHost};
+use crate::calls::{BackupCall, call_owners};
+use crate::host::ShardHost;
+use crate::schedule::Schedule;
 
 /// The objects that one authorization covers, and that are deleted concurrently.
 const DELETION_BATCH_LENGTH: usize = 16;
 const PACK_PAGE_LENGTH: usize = 256;
 
 /// Stops retaining the backups that `schedule` has expired.
-pub(super) async fn expire_backups(host: &dyn ShardHost, schedule: Schedule) -> Result<()> {
-    let (record, mut numbers, mut result) = (read_record(host)?, Vec::new(), Ok(()));
+pub(super) async fn expire_backups(host: &ShardHost, schedule: Schedule) -> Result<()> {
+    let (record, mut numbers, mut result) = (host.read_record()?, Vec::new(), Ok(()));
     for backup in schedule.select_expired_backups(&record) {
         // A backup from before a split or a restore may be the only one of the keys of another shard.
         if schedule.is_enabled && backup.range != query::get_shard(&host.take_snapshot())?.range {
             let call = BackupCall::BackUpAfter { counter: backup.counter };
-            let pending = host.call_backup_owners(&backup.range, call).await;
+            let pending = call_owners(&host.store.replicas, &backup.range, call).await;
             if !pending.as_ref().is_ok_and(Vec::is_empty) {
                 result = result.and(pending.map(drop));
                 continue;
@@ -38,8 +38,8 @@ pub(super) async fn expire_backups(host: &dyn ShardHost, schedule: Schedule) -> 
 ///
 /// Only a new backup releases the packs that the newest one pins. If those are deleted data, it expires
 /// too, because the archive would otherwise stay full, and erasure would never end.
-pub(super) async fn free_archive_space(host: &dyn ShardHost) -> Result<()> {
-    let mut record = read_record(host)?;
+pub(super) async fn free_archive_space(host: &ShardHost) -> Result<()> {
+    let mut record = host.read_record()?;
     let Some(newest) = record.backups.pop() else { return Ok(()) };
     let mut is_blocking = !record.demand.newest.admits_objects(&newest);
     let replaced = record.backups.extract_if(.., |backup| backup.range == newest.range);
@@ -60,7 +60,7 @@ pub(super) async fn free_archive_space(host: &dyn ShardHost) -> Result<()> {
         host.pace_step().await;
     }
     if is_blocking && !may_free_space {
-        let shard = host.get_identity().0;
+        let shard = host.shard.id;
         tracing::warn!(%shard, "deleting the last backup of a shard, because the archive is full");
         numbers.extend(record.backups.iter().map(|backup| backup.number));
     }
@@ -72,7 +72,7 @@ pub(super) async fn free_archive_space(host: &dyn ShardHost) -> Result<()> {
 
 /// Deletes `objects`. Manifests come first, because a restore relies on the objects that they name.
 async fn delete_objects(
-    host: &dyn ShardHost,
+    host: &ShardHost,
     record: &BackupRecord,
     objects: Vec<PackId>,
 ) -> Result<()> {
@@ -80,13 +80,13 @@ async fn delete_objects(
         .partition(|object| object.get_backup_kind() == Some(BackupObjectKind::Manifest));
     let delete_object = |object: PackId| async move {
         match record.open_uploads.contains(&object) || record.fenced_uploads.contains(&object) {
-            true => host.get_packs().replace_with_tombstone(object).await,
-            false => host.get_packs().delete(object).await,
+            true => host.store.packs.replace_with_tombstone(object).await,
+            false => host.store.packs.delete(object).await,
         }
     };
     let objects = [manifests, others].concat();
     for batch in objects.chunks(DELETION_BATCH_LENGTH) {
-        host.authorize_deletions().await?;
+        host.authority.authorize_deletions().await?;
         let manifest_count = batch
             .partition_point(|object| object.get_backup_kind() == Some(BackupObjectKind::Manifest));
         for part in [&batch[..manifest_count], &batch[manifest_count..]] {
@@ -97,8 +97,8 @@ async fn delete_objects(
 }
 
 /// Deletes the objects of expired and abandoned backups.
-pub(super) async fn delete_unused_objects(host: &dyn ShardHost) -> Result<()> {
-    let record = read_record(host)?;
+pub(super) async fn delete_unused_objects(host: &ShardHost) -> Result<()> {
+    let record = host.read_record()?;
     let runs = record.list_unused_runs();
     if !runs.is_empty() {
         let objects = runs.iter().flat_map(|run| run.list_objects()).collect();
@@ -110,8 +110,8 @@ pub(super) async fn delete_unused_objects(host: &dyn ShardHost) -> Result<()> {
 }
 
 /// Deletes the backups that another history of the cluster wrote as this shard, once they are replaced.
-pub(super) async fn sweep_unknown_objects(host: &dyn ShardHost, schedule: Schedule) -> Result<()> {
-    let BackupRecord { sweep_number: Some(sweep_number), backups, .. } = read_record(host)? else {
+pub(super) async fn sweep_unknown_objects(host: &ShardHost, schedule: Schedule) -> Result<()> {
+    let BackupRecord { sweep_number: Some(sweep_number), backups, .. } = host.read_record()? else {
         return Ok(());
     };
     let newest_number = backups.last().map_or(0, |backup| backup.number);
@@ -120,9 +120,9 @@ pub(super) async fn sweep_unknown_objects(host: &dyn ShardHost, schedule: Schedu
     {
         return Ok(());
     }
-    let mut listed = host.get_packs().list_backup_objects(host.get_identity().0).await?;
+    let mut listed = host.store.packs.list_backup_objects(host.shard.id).await?;
     // This state names each listed object that a leader of this history has uploaded and not deleted.
-    let rows = host.take_linearizable_snapshot().await?;
+    let rows = host.shard.take_linearizable_snapshot().await?.rows;
     let (record, counter) = (get_backups(&rows)?, query::get_shard(&rows)?.counter);
     drop(rows);
     listed.retain(|(object, _)| !record.has_object(*object));

@@ -6,21 +6,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use tiermem_holder::Pin;
 use tiermem_proto::{BackupObjectKind, FileId, GroupKey, Location, PackId, PayloadId, Result};
 use tiermem_shard::backup::export::{PAYLOAD_KEYS, decode_fresh_payload};
 use tiermem_shard::backup::{Backup, BackupRecord, ObjectRun};
 use tiermem_shard::{PayloadRecord, query};
 use tiermem_storage::index::{IndexRead, Keyspace};
 use tiermem_storage::pack::PackBuilder;
+use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{Payload, StorageError};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ChangedKeys;
 use super::rows::RowCursor;
 use super::uploads::Uploader;
-use crate::ShardHost;
+use crate::host::ShardHost;
 
 pub(super) const PACK_BYTES: u64 = 16 << 20;
+const PRIORITY: Priority = Priority::Demotion;
 /// The limits of one call of `fetch_payloads`.
 const FETCH_BYTES: u64 = 2 << 20;
 const FETCH_PAYLOAD_COUNT: usize = 256;
@@ -105,7 +108,7 @@ struct FreshRow {
 
 /// Extends [`PayloadCopies`] during one backup.
 pub(super) struct PayloadCopier<'a> {
-    host: &'a dyn ShardHost,
+    host: &'a ShardHost,
     copies: PayloadCopies,
     /// The copies that an earlier leader has written.
     inherited: BTreeMap<PayloadId, CopyPosition>,
@@ -135,7 +138,7 @@ fn list_reusable_runs(
 impl<'a> PayloadCopier<'a> {
     /// Continues from the backup `previous`. Without its `copies`, it reads the directories of its packs.
     pub async fn open(
-        host: &'a dyn ShardHost,
+        host: &'a ShardHost,
         record: &BackupRecord,
         previous: Option<&Backup>,
         copies: Option<PayloadCopies>,
@@ -166,7 +169,7 @@ impl<'a> PayloadCopier<'a> {
     }
 
     async fn read_directories(&mut self, packs: Vec<PackId>) -> Result<()> {
-        let store = self.host.get_packs();
+        let store = &self.host.store.packs;
         let read_directory = |pack| async move { (pack, store.read_directory(pack).await) };
         let mut directories =
             stream::iter(packs).map(read_directory).buffered(DIRECTORY_CONCURRENCY);
@@ -253,8 +256,9 @@ impl<'a> PayloadCopier<'a> {
         }
         let locations =
             Vec::from_iter(pending.iter().flat_map(|row| &row.payload.locations).copied());
-        let _hold =
-            snapshot.filter(|_| !pending.is_empty()).map(|_| self.host.hold_files(&locations));
+        let _hold = snapshot
+            .filter(|_| !pending.is_empty())
+            .map(|_| Pin::new(&self.host.store, &locations));
         self.copy_rows(uploader, &pending).await
     }
 
@@ -273,7 +277,9 @@ impl<'a> PayloadCopier<'a> {
             }
             let batch;
             (batch, rows) = rows.split_at(requests.len());
-            for (row, result) in batch.iter().zip(self.host.fetch_payloads(&requests).await) {
+            for (row, result) in
+                batch.iter().zip(self.host.store.fetch_payloads(&requests, PRIORITY).await)
+            {
                 match result {
                     Ok(data) => self.add_payload(uploader, row, data).await?,
                     // One lost payload must not keep all others out of the backup.
@@ -309,8 +315,9 @@ impl<'a> PayloadCopier<'a> {
 
     /// Whether each copy of a live payload is on a lost node, or unreadable in a damaged file.
     async fn is_payload_lost(&self, FreshRow { key, group, payload }: &FreshRow) -> Result<bool> {
+        let lost_nodes = self.host.store.member.cluster.get_lost_nodes();
         for location in &payload.locations {
-            if location.holder().is_some_and(|holder| self.host.is_node_lost(holder)) {
+            if location.holder().is_some_and(|holder| lost_nodes.contains_key(&holder)) {
                 continue;
             }
             let file = query::get_file(&self.host.take_snapshot(), location.file)?;
@@ -318,7 +325,7 @@ impl<'a> PayloadCopier<'a> {
                 return Ok(false);
             }
             let copy = PayloadRecord { locations: vec![*location], ..payload.clone() };
-            let result = self.host.fetch_payloads(&[(group, &copy)]).await;
+            let result = self.host.store.fetch_payloads(&[(group, &copy)], PRIORITY).await;
             if !matches!(result[..], [Err(StorageError::NotFound(_) | StorageError::Corrupt(_))]) {
                 return Ok(false);
             }

@@ -9,8 +9,8 @@ use tiermem_storage::pack::PackBuilder;
 use super::ChangedKeys;
 use super::payloads::PayloadCopies;
 use super::uploads::Uploader;
-use crate::ShardHost;
 use crate::format::add_block;
+use crate::host::ShardHost;
 
 /// The rows of one paced step. A point read costs about four times as much as a scanned row.
 const SCAN_PAGE_LENGTH: usize = 256;
@@ -60,7 +60,7 @@ pub(super) struct WrittenRows {
 
 /// Writes the rows with `keys`.
 pub(super) async fn write_rows(
-    host: &dyn ShardHost,
+    host: &ShardHost,
     uploader: &mut Uploader<'_>,
     rows: &Keyspace,
     keys: &ChangedKeys,

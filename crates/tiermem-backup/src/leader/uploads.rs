@@ -1,16 +1,16 @@
 //! Uploads the objects of one backup, so that a PUT that arrives late cannot restore erased data.
 
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BackupObjectKind, Error, PackId, Result};
 use tiermem_shard::Outcome;
 use tiermem_shard::backup::BackupStep;
 use tiermem_storage::pack::{OpenRequests, PackBuilder};
 
-use super::read_record;
-use crate::ShardHost;
+use crate::host::ShardHost;
 
 /// A running backup.
 pub(super) struct Uploader<'a> {
-    host: &'a dyn ShardHost,
+    host: &'a ShardHost,
     pub number: u64,
     /// The number of uploaded objects, by the value of their kind.
     object_counts: [u32; 4],
@@ -18,12 +18,12 @@ pub(super) struct Uploader<'a> {
 
 impl<'a> Uploader<'a> {
     /// Commits the start of a backup.
-    pub async fn begin_backup(host: &'a dyn ShardHost) -> Result<Self> {
-        host.authorize_upload().await?;
+    pub async fn begin_backup(host: &'a ShardHost) -> Result<Self> {
+        host.authority.authorize_upload().await?;
         // During an outage this fails, so that the retries do not leave one tombstone each.
-        let objects = Vec::from_iter(read_record(host)?.open_uploads);
+        let objects = Vec::from_iter(host.read_record()?.open_uploads);
         for object in &objects {
-            host.get_packs().fence_upload(*object).await?;
+            host.store.packs.fence_upload(*object).await?;
         }
         if !objects.is_empty() {
             host.propose_step(BackupStep::FenceUploads(objects)).await?;
@@ -44,17 +44,18 @@ impl<'a> Uploader<'a> {
 
     /// The ID of the next uploaded object of `kind`.
     pub fn get_next_object(&self, kind: BackupObjectKind) -> PackId {
-        let (shard, boot) = self.host.get_identity();
+        let (shard, boot) = (self.host.shard.id, self.host.store.member.boot);
         PackId::for_backup(shard, self.number, boot, kind, self.object_counts[kind as usize])
     }
 
     /// Uploads `builder` as the next object of `kind`. After an error, the backup must be abandoned.
     pub async fn upload(&mut self, kind: BackupObjectKind, builder: PackBuilder) -> Result<PackId> {
-        let (packs, object) = (self.host.get_packs(), self.get_next_object(kind));
+        let (packs, object) = (&self.host.store.packs, self.get_next_object(kind));
         self.object_counts[kind as usize] += 1;
         let _permit = packs.acquire_upload_permit().await;
         let size = builder.payload_bytes();
         self.propose_if_running(BackupStep::BeginUpload { object, size }).await?;
+        reach_failpoint(self.host.store.member.id, "Backup.before_put").await;
         let open_requests = OpenRequests::default();
         let result = packs.upload_counted(object, builder, &open_requests).await;
         if open_requests.is_empty() {

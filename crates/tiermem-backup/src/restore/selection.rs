@@ -103,7 +103,11 @@ fn find_newest_backup<'a>(
     range: &KeyRange,
 ) -> Option<&'a (PackId, Manifest)> {
     let selected = backups.iter().filter_map(|shard| shard.selected.as_ref());
-    let covering = selected.filter(|(_, manifest)| manifest.range.contains(&range.start));
+    let covering = selected.filter(|(_, Manifest { range: source, .. })| {
+        let has_end =
+            source.end == range.end || !range.end.is_empty() && source.contains(&range.end);
+        source.contains(&range.start) && has_end
+    });
     covering.max_by_key(|(object, _)| object.epoch)
 }
 

@@ -1,0 +1,74 @@
+//! The steps of the erasure of a shard that concern backups.
+
+use std::time::Duration;
+
+use tiermem_proto::{KeyRange, PackId, Result};
+use tiermem_replica::{ReplicaHost, Shard};
+use tiermem_shard::erasure::{get_erasure, get_garbage_queue};
+use tiermem_shard::query;
+use tokio::time::{Instant, sleep};
+
+use crate::calls::{BackupCall, call_owners};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+async fn wait_for_next_poll(start_time: Instant) {
+    sleep((start_time.elapsed() / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+}
+
+/// Repeats a call until every shard in `range` has completed it. `create_call` learns whether an
+/// operator waits for the erasure of `shard`, which ends the retention of backups.
+async fn repeat_call(
+    replicas: &ReplicaHost,
+    shard: &Shard,
+    range: KeyRange,
+    create_call: impl Fn(bool) -> BackupCall,
+) -> Result<()> {
+    let (mut pending, start_time) = (vec![range], Instant::now());
+    loop {
+        let erasure = replicas.member.check_index(get_erasure(&shard.take_snapshot().rows))?;
+        let call = create_call(erasure.forced_count > erasure.archive_count);
+        for range in std::mem::take(&mut pending) {
+            let parts = call_owners(replicas, &range, call.clone()).await?;
+            pending.extend(parts.into_iter().map(|(range, _)| range));
+        }
+        if pending.is_empty() {
+            return Ok(());
+        }
+        wait_for_next_poll(start_time).await;
+    }
+}
+
+/// Returns once no backup has, or can get, what was deleted in `shard` before the call.
+pub async fn erase_backups(replicas: &ReplicaHost, shard: &Shard) -> Result<()> {
+    let (member, start_time) = (&replicas.member, Instant::now());
+    let read_queue = || member.check_index(get_garbage_queue(&shard.take_snapshot().rows));
+    let read_shard = || member.check_index(query::get_shard(&shard.take_snapshot().rows));
+    // The entry of a namespace queues those of its groups, which queue no further ones.
+    for _ in 0..2 {
+        let queue_end = read_queue()?.end;
+        while read_queue()?.start < queue_end {
+            wait_for_next_poll(start_time).await;
+        }
+    }
+    let record = read_shard()?;
+    let counter = record.counter;
+    let create_call = |is_forced| BackupCall::EraseThrough { counter, is_forced };
+    repeat_call(replicas, shard, record.range, create_call).await?;
+    let Some(lineage) = read_shard()?.lineage else { return Ok(()) };
+    let create_call = |is_forced| BackupCall::EraseShared { is_forced };
+    repeat_call(replicas, shard, lineage.root_range, create_call).await
+}
+
+/// Returns once no backup of a shard in `range` pins one of `packs`, which the erasure of `shard` has
+/// emptied.
+pub async fn unpin_packs(
+    replicas: &ReplicaHost,
+    shard: &Shard,
+    range: &KeyRange,
+    packs: &[PackId],
+) -> Result<()> {
+    let create_call = |is_forced| BackupCall::UnpinPacks { packs: packs.into(), is_forced };
+    repeat_call(replicas, shard, range.clone(), create_call).await
+}

@@ -1,0 +1,210 @@
+//! Runs the backups of the shards that one node leads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_holder::PayloadStore;
+use tiermem_member::{Member, Warning};
+use tiermem_proto::{Error, KeyRange, Result, ShardId, api, codec};
+use tiermem_replica::Shard;
+use tiermem_shard::Command;
+use tiermem_shard::backup::{BackupRecord, BackupStep, get_backups};
+use tiermem_storage::Tasks;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::calls::{BackupCall, BackupReply, answer_call, call_owners};
+use crate::control::ControlBackups;
+use crate::host::{ArchiveAuthority, ShardHost};
+use crate::leader::BackupLeader;
+use crate::schedule::{ChangeClock, Schedule, check_backups_enabled, is_copy};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// The backups of one node.
+pub struct BackupService {
+    store: Arc<PayloadStore>,
+    authority: Arc<dyn ArchiveAuthority>,
+    control: Arc<ControlBackups>,
+    start_time: Instant,
+    terms: Mutex<BTreeMap<ShardId, Arc<Term>>>,
+}
+
+/// The leadership of one shard.
+struct Term {
+    shard: Arc<Shard>,
+    tasks: Tasks,
+    start_time: Instant,
+    /// The committed demand has risen.
+    demand: Notify,
+    change_clock: Mutex<ChangeClock>,
+    last_error: Mutex<Option<Error>>,
+}
+
+impl Term {
+    /// Reads the record of the backups, and the age of the oldest change that is in none of them.
+    fn measure_age(&self, member: &Member) -> Result<(BackupRecord, Option<Duration>)> {
+        let (rows, time_us) = (self.shard.take_snapshot().rows, member.get_unix_time_us());
+        let record = member.check_index(get_backups(&rows))?;
+        let age =
+            member.check_index(self.change_clock.lock().measure_age(&rows, &record, time_us))?;
+        Ok((record, age))
+    }
+}
+
+impl BackupService {
+    /// Creates a service that leads no shard yet.
+    pub fn new(store: Arc<PayloadStore>, authority: Arc<dyn ArchiveAuthority>) -> Arc<Self> {
+        let control = ControlBackups::new(store.clone(), authority.clone());
+        Arc::new(Self {
+            store,
+            authority,
+            control,
+            start_time: Instant::now(),
+            terms: Mutex::default(),
+        })
+    }
+
+    /// Serves the calls of other nodes, and starts the backups of the cluster map.
+    pub fn start(self: &Arc<Self>) {
+        self.control.start();
+        self.store.replicas.register_owner_call(self, |service, shard, call| async move {
+            service.serve_call(&shard, call).await
+        });
+    }
+
+    /// Starts the backups of `shard` for its new term. It does not block.
+    pub fn start_leading(self: &Arc<Self>, shard: &Arc<Shard>) {
+        let term = Arc::new(Term {
+            shard: shard.clone(),
+            tasks: self.store.member.tasks.create_child(),
+            start_time: Instant::now(),
+            demand: Notify::new(),
+            change_clock: Mutex::new(ChangeClock::new(self.start_time)),
+            last_error: Mutex::default(),
+        });
+        term.tasks.spawn_background(self.clone().run_term(term.clone()));
+        self.terms.lock().insert(shard.id, term);
+    }
+
+    /// Stops the backups of `shard`. It does not block.
+    pub fn stop_leading(&self, shard: &Shard) {
+        let term = self.terms.lock().remove(&shard.id);
+        term.inspect(|term| term.tasks.stop());
+        shard.stop_key_log();
+    }
+
+    async fn run_term(self: Arc<Self>, term: Arc<Term>) {
+        let member = &self.store.member;
+        let host = ShardHost {
+            store: self.store.clone(),
+            shard: term.shard.clone(),
+            authority: self.authority.clone(),
+            control: self.control.clone(),
+        };
+        member.clock.wait_for_estimate().await;
+        member.policy.wait_until_decided().await;
+        let (mut leader, mut retry_delay) = (BackupLeader::default(), MIN_RETRY_DELAY);
+        loop {
+            let schedule = Schedule::new(member);
+            let result = match term.measure_age(member) {
+                Ok(_) if is_copy(member) => {
+                    leader = BackupLeader::default();
+                    Ok(())
+                }
+                Ok((_, age)) => {
+                    leader.run_due_work(&host, schedule, age, !member.is_archive_shared()).await
+                }
+                Err(error) => Err(error),
+            };
+            let mut delay = schedule.compute_poll_interval();
+            if let Err(error) = &result {
+                tracing::debug!(shard = %term.shard.id, %error, "the work on backups failed");
+                delay = retry_delay.min(schedule.interval / 2);
+                retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+            } else {
+                retry_delay = MIN_RETRY_DELAY;
+            }
+            *term.last_error.lock() = result.err();
+            let _ = timeout(delay, term.demand.notified()).await;
+        }
+    }
+
+    async fn serve_call(&self, shard: &Shard, call: BackupCall) -> Result<BackupReply> {
+        let rows = shard.take_linearizable_snapshot().await?.rows;
+        let (reply, demand) = self.store.member.check_index(answer_call(&rows, &call))?;
+        drop(rows);
+        if let Some(demand) = demand {
+            shard.propose(&Command::Backup(BackupStep::Request(demand))).await?;
+            self.terms.lock().get(&shard.id).inspect(|term| term.demand.notify_one());
+        }
+        Ok(reply)
+    }
+
+    /// Describes the backups of the led shards, with a warning if one is overdue.
+    pub fn get_status(&self) -> (api::BackupStatus, Option<Warning>) {
+        let member = &self.store.member;
+        let max_age = member.policy.get_config().backup.max_age;
+        let mut status = api::BackupStatus {
+            enabled: check_backups_enabled(member).is_ok(),
+            max_age_us: max_age.as_micros() as u64,
+            ..api::BackupStatus::default()
+        };
+        let (terms, mut overdue) = (Vec::from_iter(self.terms.lock().values().cloned()), None);
+        for term in terms {
+            let Ok((record, age)) = term.measure_age(member) else { continue };
+            status.stored_bytes += record.runs.iter().map(|run| run.bytes).sum::<u64>();
+            let Some(age) = age.filter(|_| status.enabled) else { continue };
+            status.age_us = status.age_us.max(age.as_micros() as u64);
+            status.missing_shard_count += u32::from(record.latest_time_us.is_none());
+            // A new leader overestimates the age of a shard that was idle, until its first backup.
+            let error = term.last_error.lock().clone();
+            if age > max_age && (error.is_some() || term.start_time.elapsed() > max_age / 3) {
+                let detail = error.map_or(String::new(), |error| format!(": {error}"));
+                overdue = Some(format!(
+                    "the backup of shard {} is older than backup.max_age{detail}",
+                    term.shard.id
+                ));
+            }
+        }
+        if let Some(age) = self.control.measure_age() {
+            (status.is_map_outdated, status.age_us) =
+                (true, status.age_us.max(age.as_micros() as u64));
+            let cause = "the backup of the cluster map is older than backup.max_age";
+            overdue = overdue.or((age > max_age).then(|| cause.into()));
+        }
+        let remedy =
+            "restore access to the archive; if it works, raise scheduler.rate or add nodes";
+        let warning = overdue.map(|cause| Warning::new("backup_overdue", cause, remedy));
+        (status, warning)
+    }
+
+    /// Serves `Admin.CreateBackup`.
+    pub async fn create_backup(&self, cursor: &[u8]) -> Result<api::CreateBackupResponse> {
+        let replicas = &self.store.replicas;
+        check_backups_enabled(&self.store.member)?;
+        // Each range waits for a backup that begins after its counter.
+        let mut pending: Vec<(KeyRange, u64)> = Vec::new();
+        if cursor.is_empty() {
+            self.control.back_up_map(u64::MAX).await?;
+            let all_keys = KeyRange::default();
+            pending = call_owners(replicas, &all_keys, BackupCall::BackUpNow).await?;
+        } else {
+            let previous: Vec<(KeyRange, u64)> = codec::decode(cursor)
+                .map_err(|error| Error::invalid_argument(format!("cursor is invalid: {error}")))?;
+            for (range, counter) in previous {
+                let call = BackupCall::BackUpAfter { counter };
+                let parts = call_owners(replicas, &range, call).await?;
+                pending.extend(parts.into_iter().map(|(range, _)| (range, counter)));
+            }
+        }
+        let pending_shard_count = pending.len() as u32;
+        Ok(api::CreateBackupResponse {
+            pending_shard_count,
+            cursor: codec::encode(&pending).into(),
+        })
+    }
+}
