@@ -8,6 +8,7 @@ mod devices;
 mod dropped;
 mod erasure;
 mod fetch;
+mod inline;
 mod payloads;
 mod pins;
 mod reclaim;
@@ -24,7 +25,8 @@ pub use dropped::DroppedPayloads;
 pub use erasure::{
     ErasureState, LiveBytes, load_hashes, measure_age, poll_erasure, request_evacuation,
 };
-pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive};
+pub use inline::{InlineReservation, request_write_back, run_write_backs};
+pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive, select_lifetime};
 pub use pins::{PackPins, Pin};
 pub use replicate::get_copy_count;
 pub use scrub::{MAX_START_DELAY, ScrubState, get_scrub_status};
@@ -34,6 +36,7 @@ pub use store::PayloadStore;
 pub fn start_holder(store: &Arc<PayloadStore>) {
     erasure::register_calls(store);
     fetch::register_calls(store);
+    inline::register_calls(store);
     pins::register_calls(store);
     replicate::register_calls(store);
     let tasks = &store.member.tasks;

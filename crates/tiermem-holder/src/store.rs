@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use crate::copy_batch::CopyBatches;
 use crate::dropped::DroppedPayloads;
 use crate::erasure::ErasureState;
+use crate::inline::InlinePayloads;
 use crate::pins::PackPins;
 use crate::scrub::ScrubState;
 use crate::space_wait::SpaceWaiters;
@@ -41,6 +42,7 @@ pub struct PayloadStore {
     pub dropped_payloads: DroppedPayloads,
     /// The progress of erasure.
     pub erasure: ErasureState,
+    pub(crate) inline: InlinePayloads,
     pub(crate) copy_batches: CopyBatches,
     pub(crate) space_waiters: SpaceWaiters,
     /// The counters and the archive budget of the scrubs.
@@ -70,6 +72,7 @@ impl PayloadStore {
             pack_pins: PackPins::default(),
             dropped_payloads: DroppedPayloads::default(),
             erasure: ErasureState::default(),
+            inline: InlinePayloads::default(),
             copy_batches: CopyBatches::default(),
             space_waiters: SpaceWaiters::default(),
             scrub: ScrubState::default(),

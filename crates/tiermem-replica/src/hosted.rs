@@ -85,6 +85,7 @@ impl HostedReplica {
             view: RwLock::new(create_view(&replica, &row, false)),
             final_snapshot: OnceLock::new(),
             confirming_voters: RwLock::default(),
+            inline: Default::default(),
             halt_cause: OnceLock::new(),
             key_log: Default::default(),
         });
@@ -177,6 +178,10 @@ impl HostedReplica {
         self.reads.remove_expired(self.tick_count);
         self.nonce_reads.remove_expired(self.tick_count);
         if self.replica.is_leader() && !self.replica.is_idle() && self.has_data() {
+            self.shard
+                .inline
+                .lag_bytes
+                .store(self.replica.measure_max_lag_bytes(), Ordering::Relaxed);
             self.update_preferred_quorum(host);
         }
     }
@@ -341,6 +346,7 @@ impl HostedReplica {
             self.shard.write_with_key_log(&changes, || {
                 self.row.layers.write_changes(&**index, &changes, self.row.to_row(self.shard.id));
             });
+            self.shard.inline.apply_signal.notify_one();
             if split.is_some() {
                 return Ok(split);
             }

@@ -10,6 +10,7 @@ mod hedge_delay;
 mod host;
 mod hosted;
 mod inbox_budget;
+mod inline_state;
 mod input;
 mod key_log;
 mod latency_samples;
@@ -27,6 +28,7 @@ mod waiters;
 pub use control::{require_control_majority, submit, submit_and_broadcast};
 pub use event_loop::start_replicas;
 pub use host::{ReplicaHost, ReplicaObserver};
+pub use inline_state::InlineState;
 pub use key_log::KeyLog;
 pub use layout::{
     Genesis, KeyspaceId, create_initial_rows, delete_keyspace, has_surplus_keyspaces,

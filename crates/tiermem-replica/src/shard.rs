@@ -62,6 +62,8 @@ pub struct Shard {
     pub(crate) final_snapshot: OnceLock<ShardSnapshot>,
     /// The voters that clients should ask to confirm their reads; empty if they should ask none.
     pub confirming_voters: RwLock<Vec<NodeId>>,
+    /// The limits and signals of its inline payloads.
+    pub inline: crate::InlineState,
     pub(crate) halt_cause: OnceLock<String>,
     /// Present from the first backup of a leader until the end of its term, unless it overflows.
     pub(crate) key_log: parking_lot::Mutex<Option<crate::KeyLog>>,

@@ -1,0 +1,88 @@
+//! Writes inline payloads from the rows of a local replica to the segments of this node.
+//!
+//! The bytes do not cross the network a second time. For the same reason, a delayed call cannot
+//! bring back a payload that this node has deleted and erased.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{Error, Location, PayloadId, Result, ShardId};
+use tiermem_shard::{InlinePayload, Slot, get_inline_payload, query};
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tiermem_storage::{Payload, StorageError};
+use tiermem_transport::{Lane, PeerCall};
+
+use crate::payloads::select_lifetime;
+use crate::store::PayloadStore;
+
+/// Yields the fsynced location of each payload, or `None` if the payload is no longer inline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct WriteBack {
+    pub shard: ShardId,
+    /// In the order of their slots.
+    pub payloads: Vec<(Slot, PayloadId, Lifetime)>,
+}
+
+impl PeerCall for WriteBack {
+    const NAME: &str = "WriteBack";
+    type Reply = Vec<Option<Location>>;
+
+    /// The call is small, and must not wait behind the bulk data of migrations.
+    fn select_lane(&self) -> Lane {
+        Lane::Foreground
+    }
+}
+
+pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+    store.member.calls.register(store, |store, call: WriteBack| async move {
+        let locations = write_copies(&store, call).await?;
+        reach_failpoint(store.member.id, "Holder.after_write_back").await;
+        Ok(locations)
+    });
+}
+
+pub(super) fn create_write(
+    InlinePayload { group, record, data, .. }: InlinePayload,
+) -> SegmentWrite {
+    let payload = Payload { id: record.id, checksum: record.checksum, data };
+    SegmentWrite { group, lifetime: select_lifetime(record.kind), payload }
+}
+
+async fn write_copies(store: &PayloadStore, call: WriteBack) -> Result<Vec<Option<Location>>> {
+    let _guard = store.inline.copy_lock.read().await;
+    let writes = load_writes(store, call)?;
+    let write_with =
+        |priority| store.segments.write(writes.iter().flatten().cloned().collect(), priority);
+    let locations = match write_with(Priority::Foreground).await {
+        // The payloads have been acknowledged, and only from segments can they leave a full tier.
+        // They may therefore use the reserve.
+        Err(StorageError::Full(_)) => write_with(Priority::Repair).await?,
+        result => result?,
+    };
+    let mut locations = locations.into_iter();
+    Ok(writes.iter().map(|write| write.as_ref().and_then(|_| locations.next())).collect())
+}
+
+fn load_writes(store: &PayloadStore, call: WriteBack) -> Result<Vec<Option<SegmentWrite>>> {
+    let (member, WriteBack { shard, payloads }) = (&store.member, call);
+    let version = payloads.last().map_or(0, |(slot, ..)| slot.version);
+    let create_lag_error = || {
+        let node = member.id;
+        Error::unavailable(format!(
+            "node {node} has not applied version={version} of shard {shard}"
+        ))
+    };
+    let snapshot = store.replicas.get_shard(shard).map(|shard| shard.take_snapshot());
+    let rows = snapshot.filter(|s| s.applied.index > 0).ok_or_else(create_lag_error)?.rows;
+    if member.check_index(query::get_shard(&rows))?.counter < version {
+        return Err(create_lag_error());
+    }
+    let writes = payloads.into_iter().map(|(slot, id, lifetime)| {
+        let payload = member.check_index(get_inline_payload(&rows, slot))?;
+        let payload = payload.filter(|payload| payload.record.id == id);
+        Ok(payload.map(|payload| SegmentWrite { lifetime, ..create_write(payload) }))
+    });
+    writes.collect()
+}
