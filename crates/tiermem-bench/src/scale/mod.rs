@@ -5,6 +5,7 @@
 //! results. The files of the wave are imported just short of the upload delay, and slice 0 advances the
 //! aging clock past it.
 
+mod comparison;
 mod popularity;
 mod repair;
 mod report;
@@ -28,12 +29,15 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::aging::{advance_clock, compute_clock_step};
-use crate::cluster::{ClusterArguments, parse_duration, parse_positive_duration, run_until_signal};
+use crate::cluster::{
+    Cluster, ClusterArguments, parse_duration, parse_positive_duration, run_until_signal,
+};
 use crate::run_arguments::RunArguments;
 use crate::schedule::run_dispatcher;
 use crate::tasks::run_concurrently;
 use crate::turn::{self, TiermemStore, Turn, Workload};
 use crate::wave::dataset::{FileGroup, MEAN_FILE_BYTES, draw_sizes, import_groups};
+use crate::wave::probes::{self, Probes};
 use popularity::Slice;
 use report::Report;
 use results::{Plan, Results, Sample, Sampler, Window};
@@ -77,6 +81,12 @@ pub struct ScaleArguments {
     /// The `policy.upload_delay` of the cluster, whose `policy.time_scale` must be 1
     #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = parse_duration)]
     upload_delay: Duration,
+    /// Read this many month-old files of each of 16 KiB, 256 KiB and 1 MiB, and through new clients
+    #[arg(long, value_name = "COUNT", default_value = "0")]
+    probes: usize,
+    /// The addresses of `tiermem-bench tcp-reference` on the machines behind --endpoints
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    tcp_reference: Vec<String>,
     #[command(flatten)]
     run: RunArguments,
     #[command(flatten)]
@@ -108,7 +118,7 @@ pub fn run_benchmark(arguments: &ScaleArguments, output: &mut dyn Write) -> Resu
     let compute_rates = |rate: &f64| slice.compute_group_rates(groups.get(), *rate);
     let stages = arguments.rate.iter().map(compute_rates).collect::<Result<Vec<_>>>()?;
     let results = arguments.cluster.run_with_cluster(arguments.run.timeout, async |cluster| {
-        run_until_signal(run_generator(arguments, stages, &cluster.client)).await
+        run_until_signal(run_generator(arguments, stages, cluster)).await
     })?;
     let report = Report::new(results);
     crate::write_report(output, &report, arguments.run.json)?;
@@ -154,15 +164,25 @@ fn read_cpu_time() -> Duration {
 async fn run_generator(
     arguments: &ScaleArguments,
     stages: Vec<Vec<f64>>,
-    client: &Client,
+    cluster: &Cluster,
 ) -> Result<Results> {
-    let seed = arguments.run.resolve_seed();
+    let (client, seed) = (&cluster.client, arguments.run.resolve_seed());
     let (seed, group_count) = (seed.wrapping_add(arguments.slice.index as u64), stages[0].len());
     let mut rng = SmallRng::seed_from_u64(seed);
     let workload = Workload::new(TiermemStore::new(client, group_count), seed, group_count)?;
     eprintln!("preloading {group_count} groups with seed {seed}");
     let preload_start = Instant::now();
     workload.preload_groups().await?;
+    let probe_count = arguments.probes.div_ceil(arguments.slice.count);
+    let probes = Probes {
+        client: client.clone(),
+        client_factory: cluster.client_factory.clone(),
+        workload: workload.clone(),
+        files: probes::create_files(client, rng.random(), probe_count),
+        file_rate: probe_count as f64 / arguments.duration.as_secs_f64() / stages.len() as f64,
+        references: probes::connect_references(cluster, &arguments.tcp_reference).await?,
+    };
+    import_groups(&probes.files).await?;
     let get_start = || match arguments.start_at {
         Some(seconds) => SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.min(u32::MAX.into())),
         None => SystemTime::now(),
@@ -186,12 +206,20 @@ async fn run_generator(
     tokio::time::sleep_until(start_time.into()).await;
     let cpu_start = read_cpu_time();
     let admin = Some(client).filter(|_| arguments.slice.index == 0);
-    let (turns, wave, samples) = tokio::join!(
-        timeline.clone().generate_turns(workload.clone(), stages, rng),
+    let (probe_rng, end_of_turns) = (SmallRng::from_rng(&mut rng), CancellationToken::new());
+    let (turns, probe_operations, wave, samples) = tokio::join!(
+        async {
+            let _guard = end_of_turns.clone().drop_guard();
+            timeline.clone().generate_turns(workload.clone(), stages, rng).await
+        },
+        probes.generate_requests(probe_rng, end_of_turns.clone()),
         start_wave(arguments, admin, start_time),
         timeline.sample_status(admin)
     );
     turns?;
+    for operation in probe_operations? {
+        timeline.update_window(operation.start_time, |window| window.record_probe(&operation));
+    }
     wave.context("cannot advance the aging clock; check `time_scale` in the status")?;
     let generator_cpu_s = (read_cpu_time() - cpu_start).as_secs_f64();
 

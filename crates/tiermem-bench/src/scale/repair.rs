@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::results::{Results, Sample, Window};
+use super::results::{Results, Sample};
 
 /// The figures of the repair that followed the first loss of a node.
 #[derive(Debug, PartialEq, Serialize)]
@@ -34,13 +34,7 @@ fn sum_copied_bytes(sample: &Sample) -> u64 {
 
 /// Recall p99 of the windows whose middle is in one of `periods_s`.
 fn compute_recall_p99_ms(results: &Results, periods_s: &[Range<f64>]) -> Option<f64> {
-    let mut total = Window::default();
-    for (index, window) in results.windows.iter().enumerate() {
-        let middle_s = (index as f64 + 0.5) * results.plan.window_s;
-        if periods_s.iter().any(|period| period.contains(&middle_s)) {
-            total.add_window(window);
-        }
-    }
+    let total = results.sum_windows(|time_s| periods_s.iter().any(|p| p.contains(&time_s)));
     total.recall.compute_summary().map(|summary| summary.p99_ms)
 }
 
@@ -101,6 +95,7 @@ mod tests {
 
     use super::super::results::Plan;
     use super::*;
+    use crate::scale::results::Window;
 
     /// Each step is the reachable nodes and the copied MB at the start of a window of 2 s, and the
     /// recall latency in that window.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
+use super::comparison::Phase;
 use super::repair::RepairSummary;
 use super::results::{Results, Sample, Window};
 use crate::latency::LatencySummary;
@@ -32,6 +33,7 @@ pub struct Report {
     stages: Vec<Period>,
     windows: Vec<Period>,
     generator_cpu_us_per_turn: f64,
+    phases: Vec<Phase>,
     repair: Option<RepairSummary>,
     results: Results,
 }
@@ -73,6 +75,7 @@ impl Report {
             stages: summarize_periods(results.plan.windows_per_stage),
             windows: summarize_periods(1),
             generator_cpu_us_per_turn: results.generator_cpu_s * 1e6 / turn_count.max(1) as f64,
+            phases: Phase::list_phases(&results),
             repair: RepairSummary::from_results(&results),
             results,
         }
@@ -127,6 +130,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "{title}\n  {HEADER}")?;
             periods.iter().try_for_each(|period| writeln!(formatter, "{period}"))?;
         }
+        self.phases.iter().try_for_each(|phase| phase.fmt(formatter))?;
         self.repair.iter().try_for_each(|repair| repair.fmt(formatter))?;
         let Results { plan, seeds, verified_slices, errors, wrong_answers, preload_s, .. } =
             &self.results;

@@ -9,6 +9,8 @@ use tiermem_proto::Tier;
 use tiermem_proto::api::ClusterStatus;
 
 use crate::latency::{LatencyHistogram, LatencySummary};
+use crate::wave::probes::Subject;
+use crate::wave::traffic::{Operation, OperationKind};
 
 /// Latencies are rounded up to this many bits, which is by at most 3.2%.
 const SIGNIFICANT_BITS: u32 = 6;
@@ -53,15 +55,46 @@ pub struct Window {
     pub recall: Buckets,
     /// From the send time of the commit.
     pub commit: Buckets,
+    /// The month-old reads, in the order of `Subject::ALL`.
+    probes: [Buckets; Subject::ALL.len()],
+    /// The TCP exchanges, in the same order.
+    exchanges: [Buckets; Subject::ALL.len()],
+}
+
+fn find_subject_index(subject: Subject) -> usize {
+    Subject::ALL.iter().position(|other| *other == subject).expect("`ALL` has every subject")
 }
 
 impl Window {
+    pub fn record_probe(&mut self, operation: &Operation) {
+        let (buckets, subject) = match operation.kind {
+            OperationKind::Probe(subject) => (&mut self.probes, subject),
+            OperationKind::TcpExchange(subject) => (&mut self.exchanges, subject),
+            kind => unreachable!("the probes have run an operation of kind {kind:?}"),
+        };
+        buckets[find_subject_index(subject)].record_latency(operation.latency);
+    }
+
+    /// The latencies of `subject`, and of the TCP exchanges of its size.
+    pub fn get_latencies(&self, subject: Subject) -> (&Buckets, &Buckets) {
+        let index = find_subject_index(subject);
+        let operations = match subject {
+            Subject::Recall => &self.recall,
+            Subject::Commit => &self.commit,
+            _ => &self.probes[index],
+        };
+        (operations, &self.exchanges[index])
+    }
+
     pub fn add_window(&mut self, other: &Self) {
         self.completed_count += other.completed_count;
         self.failed_count += other.failed_count;
         self.unsent_count += other.unsent_count;
         self.recall.add_buckets(&other.recall);
         self.commit.add_buckets(&other.commit);
+        let others = other.probes.iter().chain(&other.exchanges);
+        let own = self.probes.iter_mut().chain(&mut self.exchanges);
+        own.zip(others).for_each(|(own, other)| own.add_buckets(other));
     }
 }
 
@@ -152,6 +185,17 @@ pub struct Results {
 }
 
 impl Results {
+    /// Adds up the windows whose middle, in seconds from the start, satisfies `is_selected`.
+    pub fn sum_windows(&self, is_selected: impl Fn(f64) -> bool) -> Window {
+        let mut total = Window::default();
+        for (index, window) in self.windows.iter().enumerate() {
+            if is_selected((index as f64 + 0.5) * self.plan.window_s) {
+                total.add_window(window);
+            }
+        }
+        total
+    }
+
     /// Adds the results of other generators of the same run.
     pub fn add_results(&mut self, other: Self) -> Result<()> {
         let (own, plan) = (&self.plan, &other.plan);

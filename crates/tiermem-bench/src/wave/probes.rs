@@ -66,12 +66,13 @@ impl Subject {
 
 /// Describes `count` month-old files for each subject that reads one. Each has its own group.
 pub fn create_files(client: &Client, seed: u64, count: usize) -> Vec<Arc<FileGroup>> {
+    let run_id = rand::random::<u64>();
     let create_files = |subject| {
         let (Subject::MonthOldRead(size) | Subject::NewClientRead(size)) = subject else {
             return Vec::new();
         };
         let create_file = |index| {
-            let namespace = format!("probe-{size}-{index}");
+            let namespace = format!("probe-{run_id:016x}-{size}-{index}");
             FileGroup::new(client, seed, namespace, vec![size as usize], IDLE_TIME)
         };
         (0..count).map(create_file).collect()
