@@ -13,7 +13,7 @@ const MIN_DELAY: Duration = Duration::from_millis(1);
 
 /// It never exceeds [`TICK_INTERVAL`], after which lazy voters get their appends anyway.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct HedgeDelay(Duration);
+pub struct HedgeDelay(Duration);
 
 impl Default for HedgeDelay {
     fn default() -> Self {
@@ -22,11 +22,17 @@ impl Default for HedgeDelay {
 }
 
 impl HedgeDelay {
+    /// Starts with `delay`.
+    pub fn new(delay: Duration) -> Self {
+        Self(delay)
+    }
+
+    /// The estimate of the 95th percentile.
     pub fn get_delay(self) -> Duration {
         self.0
     }
 
-    /// The two steps cancel out when [`HEDGED_FRACTION`] of the latencies exceed the delay.
+    /// The two steps cancel out when `HEDGED_FRACTION` of the latencies exceed the delay.
     pub fn record_latency(&mut self, latency: Duration) {
         let exponent = if latency > self.0 { 1.0 - HEDGED_FRACTION } else { -HEDGED_FRACTION };
         self.0 = self.0.mul_f64((STEP * exponent).exp()).clamp(MIN_DELAY, TICK_INTERVAL);

@@ -187,7 +187,7 @@ impl HostedReplica {
     }
 
     fn update_preferred_quorum(&mut self, host: &ReplicaHost) {
-        self.latency_samples.record_overdue(&host.member.peer_latencies);
+        self.latency_samples.record_overdue(&host.member);
         let voters = self.row.applied.membership.voters.iter().copied();
         let mut peers: Vec<_> = voters.filter(|voter| *voter != host.member.id).collect();
         host.member.rank_holders(&mut peers);
@@ -201,7 +201,7 @@ impl HostedReplica {
     pub fn receive_message(&mut self, host: &ReplicaHost, from: NodeId, envelope: Envelope) {
         self.replica.receive(from, envelope);
         let index = self.replica.get_acknowledged_index(from);
-        self.latency_samples.record_acknowledgement(from, index, &host.member.peer_latencies);
+        self.latency_samples.record_acknowledgement(from, index, &host.member);
     }
 
     /// When [`Self::hedge_late_requests`] has work.

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use tiermem_consensus::{Envelope, TICK_INTERVAL};
+use tiermem_control::LatencySignal;
+use tiermem_member::Member;
 use tiermem_proto::NodeId;
-use tiermem_transport::PeerLatencies;
 use tokio::time::Instant;
 
 /// The last index and the send time of the timed append of each follower.
@@ -18,15 +19,24 @@ impl LatencySamples {
         }
     }
 
-    pub fn record_acknowledgement(&mut self, from: NodeId, index: u64, latencies: &PeerLatencies) {
+    pub fn record_acknowledgement(&mut self, from: NodeId, index: u64, member: &Member) {
         for (_, (_, send_time)) in self.0.extract_if(from..=from, |_, sample| sample.0 <= index) {
-            latencies.record_latency(from, send_time.elapsed());
+            record_sample(member, from, send_time);
         }
     }
 
     /// Ends the samples that have taken a whole tick, so that a stalled peer soon counts as slow.
-    pub fn record_overdue(&mut self, latencies: &PeerLatencies) {
+    pub fn record_overdue(&mut self, member: &Member) {
         let overdue = self.0.extract_if(.., |_, sample| sample.1.elapsed() >= TICK_INTERVAL);
-        overdue.for_each(|(peer, (_, time))| latencies.record_latency(peer, time.elapsed()));
+        overdue.for_each(|(peer, (_, time))| record_sample(member, peer, time));
+    }
+}
+
+fn record_sample(member: &Member, peer: NodeId, send_time: Instant) {
+    let latency = send_time.elapsed();
+    member.peer_latencies.record_latency(peer, latency);
+    // The appends to a failed peer must not make this node appear slow.
+    if member.get_peer_health(peer).is_responsive {
+        member.slowness.record_latency(LatencySignal::Append, peer, latency);
     }
 }

@@ -27,6 +27,7 @@ mod waiters;
 
 pub use control::{require_control_majority, submit, submit_and_broadcast};
 pub use event_loop::start_replicas;
+pub use hedge_delay::HedgeDelay;
 pub use host::{ReplicaHost, ReplicaObserver};
 pub use inline_state::InlineState;
 pub use key_log::KeyLog;

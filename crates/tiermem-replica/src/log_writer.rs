@@ -75,7 +75,11 @@ pub(crate) async fn run_log_writer(
         }
         let sync = !batch.tokens.is_empty();
         reach_failpoint(host.member.id, "Log.before_write").await;
-        retry_while_full(|| host.member.environment.log.write(&batch.writes, sync)).await?;
+        let write_batch = || async {
+            let write = host.member.environment.log.write(&batch.writes, sync);
+            if sync { host.member.slowness.measure_log_sync(write).await } else { write.await }
+        };
+        retry_while_full(write_batch).await?;
         reach_failpoint(host.member.id, "Log.after_write").await;
         let _ = host.inbox.send(Input::Persisted(batch.tokens));
     }
