@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{Epoch, Error, FileId, KeyRange, PackId, Result};
 use tiermem_replica::Shard;
+use tiermem_shard::backup::get_backups;
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::{Lineage, ShardRecord, is_pack_released, query};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -66,6 +67,7 @@ impl Migrator {
     async fn list_released_packs(&self, shard: &Shard, packs: Vec<PackId>) -> Result<Vec<PackId>> {
         let (rows, mut released) = (shard.take_linearizable_snapshot().await?.rows, Vec::new());
         let record = self.member.check_index(query::get_shard(&rows))?;
+        let backups = self.member.check_index(get_backups(&rows))?;
         for pack in packs {
             let file = self.member.check_index(query::get_file(&rows, FileId::Pack(pack)))?;
             let is_released = match pack.shard == shard.id {
@@ -77,7 +79,8 @@ impl Migrator {
             if is_pinned && file.is_none() {
                 return Err(Error::unavailable(format!("a read still uses the pack {pack:?}")));
             }
-            released.extend((is_released && !is_pinned).then_some(pack));
+            let is_in_backup = file.is_some_and(|file| backups.pins_pack(pack, &file));
+            released.extend((is_released && !is_pinned && !is_in_backup).then_some(pack));
         }
         Ok(released)
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use tiermem_backup::ArchiveAuthority;
 use tiermem_holder::{Evacuate, PayloadStore};
 use tiermem_member::Member;
 use tiermem_placement::Policy;
@@ -110,5 +111,16 @@ impl Migrator {
     /// The latest time at which a group that was written at `time` is evaluated.
     pub fn compute_commit_due_time(&self, time: AgingTime) -> AgingTime {
         Policy::new(&self.member.policy.get_config()).compute_due_time_after_write(time)
+    }
+}
+
+#[async_trait::async_trait]
+impl ArchiveAuthority for Migrator {
+    async fn authorize_upload(&self) -> Result<()> {
+        Ok(crate::ownership::authorize_upload(&self.ownership).await?)
+    }
+
+    async fn authorize_deletions(&self) -> Result<()> {
+        crate::ownership::authorize_deletions(&self.ownership).await
     }
 }

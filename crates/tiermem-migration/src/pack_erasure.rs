@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use tiermem_backup::{erase_backups, unpin_packs};
 use tiermem_holder::{LiveBytes, load_hashes, measure_age, request_evacuation};
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{FileId, KeyRange, PackId, Result};
@@ -94,6 +95,8 @@ impl Engine {
             // The collection of packs does this too, but does not report its errors.
             self.fence_abandoned_uploads().await?;
         }
+        self.report_activity("waits until the backups with deleted data have expired".to_owned());
+        erase_backups(&self.replicas, &self.shard).await?;
         self.report_activity("reads their directories".to_owned());
         self.complete_inventory().await?;
         let record = self.get_shard_record()?;
@@ -176,6 +179,26 @@ impl Engine {
 
     /// Returns once `packs` are deleted: no shard in `range` has a row of them.
     async fn evacuate_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
+        // Backups pin the emptied packs, so all are emptied before the first wait for a deletion.
+        for packs in self.empty_packs(range, packs).await?.chunks(MAX_POLLED_COUNT) {
+            self.report_activity(
+                "waits until the backups with rewritten packs have expired".to_owned(),
+            );
+            unpin_packs(&self.replicas, &self.shard, range, packs).await?;
+            self.report_activity(format!("{} must be rewritten or deleted", packs.len()));
+            // A released pack that is absent may still have versions in the bucket, so only the removal
+            // of its row counts.
+            let start_time = Instant::now();
+            while self.migrator.sum_pack_rows(range, packs).await?.iter().any(Option::is_some) {
+                sleep((start_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once no shard in `range` has a live payload in `packs`. Lists those that still have a row.
+    async fn empty_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<Vec<PackId>> {
+        let mut emptied = Vec::new();
         // When each request is repeated, and the pause after that.
         let first_request = (Instant::now(), MIN_REQUEST_INTERVAL);
         let mut remaining =
@@ -199,9 +222,10 @@ impl Engine {
             let (live_bytes, previous_count) =
                 (self.migrator.sum_pack_rows(range, &polled).await?, remaining.len());
             for (pack, live_bytes) in polled.into_iter().zip(live_bytes) {
-                // A lost pack keeps its row while it has live payloads. A released one that is absent
-                // may still have versions in the bucket, so only the removal of its row counts.
-                if live_bytes.is_none_or(|bytes| bytes > 0 && is_present.get(&pack) == Some(&false))
+                emptied.extend((live_bytes == Some(0)).then_some(pack));
+                // A lost pack keeps its row while it has live payloads.
+                if live_bytes
+                    .is_none_or(|bytes| bytes == 0 || is_present.get(&pack) == Some(&false))
                 {
                     remaining.remove(&pack);
                 }
@@ -210,7 +234,7 @@ impl Engine {
                 progress_time = Instant::now();
             }
         }
-        Ok(())
+        Ok(emptied)
     }
 
     /// Starts to empty `pack`, and returns whether the archive has it.

@@ -1,7 +1,7 @@
 //! The life cycle of packs: deletion of released ones, and compaction.
 //!
-//! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state, and the
-//! shards that share it since a split have released it too. That stays
+//! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state in which no backup
+//! pins it, and the same holds in the shards that share it since a split. That stays
 //! true for ever, so a deposed leader or a late DELETE cannot remove live data.
 //! Each deletion also needs the authorization of `ownership`, because a copy of the cluster may need
 //! the pack.
@@ -20,6 +20,7 @@ use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::{PACK_BYTES, Purpose};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{FileId, GroupKey, PackId, Result};
+use tiermem_shard::backup::get_backups;
 use tiermem_shard::uploads::needs_tombstone;
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
@@ -42,6 +43,8 @@ const PAGE_DELAY: Duration = Duration::from_millis(10);
 pub(crate) struct PackState {
     /// The garbage bytes at the last scan that left nothing to do.
     settled_garbage_bytes: u64,
+    /// The backups at the last scan, if they pinned a pack.
+    pinning_backups: Option<Vec<u64>>,
     /// The bytes of all payloads of a pack, dead or live. The rest of it is its directory.
     payload_bytes: BTreeMap<PackId, u64>,
     shared: SharedPacks,
@@ -75,7 +78,10 @@ impl Engine {
     async fn process_packs(&self, state: &mut PackState) -> Result<bool> {
         let (initial, prices) = (self.get_shard_record()?, &self.member.policy.get_config().prices);
         let garbage_bytes = count_garbage_bytes(&initial);
-        if state.shared.expire_figures(&initial) {
+        let backups = self.member.check_index(get_backups(&self.shard.take_snapshot().rows))?;
+        let numbers = backups.list_numbers();
+        let has_new_pins = state.pinning_backups.take_if(|previous| *previous != numbers).is_some();
+        if state.shared.expire_figures(&initial) || has_new_pins {
             state.settled_garbage_bytes = 0;
         }
         if garbage_bytes == state.settled_garbage_bytes {
@@ -87,10 +93,14 @@ impl Engine {
         loop {
             let rows = self.shard.take_snapshot().rows;
             let shard = self.member.check_index(query::get_shard(&rows))?;
+            let backups = self.member.check_index(get_backups(&rows))?;
             let page = self.member.check_index(query::list_packs(&rows, after, PAGE_LENGTH))?;
             drop(rows);
             for &(pack, ref record) in &page {
-                if is_pack_released(&shard, pack, Some(record))
+                if record.live_bytes == 0 && backups.pins_pack(pack, record) {
+                    pending_bytes += record.length;
+                    state.pinning_backups.get_or_insert_with(|| numbers.clone());
+                } else if is_pack_released(&shard, pack, Some(record))
                     && !self.store.pack_pins.is_pinned(pack)
                 {
                     released.push(pack);

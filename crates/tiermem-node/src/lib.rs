@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `node`, `startup` | Create and start the subsystems |
 //! | `cluster` | Creates or joins a cluster, and follows the control group |
+//! | `restore` | Creates a cluster from backups |
 //! | `data` | Commits, reads and the other operations on groups |
 //! | `split` | Decides when and where shards split |
 //! | `quota` | Counts the stored bytes of tenants |
@@ -20,6 +21,7 @@ mod node;
 mod peer_service;
 mod planted;
 mod quota;
+mod restore;
 mod service;
 mod split;
 mod startup;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tiermem_backup::BackupService;
 use tiermem_holder::PayloadStore;
 use tiermem_member::{ClusterRecord, Environment, Member, NodeOptions};
 use tiermem_migration::Migrator;
@@ -25,6 +26,8 @@ pub struct Node {
     pub store: Arc<PayloadStore>,
     /// Placement and migration.
     pub migrator: Arc<Migrator>,
+    /// The backups of the led shards.
+    pub backups: Arc<BackupService>,
     /// The stored bytes of each tenant.
     pub tenant_usage: TenantUsage,
     pub(crate) load_limiter: LoadLimiter,
@@ -51,10 +54,12 @@ impl Node {
         let member = Member::new(options, environment, record, segments.clone())?;
         let replicas = ReplicaHost::new(member.clone(), dram.clone(), segments.clone());
         let store = PayloadStore::new(replicas.clone(), dram, segments);
+        let migrator = Migrator::new(store.clone());
         Ok(Arc::new(Self {
             member,
             replicas,
-            migrator: Migrator::new(store.clone()),
+            backups: BackupService::new(store.clone(), migrator.clone()),
+            migrator,
             store,
             tenant_usage: TenantUsage::default(),
             load_limiter: LoadLimiter::default(),
@@ -67,10 +72,12 @@ impl Node {
 impl ReplicaObserver for Node {
     fn start_leading(&self, shard: &Arc<Shard>) {
         self.migrator.start_leading(shard);
+        self.backups.start_leading(shard);
     }
 
     fn stop_leading(&self, shard: &Shard) {
         self.migrator.stop_leading(shard);
+        self.backups.stop_leading(shard);
     }
 
     fn record_leader_apply(&self, shard: &Shard) {

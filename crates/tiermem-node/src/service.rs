@@ -29,6 +29,7 @@ pub struct NodeService {
     /// Serializes the ways to become a member.
     pub(crate) admission: tokio::sync::Mutex<()>,
     pub(crate) admission_calls: CallRouter,
+    pub(crate) restore_state: crate::restore::RestoreState,
     /// The peer address of a member whose heartbeat arrived before this node had a cluster.
     pub(crate) heartbeat_sender: parking_lot::Mutex<Option<String>>,
 }
@@ -44,11 +45,13 @@ impl NodeService {
             environment,
             node: OnceLock::new(),
             genesis: OnceLock::new(),
+            restore_state: Default::default(),
             admission: tokio::sync::Mutex::default(),
             admission_calls: CallRouter::default(),
             heartbeat_sender: parking_lot::Mutex::default(),
         });
         service.register_admission_calls();
+        service.register_restore_calls();
         service.resume_or_join().await?;
         Ok(service)
     }
@@ -285,6 +288,11 @@ impl NodeService {
     /// Serves `Admin.TakeArchiveOwnership`.
     pub async fn take_archive_ownership(&self) -> Result<()> {
         self.get_node()?.migrator.ownership.take_archive_ownership().await
+    }
+
+    /// Serves `Admin.CreateBackup`.
+    pub async fn create_backup(&self, cursor: &[u8]) -> Result<api::CreateBackupResponse> {
+        self.get_node()?.backups.create_backup(cursor).await
     }
 
     /// Serves `Admin.Drain`.

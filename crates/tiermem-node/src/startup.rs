@@ -35,6 +35,7 @@ pub(crate) fn start_subsystems(
     start_holder(store);
     split::start(node);
     migrator.start();
+    node.backups.start();
     migrator.ownership.start(is_founding_boot);
     Ok(())
 }

@@ -217,6 +217,12 @@ impl BackupRecord {
         numbers.any(|number| *number <= file.max_version)
     }
 
+    /// Lists the numbers of the backups that can pin a pack.
+    pub fn list_numbers(&self) -> Vec<u64> {
+        let incomplete = self.abandoned_numbers.iter().copied().chain(self.running_number);
+        self.backups.iter().map(|backup| backup.number).chain(incomplete).collect()
+    }
+
     /// Whether a run includes `object`.
     pub fn has_object(&self, object: PackId) -> bool {
         self.runs.iter().any(|run| run.matches(object) && object.ordinal <= run.last_ordinal)

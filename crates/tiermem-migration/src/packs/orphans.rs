@@ -7,6 +7,7 @@
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{FileId, PackId, Result};
+use tiermem_shard::backup::BackupStep;
 use tiermem_shard::uploads::{UploadStep, find_oldest_uploading_epoch, is_inventory_complete};
 use tiermem_shard::{Command, is_pack_released, query};
 
@@ -18,6 +19,7 @@ impl Leadership {
     /// Deletes or registers the packs that a forgotten copy of the cluster has written as this shard.
     pub async fn sweep_foreign_packs(&self) -> Result<()> {
         let engine = &self.engine;
+        engine.shard.propose(&Command::Backup(BackupStep::Invalidate)).await?;
         let listed = engine.store.packs.list_packs(engine.shard.id).await?;
         // No attempt of this cluster had an epoch above `last_epoch` during the listing.
         engine.shard.take_linearizable_snapshot().await?;

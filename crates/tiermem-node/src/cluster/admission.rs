@@ -1,6 +1,6 @@
 //! How a node becomes a member: from its own disk, by `init`, or through a seed.
 //!
-//! Only `init` creates replicas with state, and only on the boots that it has named. A node that
+//! Only `init`, on the boots that it has named, and a restore create replicas with state. A node that
 //! finds its name in the map of a seed starts with empty replicas. Its seeds may all have
 //! been replaced, so it also asks a member that sends it a heartbeat.
 
@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ClusterMap, Founder, NodeInfo, NodeState};
+use tiermem_backup::restore::Founders;
+use tiermem_control::{ClusterMap, ClusterPolicy, Founder, NodeInfo, NodeState};
 use tiermem_member::ClusterRecord;
 use tiermem_proto::codec::version::get_supported_versions;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result};
@@ -25,7 +26,7 @@ use crate::startup::start_subsystems;
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers an index flush, or a search for the control leader.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Asks a node, which may have no cluster, for its identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,7 +129,7 @@ impl NodeService {
     }
 
     /// Stores `record` with the first `rows` of the replicas, and starts the member.
-    async fn admit(&self, record: ClusterRecord, mut rows: WriteBatch) -> Result<()> {
+    pub(crate) async fn admit(&self, record: ClusterRecord, mut rows: WriteBatch) -> Result<()> {
         let _admission = self.admission.lock().await;
         if let Some(node) = self.node.get() {
             return match node.member.cluster.cluster_id == record.map.cluster_id {
@@ -146,7 +147,7 @@ impl NodeService {
         })?)
     }
 
-    async fn fetch_description(&self, address: &str) -> Result<Description> {
+    pub(crate) async fn fetch_description(&self, address: &str) -> Result<Description> {
         self.environment.network.call_address(address, &Describe, CALL_TIMEOUT).await
     }
 
@@ -163,7 +164,7 @@ impl NodeService {
     }
 
     /// A node with another archive would upload packs that no other leader finds.
-    fn check_archive_url(&self, other: &Description) -> Result<()> {
+    pub(crate) fn check_archive_url(&self, other: &Description) -> Result<()> {
         let url = self.config().archive.get_normalized_url();
         if other.archive_url == url {
             return Ok(());
@@ -193,11 +194,14 @@ impl NodeService {
         })
     }
 
-    async fn join_through(&self, seed: &str) -> Result<()> {
+    async fn join_through(self: &Arc<Self>, seed: &str) -> Result<()> {
         let description = self.fetch_description(seed).await?;
         if let Some(map) = &description.map {
             check_cluster_version(map).map_err(Error::invalid_argument)?;
             self.check_archive_url(&description)?;
+            if self.resume_restore(map).await? {
+                return Ok(());
+            }
         }
         let Description { map, genesis, identity: seed_identity, .. } = description;
         if let Some(genesis) = genesis.filter(|genesis| genesis.boots.contains(&self.options.boot))
@@ -236,6 +240,7 @@ impl NodeService {
             let name = &self.options.info.name;
             return Err(Error::unavailable(format!("node {name:?} restarted during init")));
         };
+        self.check_no_restore().await?;
         let id = NodeId(position as u32 + 1);
         let rows = create_initial_rows(id, &genesis);
         let record = ClusterRecord::new(id, genesis.map.clone());
@@ -248,32 +253,23 @@ impl NodeService {
     /// Serves `Admin.Init` for the nodes at `peer_addresses`, and returns the cluster ID.
     pub async fn init(&self, peer_addresses: &[String], shard_count: u32) -> Result<String> {
         let descriptions = peer_addresses.iter().map(|address| self.fetch_description(address));
-        let (mut founders, mut times_us) = (Vec::new(), Vec::new());
-        let mut policy_votes = Vec::new();
+        let descriptions = try_join_all(descriptions).await?;
         let mut cluster_version = get_supported_versions().max;
-        for description in try_join_all(descriptions).await? {
+        for description in &descriptions {
             if let Some(map) = &description.map {
                 return Err(create_membership_error(&description.identity.info.name, map));
             }
-            self.check_archive_url(&description)?;
-            times_us.push(description.wall_time_us);
-            policy_votes.push(description.policy);
+            self.check_archive_url(description)?;
             cluster_version = cluster_version.min(description.versions.max);
-            founders.push(description.identity);
         }
+        let Founders { nodes: founders, policy: cluster_policy, time_us: now_us } =
+            describe_founders(&descriptions);
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
         let cluster_id = boots.iter().copied().min().unwrap_or_default();
-        times_us.sort_unstable();
-        let now_us = times_us.get(times_us.len() / 2).copied().unwrap_or_default();
         let policy = &self.config().policy;
         let mut map =
             ClusterMap::create(cluster_id, &founders, shard_count, now_us, policy.time_scale)?;
-        let cluster_policy = &mut map.extension.policy;
-        if let Some(command) =
-            cluster_policy.plan_adoption(&Vec::from_iter(&policy_votes), founders.len())
-        {
-            cluster_policy.apply(command);
-        }
+        map.extension.policy = cluster_policy;
         map.extension.cluster_version = cluster_version;
         // The directories of founders are no copies, whatever their file times are.
         map.extension.ownership = Some(Default::default());
@@ -288,6 +284,22 @@ impl NodeService {
         }))
         .await?;
         Ok(cluster_id.to_string())
+    }
+}
+
+/// Combines the identities, the configuration files and the clocks of the nodes of a new cluster.
+pub(crate) fn describe_founders(descriptions: &[Description]) -> Founders {
+    let mut times_us = Vec::from_iter(descriptions.iter().map(|node| node.wall_time_us));
+    times_us.sort_unstable();
+    let (votes, mut policy) =
+        (Vec::from_iter(descriptions.iter().map(|node| &node.policy)), ClusterPolicy::default());
+    if let Some(command) = policy.plan_adoption(&votes, votes.len()) {
+        policy.apply(command);
+    }
+    Founders {
+        nodes: descriptions.iter().map(|node| node.identity.clone()).collect(),
+        policy,
+        time_us: times_us.get(times_us.len() / 2).copied().unwrap_or_default(),
     }
 }
 
@@ -316,6 +328,6 @@ fn is_copy_of(
         .ok_or_else(|| Error::unavailable(format!("the seed {:?} may belong to a copy", seed.name)))
 }
 
-fn create_membership_error(name: &str, map: &ClusterMap) -> Error {
+pub(crate) fn create_membership_error(name: &str, map: &ClusterMap) -> Error {
     Error::invalid_argument(format!("node {name:?} already belongs to cluster {}", map.cluster_id))
 }

@@ -20,6 +20,9 @@ use crate::node::Node;
 
 pub(crate) use address_exchange::create_sender_error;
 pub(crate) use admin::{declare_lost, drain, set_time_scale};
+pub(crate) use admission::{
+    ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders,
+};
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;

@@ -1,0 +1,183 @@
+//! Coordinates `tiermem restore`.
+//!
+//! The coordinator keeps no state. Each call compares the nodes with the request, and takes the next
+//! step: it creates a plan, hands it to the nodes that lack it, or starts them once all have loaded.
+
+mod participant;
+
+use std::collections::BTreeSet;
+
+use futures::future::{join_all, try_join_all};
+use tiermem_backup::restore::{
+    Founders, RestoreOptions, RestorePlan, compute_claim_id, create_plan, find_source_cluster,
+};
+use tiermem_proto::{BootId, Error, ErrorKind, Result, api};
+use tiermem_storage::pack::PackStore;
+use tiermem_transport::PeerCall;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(crate) use self::participant::RestoreState;
+use self::participant::{FinishRestore, GetPlan, PollRestore, Progress, SetPlan};
+use crate::NodeService;
+use crate::cluster::{ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders};
+
+impl NodeService {
+    fn open_packs(&self, cluster_id: BootId) -> PackStore {
+        PackStore::new(self.environment.archive.clone(), cluster_id)
+    }
+
+    async fn call_addresses<'a, C: PeerCall>(
+        &self,
+        addresses: impl IntoIterator<Item = &'a String>,
+        call: C,
+    ) -> Result<Vec<C::Reply>> {
+        let mut calls = Vec::new();
+        for address in addresses {
+            calls.push(self.environment.network.call_address(address, &call, ADMISSION_TIMEOUT));
+        }
+        try_join_all(calls).await
+    }
+
+    /// Serves `Admin.Restore` for the nodes at `addresses`, which replace the endpoints of `request`.
+    pub async fn restore(
+        &self,
+        addresses: &[String],
+        request: &api::RestoreRequest,
+    ) -> Result<api::RestoreResponse> {
+        let _coordination = self.restore_state.coordination.lock().await;
+        let options = RestoreOptions {
+            is_clone: request.is_clone,
+            max_time_us: Some(request.max_time_us).filter(|time_us| *time_us > 0),
+            accepts_data_loss: request.accept_data_loss,
+        };
+        // A node drops its plan when it becomes a member, so the descriptions must be the newer view.
+        let reports = self.call_addresses(addresses, PollRestore).await?;
+        let nodes =
+            try_join_all(addresses.iter().map(|address| self.fetch_description(address))).await?;
+        let mut founders = describe_founders(&nodes);
+        founders.nodes.sort_by(|left, right| left.info.name.cmp(&right.info.name));
+        let claim_id = compute_claim_id(&founders.nodes);
+        let is_requested = |report: &Progress| {
+            (report.options, report.claim_id) == (options, claim_id)
+                && ["", &report.cluster_id.to_string()].contains(&request.cluster_id.as_str())
+        };
+        let mut current = addresses.iter().zip(&reports).filter_map(|(address, report)| {
+            Some((address, report.as_ref().filter(|report| is_requested(report))?))
+        });
+        let current = current.next();
+
+        let restore_id = current.map_or(request.restore_id, |(_, report)| report.origin.restore_id);
+        let mut outsiders = Vec::new();
+        for ((address, node), report) in addresses.iter().zip(&nodes).zip(&reports) {
+            self.check_archive_url(node)?;
+            match &node.map {
+                Some(map) if map.get_restore_id() == Some(restore_id) => {}
+                Some(map) => return Err(create_membership_error(&node.identity.info.name, map)),
+                None => outsiders
+                    .push((address, report.as_ref().filter(|r| r.origin.restore_id == restore_id))),
+            }
+        }
+        let member_map = nodes.iter().find_map(|node| node.map.as_ref());
+        let Some((plan_address, first_report)) = current else {
+            // A node whose directory was emptied after the start of the others joins them.
+            return Ok(match member_map {
+                Some(map) => describe_restore(map, outsiders.is_empty()),
+                None => {
+                    let plan = self.plan_restore(request, options, founders, &nodes).await?;
+                    let response = describe_restore(&plan.map, false);
+                    self.call_addresses(addresses, SetPlan(Some(plan))).await.map(|_| response)?
+                }
+            });
+        };
+
+        let own_reports = Vec::from_iter(outsiders.iter().filter_map(|(_, report)| *report));
+        if let Some(error) = own_reports.iter().find_map(|report| report.failure.clone()) {
+            if error.kind() == ErrorKind::InvalidArgument && member_map.is_none() {
+                self.open_packs(first_report.cluster_id).delete_claim(claim_id).await?;
+                self.call_addresses(addresses, SetPlan(None)).await?;
+            }
+            return Err(error);
+        }
+        let without_plan = outsiders.iter().filter(|(_, report)| report.is_none());
+        let without_plan = Vec::from_iter(without_plan.map(|(address, _)| *address));
+        let is_complete =
+            without_plan.is_empty() && own_reports.iter().all(|report| report.is_loaded);
+        if is_complete {
+            let addresses = Vec::from_iter(outsiders.iter().map(|(address, _)| *address));
+            self.call_addresses(addresses, FinishRestore(restore_id)).await?;
+        } else if !without_plan.is_empty()
+            && let Some(plan) = self.call_addresses([plan_address], GetPlan).await?.remove(0)
+        {
+            self.call_addresses(without_plan, SetPlan(Some(plan))).await?;
+        }
+        Ok(api::RestoreResponse {
+            is_complete,
+            restore_id,
+            cluster_id: first_report.cluster_id.to_string(),
+            backup_time_us: first_report.origin.backup_time_us,
+            replica_count: first_report.cluster_replica_count,
+            loaded_replica_count: own_reports.iter().map(|report| report.loaded_count).sum(),
+        })
+    }
+
+    /// Creates a plan. It writes to the archive only after all checks, because a running source stops its
+    /// deletions when it finds a claim.
+    async fn plan_restore(
+        &self,
+        request: &api::RestoreRequest,
+        options: RestoreOptions,
+        founders: Founders,
+        nodes: &[Description],
+    ) -> Result<RestorePlan> {
+        let cluster_id = find_source_cluster(&request.cluster_id, |id| self.open_packs(id)).await?;
+        let packs = self.open_packs(cluster_id);
+        let restore_id =
+            xxh3_64_with_seed(&self.options.boot.0, self.environment.clock.get_unix_time_us());
+        let plan = create_plan(&packs, options, &founders, restore_id).await?;
+        for node in nodes {
+            let version = plan.map.extension.cluster_version;
+            node.versions.check_active(version).map_err(Error::invalid_argument)?;
+        }
+        if options.is_clone {
+            plan.write_claim(&packs).await?;
+            // The source may have deleted the selected backups before it found the claim.
+            return create_plan(&packs, options, &founders, restore_id).await;
+        }
+        self.check_source_stopped(&plan).await?;
+        plan.reserve_counter(&packs).await?;
+        plan.write_claim(&packs).await.map(|()| plan)
+    }
+
+    /// Fails if a node of the source answers, because the restored cluster will delete its packs.
+    async fn check_source_stopped(&self, plan: &RestorePlan) -> Result<()> {
+        let addresses = BTreeSet::from_iter(&plan.source_addresses);
+        let nodes = join_all(Vec::from_iter(
+            addresses.into_iter().map(|address| self.fetch_description(address)),
+        ));
+        for node in nodes.await.into_iter().flatten() {
+            if node.map.is_some_and(|map| map.cluster_id == plan.map.cluster_id && !map.is_clone())
+            {
+                let info = node.identity.info;
+                return Err(Error::invalid_argument(format!(
+                    "node {:?} of the source cluster runs at {}; stop all its nodes for good, or use \
+                     --clone for a drill",
+                    info.name, info.endpoint
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Describes the restore of the cluster with `map`, without the progress of its nodes.
+fn describe_restore(map: &tiermem_control::ClusterMap, is_complete: bool) -> api::RestoreResponse {
+    let origin = map.extension.restore_origin.as_deref();
+    api::RestoreResponse {
+        is_complete,
+        restore_id: map.get_restore_id().unwrap_or_default(),
+        cluster_id: map.cluster_id.to_string(),
+        backup_time_us: origin.map_or(0, |origin| origin.backup_time_us),
+        replica_count: participant::count_replicas(map),
+        loaded_replica_count: 0,
+    }
+}
