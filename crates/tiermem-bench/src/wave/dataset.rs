@@ -73,16 +73,7 @@ impl FileGroup {
     }
 
     pub async fn import_files(self: Arc<Self>) -> Result<()> {
-        self.commit_files(&self.group).await
-    }
-
-    /// As [`Self::import_files`], on the connections of `client`.
-    pub async fn import_files_through(&self, client: &Client) -> Result<()> {
-        self.commit_files(&self.bind_client(client)).await
-    }
-
-    async fn commit_files(&self, group: &Group) -> Result<()> {
-        let mut commit = group.commit().idle_time(self.idle_time);
+        let mut commit = self.group.commit().idle_time(self.idle_time);
         for file_index in 0..self.sizes.len() {
             let data = self.generate_file(file_index);
             commit = commit.put_with(file_index.to_string(), Put::new(data).kind(Kind::Blob));

@@ -9,6 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tiermem_client::{Kind, Put};
 use tokio::time::sleep_until;
 use tonic::async_trait;
 
@@ -97,6 +98,8 @@ impl NeighborLoad for Downloads {
 /// Each client uploads one object, and all start together.
 pub struct Uploads {
     context: Arc<NeighborContext>,
+    /// The content is generated in advance, because its page faults would delay the victim.
+    objects: Vec<(Arc<FileGroup>, Bytes)>,
     acknowledged_groups: Mutex<Vec<Arc<FileGroup>>>,
     errors: FailureLog,
 }
@@ -104,12 +107,16 @@ pub struct Uploads {
 impl Uploads {
     pub fn new(context: Arc<NeighborContext>) -> Self {
         let errors = FailureLog::new("failed upload");
-        Self { context, acknowledged_groups: Mutex::default(), errors }
+        let groups = context.create_groups(context.client_count, &[OBJECT_BYTES], Duration::ZERO);
+        let objects = groups.iter().map(|group| (group.clone(), group.generate_file(0))).collect();
+        Self { context, objects, acknowledged_groups: Mutex::default(), errors }
     }
 
-    async fn upload_object(self: Arc<Self>, client_index: usize, group: Arc<FileGroup>) {
-        match group.import_files_through(self.context.get_client(client_index)).await {
-            Ok(()) => self.acknowledged_groups.lock().push(group),
+    async fn upload_object(self: Arc<Self>, client_index: usize) {
+        let (files, content) = &self.objects[client_index];
+        let commit = files.bind_client(self.context.get_client(client_index)).commit();
+        match commit.put_with("0", Put::new(content.clone()).kind(Kind::Blob)).await {
+            Ok(_) => self.acknowledged_groups.lock().push(files.clone()),
             Err(error) => self.errors.record_failure(format!("{error:#}")),
         }
     }
@@ -131,9 +138,8 @@ impl NeighborLoad for Uploads {
         let start_bytes = self.count_written_bytes();
         let victim_rate = (start_bytes - quiet_bytes) / quiet_time.elapsed().as_secs_f64();
 
-        let groups = context.create_groups(context.client_count, &[OBJECT_BYTES], Duration::ZERO);
-        let upload = |(client_index, group)| self.clone().upload_object(client_index, group);
-        let uploads = groups.into_iter().enumerate().map(upload).collect();
+        let uploads =
+            (0..self.objects.len()).map(|index| self.clone().upload_object(index)).collect();
         let end_time = run_clients(uploads, start_time..start_time + SETUP_TIMEOUT).await;
 
         let duration_s = count_seconds(&(start_time..end_time));
