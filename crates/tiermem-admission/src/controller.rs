@@ -4,12 +4,13 @@
 //! fast only if little other work has been admitted, whatever its own position in a queue was.
 //!
 //! - Bulk work is throttled by the latency of all small calls.
-//! - The small calls of busy tenants are throttled by the latency of the light tenants, which have
+//! - The small calls of busy tenants are throttled by the latency of the light tenants, which send
 //!   far fewer calls than the mean. Without a light tenant, no call is throttled.
 
 use tokio::time::Instant;
 
-use crate::queue::{Grant, Queue};
+use crate::queue::{Grant, Queue, Request};
+use crate::rates::ArrivalRates;
 use crate::throttle::{Throttle, ThrottleLimits};
 use crate::{BULK_STEP_BYTES, CallKind, Resource};
 
@@ -20,6 +21,7 @@ const CONTENDED_CALL_DEMAND: u64 = 128;
 
 pub(crate) struct Controller<W> {
     queues: [Queue<W>; Resource::ALL.len()],
+    call_rates: ArrivalRates,
     call_throttle: Throttle,
     bulk_throttle: Throttle,
     bulk_release_time: Option<Instant>,
@@ -29,17 +31,18 @@ impl<W> Default for Controller<W> {
     fn default() -> Self {
         Self {
             queues: Resource::ALL.map(|resource| Queue::new(resource.get_limits())),
+            call_rates: ArrivalRates::default(),
             call_throttle: Throttle::new(ThrottleLimits {
                 min_capacity: MIN_CALL_CAPACITY,
                 initial_capacity: 2 * MIN_CALL_CAPACITY,
                 max_capacity: Resource::Calls.get_limits().capacity,
-                tolerance: 2.5,
+                tolerance: 2.0,
             }),
             bulk_throttle: Throttle::new(ThrottleLimits {
                 min_capacity: BULK_STEP_BYTES / 4,
-                initial_capacity: 4 * BULK_STEP_BYTES,
+                initial_capacity: 2 * BULK_STEP_BYTES,
                 max_capacity: Resource::Bulk.get_limits().capacity,
-                tolerance: 1.6,
+                tolerance: 1.4,
             }),
             bulk_release_time: None,
         }
@@ -59,6 +62,12 @@ impl<W> Controller<W> {
             _ => {}
         }
         queue
+    }
+
+    /// Counts `request` toward the rate of its tenant if it is a call, and sets `is_flow_light`.
+    pub fn record_arrival(&mut self, resource: Resource, request: &mut Request, now: Instant) {
+        request.is_flow_light = matches!(resource, Resource::Calls | Resource::Forwards)
+            && self.call_rates.record_arrival(request.flow, request.cost, now);
     }
 
     /// Ends the work of `grant`. It has a `kind` if it was a small call that succeeded.
@@ -88,7 +97,7 @@ impl<W> Controller<W> {
         let demand = grant.total_demand.max(calls.get_demand());
         if demand <= MIN_CALL_CAPACITY {
             self.call_throttle.record_call(kind, latency, false, now);
-        } else if grant.total_demand > CONTENDED_CALL_DEMAND && grant.is_flow_light {
+        } else if grant.total_demand > CONTENDED_CALL_DEMAND && grant.request.is_flow_light {
             self.call_throttle.record_call(kind, latency, true, now);
         }
     }

@@ -55,7 +55,7 @@ impl Admission {
         if deadline.is_some_and(|deadline| deadline <= now) {
             return Err(self.reject(resource, RejectionReason::Deadline));
         }
-        let request = Request { flow, cost: cost.max(1), deadline };
+        let request = Request::new(flow, cost, deadline);
         let mut queued = match self.admit_or_enqueue(resource, request, true, now) {
             Ok(permit) if permit.grant.start_time <= now => return Ok(permit),
             Ok(permit) => return Ok(Box::pin(permit.wait_for_start()).await),
@@ -81,7 +81,7 @@ impl Admission {
     /// Admits a step of work that has begun, whose earlier steps a rejection would waste. It waits
     /// without a limit, so the caller must bound the number of its steps that wait.
     pub async fn admit_step(&self, resource: Resource, flow: FlowId, cost: u64) -> Permit {
-        let request = Request { flow, cost: cost.max(1), deadline: None };
+        let request = Request::new(flow, cost, None);
         let permit = match self.admit_or_enqueue(resource, request, false, Instant::now()) {
             Ok(permit) => Some(permit),
             Err(queued) => queued.expect("a step is always queued").receive_permit().await,
@@ -90,7 +90,7 @@ impl Admission {
     }
 
     fn try_admit(&self, resource: Resource, flow: FlowId, cost: u64) -> Option<Permit> {
-        let (request, now) = (Request { flow, cost: cost.max(1), deadline: None }, Instant::now());
+        let (request, now) = (Request::new(flow, cost, None), Instant::now());
         let grant = self.0.lock().get_queue(resource, now).try_admit(request, now)?;
         Some(self.create_permit(resource, grant))
     }
@@ -139,11 +139,12 @@ impl Admission {
     fn admit_or_enqueue(
         &self,
         resource: Resource,
-        request: Request,
+        mut request: Request,
         is_bounded: bool,
         now: Instant,
     ) -> Result<Permit, Option<QueuedRequest<'_>>> {
         let mut controller = self.0.lock();
+        controller.record_arrival(resource, &mut request, now);
         let queue = controller.get_queue(resource, now);
         if let Some(grant) = queue.try_admit(request, now) {
             return Ok(self.create_permit(resource, grant));

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `resource` | The table of resources and their limits |
 //! | `queue` | The fair queue of one resource, without I/O or a clock |
+//! | `rates` | Tells light tenants from busy ones |
 //! | `throttle` | Lowers a capacity while its work delays small calls, without I/O or a clock |
 //! | `controller` | Connects the queues with the throttles, without I/O or a clock |
 //! | `driver` | Futures and permits, on Tokio time |
@@ -17,6 +18,7 @@ mod controller;
 mod deadline;
 mod driver;
 mod queue;
+mod rates;
 mod rejection;
 mod resource;
 mod throttle;

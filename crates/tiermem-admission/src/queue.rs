@@ -21,7 +21,9 @@ use crate::RejectionReason;
 /// its cost. The limit therefore settles where about one in this many calls is late.
 const LIMIT_INCREASE_DIVISOR: f64 = 16.0;
 /// Bounds the pause after work that has waited for a slow peer instead of using the resource.
-const MAX_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_millis(10);
+/// Pauses end at this queueing delay, because the clients of slower streams would time out.
+const MAX_PAUSED_DELAY: Duration = Duration::from_millis(500);
 /// A timer has a resolution of 1 ms, so a pause that took too long shortens the next ones.
 const MAX_PAUSE_CREDIT: Duration = Duration::from_millis(2);
 
@@ -83,6 +85,14 @@ pub(crate) struct Request {
     /// At least 1.
     pub cost: u64,
     pub deadline: Option<Instant>,
+    /// Whether the flow is exempt from [`Queue::set_flow_limit`].
+    pub is_flow_light: bool,
+}
+
+impl Request {
+    pub fn new(flow: FlowId, cost: u64, deadline: Option<Instant>) -> Self {
+        Self { flow, cost: cost.max(1), deadline, is_flow_light: false }
+    }
 }
 
 /// Admitted work, which must be passed to [`Queue::release`] when it ends.
@@ -91,8 +101,6 @@ pub(crate) struct Grant {
     pub request: Request,
     /// The work must not start earlier.
     pub start_time: Instant,
-    /// Whether the flow had less than half of the mean demand of all flows at the admission.
-    pub is_flow_light: bool,
     /// [`Queue::get_demand`] just after the admission.
     pub total_demand: u64,
 }
@@ -209,7 +217,7 @@ impl<W> Queue<W> {
                 (flow.waiters.is_empty() || flow.is_overloaded(now))
                     && flow.is_below_deadline_limit()
                     && self.has_room(flow.used_cost)
-                    && !self.is_at_flow_limit(flow)
+                    && !self.is_at_flow_limit(flow, request.is_flow_light)
             }
         };
         is_admitted.then(|| self.grant(request, now))
@@ -245,7 +253,10 @@ impl<W> Queue<W> {
         loop {
             let mut ranks = self.ranks.iter().take_while(|(cost, ..)| self.has_room(*cost));
             let &(_, _, flow) = ranks.find(|(.., id)| {
-                !skipped_flows.contains(id) && !self.is_at_flow_limit(&self.flows[id])
+                let flow = &self.flows[id];
+                let is_light =
+                    flow.waiters.values().next_back().is_some_and(|w| w.request.is_flow_light);
+                !skipped_flows.contains(id) && !self.is_at_flow_limit(flow, is_light)
             })?;
             let Flow { used_cost, mean_duration, .. } = self.flows[&flow];
             let ticket = self.flows[&flow].select_ticket(now).expect("a ranked flow has a waiter");
@@ -288,7 +299,10 @@ impl<W> Queue<W> {
         let (duration, capacity) = (now - start_time, self.status.capacity);
         self.status.used_cost -= request.cost;
         // Work that exceeds a lowered capacity is followed by a pause, so that its mean cost fits.
-        if request.cost > capacity && capacity < self.limits.capacity {
+        if request.cost > capacity
+            && capacity < self.limits.capacity
+            && self.get_flow_delay(request.flow, now) < MAX_PAUSED_DELAY
+        {
             let pause = duration.mul_f64((request.cost - capacity) as f64 / capacity as f64);
             let idle_time = self.resume_time.map_or(Duration::ZERO, |time| start_time - time);
             self.resume_time = Some(now + pause.min(MAX_PAUSE) - idle_time.min(MAX_PAUSE_CREDIT));
@@ -333,28 +347,22 @@ impl<W> Queue<W> {
         used_cost < capacity || used_cost < self.limits.hard_limit && flow_cost < get_share()
     }
 
-    fn is_at_flow_limit(&self, flow: &Flow<W>) -> bool {
-        self.flow_limit.is_some_and(|limit| flow.used_cost >= limit)
-            && !self.is_light(flow.used_cost + flow.queued_cost)
-    }
-
-    fn is_light(&self, flow_demand: u64) -> bool {
-        2 * flow_demand * (self.flows.len() as u64) < self.get_demand()
+    fn is_at_flow_limit(&self, flow: &Flow<W>, is_light: bool) -> bool {
+        self.flow_limit.is_some_and(|limit| flow.used_cost >= limit) && !is_light
     }
 
     fn grant(&mut self, request: Request, now: Instant) -> Grant {
         self.status.used_cost += request.cost;
         self.status.admitted_count += 1;
         let admission_index = self.status.admitted_count;
-        let flow_demand = self.update_flow(request.flow, |flow| {
+        self.update_flow(request.flow, |flow| {
             flow.used_cost += request.cost;
             flow.admission_index = admission_index;
-            flow.used_cost + flow.queued_cost
         });
         let resume_time = self.resume_time.filter(|time| *time > now);
         self.status.total_delay += resume_time.map_or(Duration::ZERO, |time| time - now);
         let (start_time, total_demand) = (resume_time.unwrap_or(now), self.get_demand());
-        Grant { request, start_time, is_flow_light: self.is_light(flow_demand), total_demand }
+        Grant { request, start_time, total_demand }
     }
 
     fn remove_waiter(&mut self, flow: FlowId, ticket: u64) -> Option<Waiter<W>> {

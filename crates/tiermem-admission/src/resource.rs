@@ -124,7 +124,7 @@ impl Resource {
             },
             // A stream takes one step in each round of the queue, and a client gives up on a stream
             // that stalls for 10 s by default.
-            Self::Bulk => Limits { max_delay: Duration::from_secs(3), ..Limits::new(16 * MIB) },
+            Self::Bulk => Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * MIB) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

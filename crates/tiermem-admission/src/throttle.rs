@@ -16,8 +16,10 @@ const BASELINE_SAMPLE_COUNT: usize = 512;
 const BASELINE_BATCH_LENGTH: usize = 32;
 const DECREASE_FACTOR: f64 = 0.85;
 const INCREASE_FACTOR: f64 = 1.0 + (1.0 - DECREASE_FACTOR) / TAIL_DIVISOR as f64;
-/// One stall delays many calls, so it must not lower the capacity once for each of them.
-const MIN_DECREASE_INTERVAL: Duration = Duration::from_millis(5);
+/// Calls end in batches, and one stall delays many. Each direction takes one step in this time.
+const MIN_STEP_INTERVAL: Duration = Duration::from_millis(5);
+/// A call far above the tolerated latency lowers the capacity by up to this factor.
+const MIN_DECREASE_FACTOR: f64 = 0.5;
 /// After this time without a small call, or without competing work, the throttle forgets it.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -71,6 +73,7 @@ pub(crate) struct Throttle {
     baselines: [Baseline; 2],
     call_time: Option<Instant>,
     contention_time: Option<Instant>,
+    increase_time: Option<Instant>,
     decrease_time: Option<Instant>,
     baseline_time: Option<Instant>,
 }
@@ -88,6 +91,7 @@ impl Throttle {
             baselines: Default::default(),
             call_time: None,
             contention_time: None,
+            increase_time: None,
             decrease_time: None,
             baseline_time: None,
         }
@@ -129,11 +133,18 @@ impl Throttle {
             self.baseline_time = Some(now);
             return baseline.record_latency(latency);
         };
-        if latency.as_secs_f64() <= percentile.as_secs_f64() * tolerance {
-            self.capacity = (self.capacity * INCREASE_FACTOR).min(max_capacity as f64);
-        } else if !is_recent(self.decrease_time, MIN_DECREASE_INTERVAL, now) {
-            self.decrease_time = Some(now);
-            self.capacity = (self.capacity * DECREASE_FACTOR).max(min_capacity as f64);
+        let tolerated_latency = percentile.mul_f64(tolerance);
+        let (step_time, factor) = match latency <= tolerated_latency {
+            true => (&mut self.increase_time, INCREASE_FACTOR),
+            false => {
+                let ratio = tolerated_latency.div_duration_f64(latency);
+                (&mut self.decrease_time, ratio.clamp(MIN_DECREASE_FACTOR, DECREASE_FACTOR))
+            }
+        };
+        if !is_recent(*step_time, MIN_STEP_INTERVAL, now) {
+            *step_time = Some(now);
+            self.capacity =
+                (self.capacity * factor).clamp(min_capacity as f64, max_capacity as f64);
         }
     }
 }

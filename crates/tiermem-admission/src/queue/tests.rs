@@ -3,7 +3,7 @@ use super::*;
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn create_request(tenant: &str, cost: u64) -> Request {
-    Request { flow: FlowId::of_tenant(tenant), cost, deadline: None }
+    Request::new(FlowId::of_tenant(tenant), cost, None)
 }
 
 fn admit_all<W>(queue: &mut Queue<W>, request: Request, now: Instant) -> Vec<Grant> {
@@ -111,7 +111,11 @@ fn flow_limit_spares_a_light_tenant() {
     queue.set_flow_limit(Some(10));
     assert_eq!(admit_all(&mut queue, create_request("busy", 1), now).len(), 10);
     queue.enqueue(create_request("busy", 290), (), now);
-    assert_eq!(admit_all(&mut queue, create_request("light", 1), now).len(), 100);
+    assert_eq!(
+        admit_all(&mut queue, Request { is_flow_light: true, ..create_request("light", 1) }, now)
+            .len(),
+        990
+    );
     assert!(queue.admit_waiter(now).is_none());
 }
 
