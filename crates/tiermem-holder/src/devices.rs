@@ -50,14 +50,14 @@ const ARCHIVE_OPERATIONS: [(ArchiveOperation, &str, &str, &str); 4] = [
 pub(crate) async fn run_device_checks(store: Arc<PayloadStore>) {
     let run_checks = async {
         loop {
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            store.member.activity.sleep_until_tick(CHECK_INTERVAL).await;
             check_archive(store.packs.get_health(), &store.member.warnings);
             check_disk(&store.segments, store.member.config.nvme.capacity, &store.member.warnings);
         }
     };
     let run_probes = async {
         loop {
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            store.member.activity.sleep_until_tick(CHECK_INTERVAL).await;
             if !store.packs.get_health().has_answered_within(IDLE_PROBE_INTERVAL) {
                 store.packs.probe_availability().await;
             }

@@ -71,7 +71,11 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
         candidates.extend(selected);
         compactor.run_round(&store, &segments, &references).await;
         let interval = MIN_ROUND_INTERVAL * (1 + segments.len() / SEGMENTS_PER_INTERVAL) as u32;
-        store.member.activity.sleep_until_tick(interval).await;
+        // Only an entry changes the references, but a segment settles with time.
+        match candidates.is_empty() && segments.iter().all(is_settled) {
+            true => store.member.activity.sleep_until_change(interval).await,
+            false => store.member.activity.sleep_until_tick(interval).await,
+        }
     }
 }
 

@@ -1,11 +1,12 @@
-//! What keeps an idle node cheap: its replicas run slowly until a caller needs them, and its
-//! polling loops wake the process together, and only once a second while all replicas are idle.
+//! What keeps an idle node cheap. Its replicas run slowly until a caller needs them. While all are
+//! idle, its timers wake the process together once a second, and the loops that only follow the
+//! replicas and the cluster map sleep.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tiermem_consensus::{IDLE_TICK_DIVISOR, TICK_INTERVAL};
+use tiermem_consensus::TICK_INTERVAL;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until};
 
@@ -13,6 +14,10 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_unti
 const DEMAND_DURATION: Duration = TICK_INTERVAL.saturating_mul(4);
 /// The shortest period of a polling loop on an idle node.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest sleep of [`Activity::sleep_until_change`].
+const IDLE_RESYNC_INTERVAL: Duration = Duration::from_secs(30);
+const TICKS_PER_IDLE_POLL: u32 =
+    (IDLE_POLL_INTERVAL.as_millis() / TICK_INTERVAL.as_millis()) as u32;
 
 /// The timing that the tasks of one node share.
 pub struct Activity {
@@ -58,11 +63,27 @@ impl Activity {
     /// Sleeps until a multiple of `interval` since the start of the node, and for at least half of
     /// it. While the node stays idle, `interval` is at least `IDLE_POLL_INTERVAL`.
     pub async fn sleep_until_tick(&self, interval: Duration) {
+        self.sleep_for_period(interval, IDLE_POLL_INTERVAL).await;
+    }
+
+    /// As [`Self::sleep_until_tick`], for a loop that finds work only after a request, an applied entry
+    /// or a new cluster map. Each of them keeps the node from being idle for two seconds.
+    pub async fn sleep_until_change(&self, interval: Duration) {
+        self.sleep_for_period(interval, IDLE_RESYNC_INTERVAL).await;
+    }
+
+    /// Whether all replicas are idle, and the cluster map has not changed lately.
+    pub fn is_idle(&self) -> bool {
+        self.is_idle.load(Ordering::SeqCst)
+    }
+
+    /// As [`Self::sleep_until_tick`], with at least `idle_interval` while the node stays idle.
+    pub async fn sleep_for_period(&self, interval: Duration, idle_interval: Duration) {
         let (deadline, idleness_end) = (self.find_tick(interval), self.idleness_end.notified());
-        if self.is_idle.load(Ordering::SeqCst) {
+        if self.is_idle() {
             tokio::select! {
                 biased;
-                () = sleep_until(self.find_tick(interval.max(IDLE_POLL_INTERVAL))) => return,
+                () = sleep_until(self.find_tick(interval.max(idle_interval))) => return,
                 () = idleness_end => {}
             }
         }
@@ -79,13 +100,13 @@ impl Activity {
     pub fn create_ticker(&self) -> Ticker {
         let mut normal_ticks = tokio::time::interval(TICK_INTERVAL);
         normal_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut idle_ticks = interval_at(self.start_time, TICK_INTERVAL * IDLE_TICK_DIVISOR);
+        let mut idle_ticks = interval_at(self.start_time, IDLE_POLL_INTERVAL);
         idle_ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         Ticker { normal_ticks, idle_ticks }
     }
 
     /// Waits for the next tick of the event loop, and returns how many ticks have passed. If
-    /// `are_replicas_idle`, it waits for `IDLE_TICK_DIVISOR` ticks, or for a demand.
+    /// `are_replicas_idle`, it waits for `TICKS_PER_IDLE_POLL` ticks, or for a demand.
     pub async fn wait_for_ticks(&self, ticker: &mut Ticker, are_replicas_idle: bool) -> u32 {
         let is_idle = are_replicas_idle && !self.has_demand();
         if self.is_idle.load(Ordering::Relaxed) != is_idle {
@@ -100,7 +121,7 @@ impl Activity {
         }
         tokio::select! {
             biased;
-            _ = ticker.idle_ticks.tick() => IDLE_TICK_DIVISOR,
+            _ = ticker.idle_ticks.tick() => TICKS_PER_IDLE_POLL,
             () = self.demand.notified() => 0,
         }
     }
@@ -120,10 +141,10 @@ mod tests {
         let mut ticker = activity.create_ticker();
         tokio::time::sleep(IDLE_POLL_INTERVAL).await;
         for _ in 0..3 {
-            assert_eq!(activity.wait_for_ticks(&mut ticker, true).await, IDLE_TICK_DIVISOR);
+            assert_eq!(activity.wait_for_ticks(&mut ticker, true).await, TICKS_PER_IDLE_POLL);
         }
         activity.sleep_until_tick(POLL_INTERVAL).await;
-        assert_eq!(activity.start_time.elapsed(), 3 * IDLE_POLL_INTERVAL);
+        assert_eq!(activity.start_time.elapsed(), 4 * IDLE_POLL_INTERVAL);
 
         let start_time = Instant::now();
         tokio::join!(activity.sleep_until_tick(POLL_INTERVAL), async {

@@ -202,7 +202,7 @@ fn list_measured_tenants(node: &Node) -> Vec<TenantId> {
 
 async fn run_scans(node: Arc<Node>) {
     loop {
-        node.member.activity.sleep_until_tick(SCAN_INTERVAL).await;
+        node.member.activity.sleep_until_change(SCAN_INTERVAL).await;
         let tenants = list_measured_tenants(&node);
         if tenants.is_empty() {
             *node.tenant_usage.state.lock() = UsageState::default();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
-use tiermem_consensus::{CommittedCommand, Envelope, Tombstone};
+use tiermem_consensus::{CommittedCommand, Envelope, IDLE_TICK_DIVISOR, Tombstone};
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
@@ -21,6 +21,8 @@ use crate::log_writer::{LogBatch, run_index_flusher, run_log_writer};
 use crate::{snapshot, split};
 
 const MAX_INPUTS_PER_ROUND: usize = 1024;
+/// A new cluster map keeps the node from being idle for this many ticks, so that all its loops see it.
+const MAP_CHANGE_TICKS: u64 = 40;
 
 pub(crate) struct EventLoop {
     pub host: Arc<ReplicaHost>,
@@ -32,6 +34,9 @@ pub(crate) struct EventLoop {
     /// The shards from this ID on were created after the index of this node.
     pub first_younger_shard: ShardId,
     last_keyspace: KeyspaceId,
+    tick_count: u64,
+    /// The version of the cluster map, and the tick in which it last changed.
+    map_change: (u64, u64),
     /// The replicas that may have output.
     changed: BTreeSet<ShardId>,
     /// When the requests of each replica that waits for a quorum are late.
@@ -62,6 +67,8 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
             host.member.get_map().get_next_shard_id(),
         )?,
         last_keyspace: keyspaces.last().copied().unwrap_or_default(),
+        tick_count: 0,
+        map_change: (0, 0),
         changed: BTreeSet::new(),
         hedge_times: BTreeMap::new(),
         outgoing: BTreeMap::new(),
@@ -153,30 +160,50 @@ impl EventLoop {
     }
 
     fn is_idle(&self) -> bool {
-        self.replicas.values().all(|hosted| hosted.is_halted() || hosted.replica.is_idle())
+        self.tick_count >= self.map_change.1 + MAP_CHANGE_TICKS
+            && self.replicas.values().all(|hosted| hosted.replica.is_idle() || hosted.is_halted())
     }
 
     /// Drops the remaining ticks once a replica has woken, because it would count them in full.
     fn run_ticks(&mut self, count: u32) {
         for _ in 0..count {
-            self.tick();
-            if !self.is_idle() {
-                break;
+            self.tick_count += 1;
+            let is_slow_tick = self.tick_count.is_multiple_of(IDLE_TICK_DIVISOR.into());
+            if count == 1 || is_slow_tick {
+                self.tick(is_slow_tick);
+                if !self.is_idle() {
+                    break;
+                }
             }
         }
     }
 
-    fn tick(&mut self) {
+    /// An idle replica is ticked only if `is_slow_tick`, or if it may have to wake.
+    fn tick(&mut self, is_slow_tick: bool) {
         let map = self.host.member.get_map();
+        let is_new_map = map.version != self.map_change.0;
+        if is_new_map {
+            self.map_change = (map.version, self.tick_count);
+        }
+        let ticks_all = is_slow_tick || is_new_map || self.host.member.activity.has_demand();
         let strays = self.replicas.extract_if(.., |_, hosted| hosted.is_stray(&self.host, &map));
         for (id, hosted) in strays {
             self.host.shards.write().remove(&id);
             let log = StoredLog { hard_state: hosted.replica.hard_state(), entries: Vec::new() };
             self.closed_logs.insert(id, log);
         }
-        for (id, hosted) in self.replicas.iter_mut().filter(|(_, hosted)| !hosted.is_halted()) {
+        for (id, hosted) in &mut self.replicas {
+            let was_idle = hosted.replica.is_idle();
+            if was_idle && !ticks_all || hosted.is_halted() {
+                continue;
+            }
+            if is_slow_tick {
+                hosted.replica.skip_idle_ticks();
+            }
             hosted.tick(&self.host, &map);
-            self.changed.insert(*id);
+            if !was_idle || !hosted.replica.is_idle() || hosted.replica.has_output() {
+                self.changed.insert(*id);
+            }
         }
     }
 

@@ -186,6 +186,6 @@ pub(crate) async fn run_layer_merges(host: Arc<ReplicaHost>) -> Result<()> {
                 tokio::time::sleep(MERGE_DELAY).await;
             }
         }
-        host.member.activity.sleep_until_tick(IDLE_DELAY).await;
+        host.member.activity.sleep_until_change(IDLE_DELAY).await;
     }
 }

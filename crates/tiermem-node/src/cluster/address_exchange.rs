@@ -211,7 +211,7 @@ pub(super) async fn run_address_exchanges(
         tokio::time::sleep(MAX_LEADER_SILENCE).await;
     }
     loop {
-        tokio::time::sleep(EXCHANGE_INTERVAL).await;
+        node.member.activity.sleep_until_tick(EXCHANGE_INTERVAL).await;
         if book.get_responsive_leader().is_none() {
             let exchanges = (0..addresses.len().min(MAX_SEED_COUNT)).map(|index| {
                 let (address, is_seed) = (&addresses[index], index < seed_count);

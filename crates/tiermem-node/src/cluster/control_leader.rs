@@ -12,8 +12,9 @@ use tiermem_control::{
 use tiermem_member::MAX_STORED_TIME_LEAD;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_replica::Shard;
+use tokio::time::Instant;
 
-use super::heartbeat::compute_heartbeat_interval;
+use super::heartbeat::compute_idle_heartbeat_interval;
 use crate::node::Node;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,7 +65,10 @@ struct ControlLeader {
 pub(super) async fn run(node: Arc<Node>) {
     let mut leader = ControlLeader::new(node.clone());
     loop {
-        node.member.activity.sleep_until_tick(ROUND_INTERVAL).await;
+        let (sleep_time, idle_interval) = (Instant::now(), compute_idle_heartbeat_interval(&node));
+        let max_duration =
+            if node.member.activity.is_idle() { idle_interval } else { ROUND_INTERVAL };
+        node.member.activity.sleep_for_period(ROUND_INTERVAL, idle_interval).await;
         let senders = std::mem::take(&mut *node.failure_detector.senders.lock());
         let reports = std::mem::take(&mut *node.failure_detector.reports.lock());
         let control = node.replicas.get_shard(ShardId::CONTROL);
@@ -73,7 +77,7 @@ pub(super) async fn run(node: Arc<Node>) {
             leader.election_time = leader.now;
             continue;
         };
-        leader.now += ROUND_INTERVAL;
+        leader.now += sleep_time.elapsed().min(max_duration).max(ROUND_INTERVAL);
         reports.into_values().for_each(|report| leader.balancer.record_report(report, leader.now));
         if let Err(error) = leader.run_round(&control, senders).await {
             tracing::debug!(%error, "cannot change the cluster map");
@@ -108,7 +112,7 @@ impl ControlLeader {
     }
 
     fn compute_max_silence(&self) -> Duration {
-        MAX_MISSED_HEARTBEATS * compute_heartbeat_interval(&self.node)
+        MAX_MISSED_HEARTBEATS * compute_idle_heartbeat_interval(&self.node)
     }
 
     /// Each step plans on the map that the previous one has left.

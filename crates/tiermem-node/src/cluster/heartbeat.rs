@@ -30,6 +30,10 @@ const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const ROTATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The same intervals on an idle node.
+const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(3);
+const IDLE_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Reports that `from` is running, with the state of the shards that it leads.
@@ -70,6 +74,12 @@ pub(super) fn compute_heartbeat_interval(node: &Node) -> Duration {
     let limit =
         MAX_HEARTBEAT_INTERVAL.min(node.member.policy.get_config().cluster.failure_timeout / 8);
     interval.min(limit).max(MIN_HEARTBEAT_INTERVAL)
+}
+
+/// The longest interval between the heartbeats of a node, which applies while it is idle.
+pub(super) fn compute_idle_heartbeat_interval(node: &Node) -> Duration {
+    let limit = node.member.policy.get_config().cluster.failure_timeout / 8;
+    compute_heartbeat_interval(node).max(IDLE_HEARTBEAT_INTERVAL.min(limit))
 }
 
 fn answer_heartbeat(node: &Node, heartbeat: Heartbeat) -> HeartbeatReply {
@@ -130,7 +140,8 @@ impl Reporter {
     /// Returns nothing until `REPORT_INTERVAL` has passed.
     fn collect_reports(&mut self, node: &Node) -> Vec<ShardReport> {
         let elapsed = self.time.elapsed();
-        if elapsed < REPORT_INTERVAL {
+        let is_idle = node.member.activity.is_idle();
+        if elapsed < if is_idle { IDLE_REPORT_INTERVAL } else { REPORT_INTERVAL } {
             return Vec::new();
         }
         self.time = Instant::now();
@@ -187,7 +198,12 @@ async fn run_heartbeats(node: Arc<Node>) {
         };
         if let Some(target) = hint.or(fallback.copied()) {
             let reports = hint.map(|_| reporter.collect_reports(&node)).unwrap_or_default();
-            hint = send_heartbeat(&node, target, reports).await.ok().flatten();
+            let result = send_heartbeat(&node, target, reports).await;
+            if result.is_err() && hint.is_some() && control_replicas.contains(&node.member.id) {
+                // An idle control group would take ten election timeouts to replace its leader.
+                node.member.activity.record_demand();
+            }
+            hint = result.ok().flatten();
         }
         drop(map);
         if node.member.cluster.get_lost_nodes().contains_key(&node.member.id) {
@@ -196,7 +212,10 @@ async fn run_heartbeats(node: Arc<Node>) {
                 node.member.info.name
             )));
         }
-        tokio::time::sleep(compute_heartbeat_interval(&node)).await;
+        let interval = compute_heartbeat_interval(&node);
+        // The search for the control leader must not slow down.
+        let idle_interval = hint.map_or(interval, |_| compute_idle_heartbeat_interval(&node));
+        node.member.activity.sleep_for_period(interval, idle_interval).await;
     }
 }
 
@@ -219,7 +238,7 @@ fn list_next_nodes(map: &ClusterMap, id: NodeId) -> BTreeSet<NodeId> {
 /// silent, so that a node with an empty directory learns of a member.
 async fn run_rotating_heartbeats(node: Arc<Node>) {
     for round in 0.. {
-        node.member.activity.sleep_until_tick(ROTATION_INTERVAL).await;
+        node.member.activity.sleep_for_period(ROTATION_INTERVAL, IDLE_ROTATION_INTERVAL).await;
         let mut targets = list_next_nodes(&node.member.get_map(), node.member.id);
         for shard in
             node.replicas.list_shards().iter().filter(|s| s.get_leader() == Some(node.member.id))

@@ -69,6 +69,10 @@ pub(super) async fn run_activations(node: Arc<Node>) {
         if let Some(refusal) = node.member.cluster.version_refusal.get() {
             return node.member.tasks.fail(StorageError::Fatal(refusal.clone()));
         }
+        // A new map and a new leader each end the idleness.
+        if node.member.activity.is_idle() {
+            continue;
+        }
         let active = node.member.get_map().extension.cluster_version;
         for shard in node.replicas.list_shards() {
             if shard.is_leading()

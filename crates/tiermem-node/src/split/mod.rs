@@ -81,7 +81,7 @@ async fn run_triggers(node: Arc<Node>) {
     let mut failure_times: BTreeMap<ShardId, Instant> = BTreeMap::new();
     node.member.policy.wait_until_decided().await;
     loop {
-        node.member.activity.sleep_until_tick(EVALUATION_INTERVAL).await;
+        node.member.activity.sleep_until_change(EVALUATION_INTERVAL).await;
         if !node.member.policy.get_config().split.automatic {
             continue;
         }

@@ -145,7 +145,7 @@ fn balancing_survives_the_loss_of_the_control_leader_and_of_a_target() -> Result
 
 #[test]
 fn restarted_node_deletes_its_segments_without_unrelated_shards() -> Result<()> {
-    let options = ClusterOptions { node_count: 16, shard_count: 16, ..ClusterOptions::new(0) };
+    let options = ClusterOptions { node_count: 40, shard_count: 40, ..ClusterOptions::new(0) };
     run_script_with_options(options, async |scenario| {
         let cluster = &scenario.cluster;
         scenario.write_turn(0).await?;
@@ -181,7 +181,7 @@ fn idle_shard_fails_over_within_a_second_of_the_first_request() -> Result<()> {
     check_idle_failover(ClusterOptions::new(0))
 }
 
-/// The control group never becomes idle, so only the nodes outside it do.
+/// Most of these nodes are outside the control group.
 #[test]
 fn idle_nodes_fail_over_within_a_second_of_the_first_request() -> Result<()> {
     check_idle_failover(ClusterOptions { node_count: 12, ..ClusterOptions::new(0) })
