@@ -33,11 +33,17 @@ groups:
         annotations:
           summary: A node reports {{ $labels.code }}. `tiermem status` has the cause and the remedy.
       - alert: TiermemWarning
-        expr: max by (job, code) (tiermem_condition{kind="warning", code!~"archive_read_failing|disk_full"})
+        expr: max by (job, code) (tiermem_condition{kind="warning", code!~"archive_read_failing|backup_overdue|disk_full"})
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: A node reports {{ $labels.code }}. `tiermem status` has the cause and the remedy.
+      - alert: TiermemBackupOverdue
+        expr: max by (job) (tiermem_backup_age_seconds) > max by (job) (tiermem_backup_max_age_seconds)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A restore would lose more than backup.max_age of writes. `tiermem status` has the cause.
       - alert: TiermemNvmeFilling
         expr: tiermem_tier_bytes{tier="nvme"} / tiermem_tier_capacity_bytes > 0.7
         for: 30m

@@ -21,6 +21,7 @@
 mod access;
 mod admin;
 mod archive_claims;
+mod backup;
 mod call;
 mod channel;
 mod client;

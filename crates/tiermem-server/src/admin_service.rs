@@ -27,16 +27,37 @@ const MAX_NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// More handshakes at once could use up that timeout on this node's own CPU.
 const MAX_CONCURRENT_STATUS_CALLS: usize = 48;
 
+fn derive_peer_addresses(endpoints: &[String]) -> Result<Vec<String>, Error> {
+    endpoints
+        .iter()
+        .map(|endpoint| derive_peer_address(endpoint).map_err(Error::invalid_argument))
+        .collect()
+}
+
 #[tonic::async_trait]
 impl Admin for Gateway {
     async fn init(&self, request: Request<api::InitRequest>) -> Reply<api::InitResponse> {
         let (service, request) = (self.authorize_admin(&request)?, request.into_inner());
-        let addresses = request.endpoints.iter().map(|endpoint| derive_peer_address(endpoint));
-        let addresses: Vec<_> =
-            addresses.collect::<Result<_, _>>().map_err(Error::invalid_argument)?;
+        let addresses = derive_peer_addresses(&request.endpoints)?;
         let init = service.init(&addresses, request.shard_count);
         let cluster_id = run_until_stopped(&service, Effect::Possible, init).await?;
         Ok(Response::new(api::InitResponse { cluster_id }))
+    }
+
+    async fn create_backup(
+        &self,
+        request: Request<api::CreateBackupRequest>,
+    ) -> Reply<api::CreateBackupResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let poll = service.create_backup(&request.get_ref().cursor);
+        Ok(Response::new(run_until_stopped(&service, Effect::None, poll).await?))
+    }
+
+    async fn restore(&self, request: Request<api::RestoreRequest>) -> Reply<api::RestoreResponse> {
+        let (service, request) = (self.authorize_admin(&request)?, request.into_inner());
+        let addresses = derive_peer_addresses(&request.endpoints)?;
+        let poll = service.restore(&addresses, &request);
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, poll).await?))
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<ClusterStatus> {

@@ -9,8 +9,8 @@ use tiermem_control::{ClusterMap, NodeRecord, NodeState};
 use tiermem_node::name_state;
 use tiermem_proto::NodeId;
 use tiermem_proto::api::{
-    ArchiveTraffic, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus, ReplicaStatus,
-    TierStatus,
+    ArchiveTraffic, BackupStatus, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus,
+    ReplicaStatus, TierStatus,
 };
 use tiermem_shard::LOCAL_COPY_COUNT;
 
@@ -102,6 +102,7 @@ pub(crate) fn summarize_cluster(
         three_copy_monthly_cost: price_tier(LOCAL_COPY_COUNT as u64 * live_bytes, prices.nvme)
             .monthly_cost,
         migrations: Some(sum_migrations(&nodes)),
+        backups: Some(sum_backups(&nodes, prices)),
         archive_traffic: Some(sum_archive_traffic(&nodes)),
         archive_request_cost: price_requests(sum_archive_traffic(&nodes), prices),
         nodes,
@@ -116,6 +117,22 @@ type Replicas<'a> = BTreeMap<u32, &'a ReplicaStatus>;
 fn find_leader<'a>(replicas: &Replicas<'a>) -> Option<&'a ReplicaStatus> {
     let leaders = replicas.iter().filter(|(node_id, replica)| replica.leader_id == **node_id);
     leaders.map(|(_, replica)| *replica).max_by_key(|replica| replica.term)
+}
+
+fn sum_backups(nodes: &[NodeStatus], prices: &Prices) -> BackupStatus {
+    let mut total = BackupStatus::default();
+    for backups in nodes.iter().filter_map(|node| node.backups) {
+        total.enabled |= backups.enabled;
+        total.is_map_outdated |= backups.is_map_outdated;
+        total.age_us = total.age_us.max(backups.age_us);
+        total.max_age_us = total.max_age_us.max(backups.max_age_us);
+        total.missing_shard_count += backups.missing_shard_count;
+        total.stored_bytes += backups.stored_bytes;
+    }
+    BackupStatus {
+        monthly_cost: total.stored_bytes as f64 / BYTES_PER_GB * prices.archive,
+        ..total
+    }
 }
 
 fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {

@@ -27,8 +27,7 @@ impl InitArguments {
     /// Generates the credentials if their directory has none. Otherwise it creates the cluster and
     /// prints its ID.
     pub async fn run(self) -> Result<()> {
-        let endpoints = self.connection.endpoints.split(',').map(str::trim);
-        let endpoints: Vec<_> = endpoints.filter(|e| !e.is_empty()).map(String::from).collect();
+        let endpoints = self.connection.list_endpoints();
         let variable = std::env::var_os(DIRECTORY_VARIABLE).filter(|value| !value.is_empty());
         let directory = self.connection.access.credentials.clone().or(variable.map(Into::into));
         if let Some(directory) = directory.filter(|directory| !Credentials::exist_in(directory)) {

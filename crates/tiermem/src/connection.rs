@@ -43,6 +43,12 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// The elements of `--endpoints`.
+    pub fn list_endpoints(&self) -> Vec<String> {
+        let endpoints = self.endpoints.split(',').map(str::trim);
+        endpoints.filter(|endpoint| !endpoint.is_empty()).map(String::from).collect()
+    }
+
     /// Creates a client, which connects at its first call.
     pub fn create_client(&self) -> Result<Client> {
         let credentials = Some(self.access.resolve()?);

@@ -5,6 +5,7 @@ mod address;
 mod admin;
 mod allocator;
 mod archive_claims;
+mod backup;
 mod connection;
 mod data;
 mod demo;
@@ -50,6 +51,10 @@ enum Command {
     Up(up::UpArguments),
     /// Generate credentials, or create a cluster from five or more running nodes
     Init(admin::InitArguments),
+    /// Back up all changes to the archive now, and wait for that
+    Backup(backup::BackupArguments),
+    /// Create a cluster on five or more empty nodes from the backups in their archive
+    Restore(backup::RestoreArguments),
     /// Run and manage nodes
     #[command(subcommand)]
     Node(NodeCommand),
@@ -136,6 +141,8 @@ impl Command {
         match self {
             Self::Demo(arguments) => demo::run_demo(arguments).await,
             Self::Up(arguments) => arguments.run().await,
+            Self::Backup(arguments) => arguments.run().await,
+            Self::Restore(arguments) => arguments.run().await,
             Self::Init(arguments) => arguments.run().await,
             Self::Node(NodeCommand::Run(arguments)) => arguments.run().await,
             Self::Node(NodeCommand::List(arguments)) => arguments.print_nodes().await,

@@ -43,9 +43,10 @@ pub fn list_tiers(status: &ClusterStatus) -> [(&'static str, TierStatus); 3] {
         .map(|(name, tier)| (name, tier.unwrap_or_default()))
 }
 
-/// The monthly cost of all tiers, in US dollars.
+/// The monthly cost of all tiers and the backups, in US dollars.
 pub fn sum_monthly_cost(status: &ClusterStatus) -> f64 {
-    list_tiers(status).iter().map(|(_, tier)| tier.monthly_cost).sum()
+    list_tiers(status).iter().map(|(_, tier)| tier.monthly_cost).sum::<f64>()
+        + status.backups.unwrap_or_default().monthly_cost
 }
 
 /// Prints the bytes and the cost of each tier, and the cost of three NVMe copies.
@@ -53,10 +54,15 @@ pub fn print_costs(status: &ClusterStatus) -> Result<()> {
     let format_row =
         |name: &str, bytes, cost| [name.to_owned(), format_bytes(bytes), format_dollars(cost)];
     let tiers = list_tiers(status);
-    let total_bytes = tiers.iter().map(|(_, tier)| tier.physical_bytes).sum();
+    let backups = status.backups.unwrap_or_default();
+    let total_bytes =
+        tiers.iter().map(|(_, tier)| tier.physical_bytes).sum::<u64>() + backups.stored_bytes;
     let live_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
     let mut rows = vec![["TIER", "PHYSICAL", "MONTHLY COST"].map(String::from)];
     rows.extend(tiers.map(|(name, tier)| format_row(name, tier.physical_bytes, tier.monthly_cost)));
+    if backups.stored_bytes > 0 {
+        rows.push(format_row("backups", backups.stored_bytes, backups.monthly_cost));
+    }
     rows.push(format_row("total", total_bytes, sum_monthly_cost(status)));
     rows.push(format_row("as three NVMe copies", 3 * live_bytes, status.three_copy_monthly_cost));
     print_table(rows)
@@ -87,6 +93,10 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
         ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
         ("replicas", format!("{replica_moves} moving, {} copied", format_bytes(relocated_bytes))),
         ("requests", format!("{} to the archive", format_dollars(status.archive_request_cost))),
+        (
+            "backups",
+            if_complete(crate::backup::format_backup_status(status.backups.unwrap_or_default())),
+        ),
         ("scrub", format_scrub(status)),
         ("time scale", status.time_scale.to_string()),
     ];
@@ -158,6 +168,8 @@ fn describe_cluster(status: &ClusterStatus) -> Value {
         pending_split_count;
         "conditions": describe_conditions(&status.conditions),
         "monthly_cost": sum_monthly_cost(status),
+        "backups": describe_fields!(status.backups.unwrap_or_default();
+            enabled, age_us, max_age_us, missing_shard_count, is_map_outdated, stored_bytes, monthly_cost),
         "tiers": Value::from_iter(tiers),
         "migrations": describe_migrations(status.migrations.clone().unwrap_or_default()),
         "archive_traffic": describe_traffic(status.archive_traffic.unwrap_or_default()),

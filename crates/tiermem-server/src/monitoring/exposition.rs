@@ -223,6 +223,36 @@ impl Families {
         );
     }
 
+    fn add_backups(&mut self, Sample { status, .. }: &Sample) {
+        let backups = status.backups.unwrap_or_default();
+        let gauges = [
+            (
+                "backup_enabled",
+                "1 if the cluster writes backups.",
+                f64::from(u8::from(backups.enabled)),
+            ),
+            (
+                "backup_age_seconds",
+                "Age of the oldest change of a led shard that may be in no backup.",
+                backups.age_us as f64 / 1e6,
+            ),
+            (
+                "backup_max_age_seconds",
+                "The limit backup.max_age.",
+                backups.max_age_us as f64 / 1e6,
+            ),
+            (
+                "backup_missing_shards",
+                "Led shards without any backup.",
+                backups.missing_shard_count.into(),
+            ),
+            ("backup_bytes", "Size of the backups of the led shards.", backups.stored_bytes as f64),
+        ];
+        for (name, help, value) in gauges {
+            self.add_value((name, help), value);
+        }
+    }
+
     fn add_scrub(&mut self, Sample { status, .. }: &Sample) {
         let scrub = status.scrub.clone().unwrap_or_default();
         let stores = [
@@ -254,6 +284,7 @@ pub(super) fn encode_metrics(
     families.add_conditions(sample);
     families.add_storage(sample);
     families.add_migrations(sample);
+    families.add_backups(sample);
     families.add_scrub(sample);
     families.add_admission(admission);
     TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
