@@ -41,6 +41,9 @@ type TraceReadTuple = (String, Option<u64>, u64, Option<u64>);
 struct CommitArguments<'py> {
     puts: Vec<PutTuple<'py>>,
     appends: Vec<(String, Vec<PyBackedBytes>)>,
+    initial_offsets: Vec<(String, u64)>,
+    trim_before: Vec<(String, u64)>,
+    trim_to_last: Vec<(String, u64)>,
     deletes: Vec<String>,
     delete_ranges: Vec<NameRangeTuple>,
     delete_group: bool,
@@ -60,6 +63,15 @@ impl CommitArguments<'_> {
         }
         for (name, records) in self.appends {
             commit = commit.append(name, records.into_iter().map(import_bytes));
+        }
+        for (name, offset) in self.initial_offsets {
+            commit = commit.initial_offset(name, offset);
+        }
+        for (name, offset) in self.trim_before {
+            commit = commit.trim_before(name, offset);
+        }
+        for (name, record_count) in self.trim_to_last {
+            commit = commit.trim_to_last(name, record_count);
         }
         commit = self.deletes.into_iter().fold(commit, CommitBuilder::delete);
         for range in self.delete_ranges {

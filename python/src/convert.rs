@@ -45,14 +45,14 @@ impl<'py> IntoPyObject<'py> for Data {
     }
 }
 
-pub type ObjectTuple = (String, i32, u64, u64, BTreeMap<String, String>, Data, u64);
+pub type ObjectTuple = (String, i32, u64, u64, BTreeMap<String, String>, Data, u64, u64);
 type RangeTuple = (Vec<ObjectTuple>, String);
-type TraceTuple = (String, u64, u64, u64, Vec<Data>);
+type TraceTuple = (String, u64, u64, u64, Vec<Data>, u64);
 type SnapshotTuple = (u64, i32, Vec<ObjectTuple>, Vec<RangeTuple>, Vec<TraceTuple>);
 
 pub fn export_object(object: Object) -> ObjectTuple {
     let Object { name, kind, version, size, metadata, data, trace_length, .. } = object;
-    (name, kind, version, size, metadata, Data(data), trace_length)
+    (name, kind, version, size, metadata, Data(data), trace_length, object.trace_start_offset)
 }
 
 pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {
@@ -60,7 +60,7 @@ pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {
     let ranges = response.ranges.into_iter().map(|r| (export_objects(r.objects), r.next_cursor));
     let traces = response.traces.into_iter().map(|trace| {
         let records = trace.records.into_iter().map(Data).collect();
-        (trace.name, trace.version, trace.length, trace.first_offset, records)
+        (trace.name, trace.version, trace.length, trace.first_offset, records, trace.start_offset)
     });
     let objects = export_objects(response.objects);
     (response.version, response.tier, objects, ranges.collect(), traces.collect())
@@ -75,6 +75,7 @@ type ExplanationTuple = (
     Vec<(i32, u64)>,
     Option<u64>,
     (TargetTuple, String, Option<u64>),
+    Vec<(i32, String, u64, Option<u64>)>,
 );
 /// The latency in microseconds and the pinned tier. At least one is 0.
 pub type TargetTuple = (u64, i32);
@@ -94,6 +95,7 @@ pub fn export_stat(stat: StatResponse) -> StatTuple {
 
 pub fn export_explanation(response: ExplainResponse) -> ExplanationTuple {
     let cost = response.monthly_cost.unwrap_or_default();
+    let parts = response.parts.into_iter();
     (
         export_stat(response.stat.unwrap_or_default()),
         response.reason,
@@ -102,6 +104,7 @@ pub fn export_explanation(response: ExplainResponse) -> ExplanationTuple {
         response.moves.iter().map(|planned| (planned.tier, planned.delay_us)).collect(),
         response.upload_delay_us,
         (export_target(response.target), response.target_scope, response.expiry_delay_us),
+        parts.map(|part| (part.tier, part.reason, part.bytes, part.move_delay_us)).collect(),
     )
 }
 

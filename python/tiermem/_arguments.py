@@ -112,10 +112,10 @@ def convert_records(name: str, records: Iterable[object]) -> list[bytes]:
     return [convert_bytes(record_parameter, record) for record in check_list(parameter, records)]
 
 
-def convert_conditions(parameter: str, value: Mapping[str, int] | None) -> list[tuple[str, int]]:
+def convert_integers(parameter: str, value: Mapping[str, int] | None) -> list[tuple[str, int]]:
     return [
-        (name, check_integer(f"{parameter}[{name!r}]", expected))
-        for name, expected in check_mapping(parameter, value)
+        (name, check_integer(f"{parameter}[{name!r}]", integer))
+        for name, integer in check_mapping(parameter, value)
     ]
 
 

@@ -30,6 +30,7 @@ from ._types import (
     Object,
     ObjectRead,
     Overrides,
+    Part,
     PlannedMove,
     Put,
     RangePage,
@@ -80,11 +81,14 @@ def commit(
     if_trace_lengths: Mapping[str, int] | None = None,
     delete_ranges: Iterable[NameRange] | None = None,
     delete_group: bool = False,
+    trim_before: Mapping[str, int] | None = None,
+    trim_to_last: Mapping[str, int] | None = None,
+    initial_offsets: Mapping[str, int] | None = None,
     last_access_time: datetime | float | None = None,
     idle_time: timedelta | float | None = None,
     request_id: str | None = None,
 ) -> Operation[CommitResult]:
-    """Apply all operations atomically. Conditions come first, then deletes, puts and appends.
+    """Apply all operations atomically. The order is conditions, deletes, puts, appends, trims.
 
     Args:
         puts: Values by object name. A binary file is streamed in bounded memory.
@@ -92,9 +96,12 @@ def commit(
         deletes: The names of objects and traces to delete.
         if_version: The expected group version; 0 requires that the group is absent.
         if_object_versions: The expected `Object.version` by name; 0 requires absence.
-        if_trace_lengths: The expected record count by trace name.
+        if_trace_lengths: The expected `Trace.length` by trace name.
         delete_ranges: Name ranges to delete.
         delete_group: Delete the group first. Puts and appends create it again.
+        trim_before: By trace name, the offset below which records are removed.
+        trim_to_last: By trace name, the count of newest records that are not removed.
+        initial_offsets: By trace name, the offset of the first record if `appends` creates it.
         last_access_time: Import the data with this last-access time (a number is Unix time).
         idle_time: Import the data with this time since its last access (a number is seconds).
         request_id: Retry the commit that raised an `OutcomeUnknownError` with this ID.
@@ -117,6 +124,9 @@ def commit(
             (name, arguments.convert_records(name, records))
             for name, records in arguments.check_mapping("appends", appends)
         ],
+        "initial_offsets": arguments.convert_integers("initial_offsets", initial_offsets),
+        "trim_before": arguments.convert_integers("trim_before", trim_before),
+        "trim_to_last": arguments.convert_integers("trim_to_last", trim_to_last),
         "deletes": [
             arguments.check_string("an item of deletes", name)
             for name in arguments.check_list("deletes", deletes)
@@ -127,10 +137,8 @@ def commit(
         ],
         "delete_group": delete_group,
         "if_version": arguments.check_optional_integer("if_version", if_version),
-        "if_object_versions": arguments.convert_conditions(
-            "if_object_versions", if_object_versions
-        ),
-        "if_trace_lengths": arguments.convert_conditions("if_trace_lengths", if_trace_lengths),
+        "if_object_versions": arguments.convert_integers("if_object_versions", if_object_versions),
+        "if_trace_lengths": arguments.convert_integers("if_trace_lengths", if_trace_lengths),
         "last_access_time_us": arguments.convert_microseconds(
             "last_access_time", last_access_time, datetime
         ),
@@ -195,8 +203,8 @@ def read(
 
 
 def _create_object(fields: _native.Object) -> Object:
-    name, kind, version, size, metadata, data, trace_length = fields
-    return Object(name, KINDS[kind], version, size, metadata, data, trace_length)
+    name, kind, version, size, metadata, data, trace_length, start_offset = fields
+    return Object(name, KINDS[kind], version, size, metadata, data, trace_length, start_offset)
 
 
 def get(self: GroupBase, name: str, *, touch: bool = True) -> Operation[bytes | None]:
@@ -262,7 +270,7 @@ def explain(self: GroupBase) -> Operation[Explanation]:
         NotFoundError: The group does not exist.
     """
     fields = yield from run_call(self._client.explain(self._address))
-    stat, reason, description, costs, moves, upload_us, (target, scope, expiry_us) = fields
+    stat, reason, description, costs, moves, upload_us, (target, scope, expiry_us), parts = fields
     return Explanation(
         TIER_NAMES[stat[1] - 1],
         _create_stat(stat),
@@ -275,6 +283,10 @@ def explain(self: GroupBase) -> Operation[Explanation]:
         _overrides.create_target(target),
         scope or None,
         _overrides.create_duration(expiry_us),
+        [
+            Part(TIER_NAMES[tier - 1], part_reason, size, _overrides.create_duration(move_us))
+            for tier, part_reason, size, move_us in parts
+        ],
     )
 
 

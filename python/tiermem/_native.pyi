@@ -19,10 +19,10 @@ RangeRead: TypeAlias = tuple[NameRange, bool, int, str, bool]
 """range, reverse, limit, cursor, metadata_only"""
 TraceRead: TypeAlias = tuple[str, int | None, int, int | None]
 """name, last, offset, limit"""
-Object: TypeAlias = tuple[str, int, int, int, dict[str, str], bytes, int]
-"""name, kind, version, size, metadata, data, trace_length"""
-Trace: TypeAlias = tuple[str, int, int, int, list[bytes]]
-"""name, version, length, first_offset, records"""
+Object: TypeAlias = tuple[str, int, int, int, dict[str, str], bytes, int, int]
+"""name, kind, version, size, metadata, data, trace_length, trace_start_offset"""
+Trace: TypeAlias = tuple[str, int, int, int, list[bytes], int]
+"""name, version, length, first_offset, records, start_offset"""
 Snapshot: TypeAlias = tuple[int, int, list[Object], list[tuple[list[Object], str]], list[Trace]]
 """version, tier, objects, ranges (objects, next_cursor), traces"""
 Stat: TypeAlias = tuple[int, int, int, tuple[int, int, int, int, int, int, int]]
@@ -31,17 +31,29 @@ OverrideAddress: TypeAlias = tuple[str, str | None, str | None]
 """namespace, group, object"""
 Target: TypeAlias = tuple[int, int]
 """latency_us, pinned tier; at least one is 0"""
+Part: TypeAlias = tuple[int, str, int, int | None]
+"""tier, reason, bytes, move_delay_us"""
 Explanation: TypeAlias = tuple[
-    Stat, str, str, list[float], list[tuple[int, int]], int | None, tuple[Target, str, int | None]
+    Stat,
+    str,
+    str,
+    list[float],
+    list[tuple[int, int]],
+    int | None,
+    tuple[Target, str, int | None],
+    list[Part],
 ]
 """stat, reason, description, cost of each tier, moves (tier, delay_us), upload_delay_us,
-(target, target_scope, expiry_delay_us)"""
+(target, target_scope, expiry_delay_us), parts"""
 NamePage: TypeAlias = tuple[list[str], str]
 """names, next_cursor"""
 
 class CommitArguments(TypedDict):
     puts: list[Put]
     appends: list[tuple[str, list[bytes]]]
+    initial_offsets: list[tuple[str, int]]
+    trim_before: list[tuple[str, int]]
+    trim_to_last: list[tuple[str, int]]
     deletes: list[str]
     delete_ranges: list[NameRange]
     delete_group: bool

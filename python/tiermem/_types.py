@@ -114,7 +114,8 @@ class Object:
         version: The group version that last changed the object.
         size: The size of the whole value, or of all records, in bytes.
         data: The selected bytes.
-        trace_length: The record count of a trace.
+        trace_length: `Trace.length` of a trace.
+        trace_start_offset: `Trace.start_offset` of a trace.
     """
 
     name: str
@@ -124,6 +125,7 @@ class Object:
     metadata: dict[str, str]
     data: bytes
     trace_length: int
+    trace_start_offset: int = 0
 
 
 @dataclass(slots=True)
@@ -139,8 +141,9 @@ class Trace:
     """The selected records of a trace, oldest first.
 
     Attributes:
-        length: The record count of the whole trace.
+        length: The record count of the whole trace, trimmed records included.
         first_offset: The offset of `records[0]`.
+        start_offset: The offset of the oldest record that has not been trimmed.
     """
 
     name: str
@@ -148,6 +151,7 @@ class Trace:
     length: int
     first_offset: int
     records: list[bytes]
+    start_offset: int = 0
 
 
 @dataclass(slots=True)
@@ -200,6 +204,21 @@ class PlannedMove:
 
 
 @dataclass(slots=True)
+class Part:
+    """The bytes of a group that are on one tier for one reason.
+
+    Attributes:
+        tier: "nvme" if they have a local copy, and otherwise "archive".
+        move_delay: The time until the first of them move to the other tier.
+    """
+
+    tier: Tier
+    reason: str
+    size: int
+    move_delay: timedelta | None
+
+
+@dataclass(slots=True)
 class Explanation:
     """The placement of a group. Delays are aging time, and assume that it is not touched.
 
@@ -212,6 +231,7 @@ class Explanation:
         target: The fastest latency target or pin of any object.
         target_scope: Where `target` is set: "object", "group", "namespace" or "kind".
         expiry_delay: The time until its TTL deletes the group, unless a commit comes first.
+        parts: The bytes of the group by tier and reason, those on NVMe first.
     """
 
     tier: Tier
@@ -225,6 +245,7 @@ class Explanation:
     target: Tier | timedelta | None
     target_scope: str | None
     expiry_delay: timedelta | None
+    parts: list[Part] = field(default_factory=list)
 
 
 @dataclass(slots=True)

@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::api::commit_part::{End, Part, PutData};
 use crate::api::commit_request::Imported;
 use crate::api::condition::Expected;
+use crate::api::trim::Bound;
 use crate::api::{self, Append, CommitRequest, Condition};
 use crate::upload::PART_BYTES;
 use crate::{Bytes, Client, Error, Kind, NameRange, RequestId, Result};
@@ -115,6 +116,23 @@ impl CommitBuilder {
         self
     }
 
+    /// If the append to `name` creates the trace, its first record gets `offset` instead of 0.
+    pub fn initial_offset(mut self, name: impl Into<String>, offset: u64) -> Self {
+        self.request.initial_offsets.insert(name.into(), offset);
+        self
+    }
+
+    /// Removes the records of a trace below `offset`, after the appends of this commit. The other
+    /// records keep their offsets.
+    pub fn trim_before(self, name: impl Into<String>, offset: u64) -> Self {
+        self.add_trim(name.into(), Bound::BeforeOffset(offset))
+    }
+
+    /// As [`Self::trim_before`], for all but the newest `record_count` records.
+    pub fn trim_to_last(self, name: impl Into<String>, record_count: u64) -> Self {
+        self.add_trim(name.into(), Bound::KeepLast(record_count))
+    }
+
     /// Deletes an object or a trace.
     pub fn delete(mut self, name: impl Into<String>) -> Self {
         self.request.deletes.push(name.into());
@@ -144,7 +162,7 @@ impl CommitBuilder {
         self.add_condition(name.into(), Expected::Version(version))
     }
 
-    /// Requires that a trace has `length` records; an absent trace has 0.
+    /// Requires that a trace has `length` records, trimmed ones included; an absent trace has 0.
     pub fn if_trace_length(self, name: impl Into<String>, length: u64) -> Self {
         self.add_condition(name.into(), Expected::TraceLength(length))
     }
@@ -188,6 +206,11 @@ impl CommitBuilder {
             skipped: skipped.collect(),
             first_offsets: trace_names.into_iter().zip(response.first_offsets).collect(),
         })
+    }
+
+    fn add_trim(mut self, name: String, bound: Bound) -> Self {
+        self.request.trims.push(api::Trim { name, bound: Some(bound) });
+        self
     }
 
     fn add_condition(mut self, name: String, expected: Expected) -> Self {

@@ -111,12 +111,11 @@ impl Engine {
     ) -> Result<Vec<(Slot, PayloadRecord)>> {
         let rows = self.shard.take_snapshot().rows;
         let Some(record) = self.get_group(&rows, group)? else { return Ok(Vec::new()) };
-        self.member.check_index(query::list_newest_payloads(
-            &rows,
-            group,
-            record.created_version,
-            limit,
-        ))
+        let payloads = query::list_newest_payloads(&rows, group, record.created_version, limit);
+        let mut payloads = self.member.check_index(payloads)?;
+        // The parts that are cold on purpose do not follow their group into DRAM.
+        payloads.retain(|(_, payload)| !payload.is_cold() || record.lacks_local_copies());
+        Ok(payloads)
     }
 
     /// The payloads of `rows` that are not in DRAM.

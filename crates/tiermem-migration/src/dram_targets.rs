@@ -4,24 +4,25 @@
 //! them without a touch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tiermem_placement::dram::{
     FULL_LOAD_ROW_COUNT, compute_group_limit, compute_reservation_limit, estimate_dram_bytes,
-    select_all_payloads,
+    estimate_payload_bytes, list_target_payloads, needs_only_objects, select_all_payloads,
 };
 use tiermem_placement::reconciler::{Event, TaskReport};
 use tiermem_proto::{AgingTime, GroupKey, Result};
-use tiermem_shard::{Target, query};
+use tiermem_shard::{NVME_LATENCY, Target, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
-use crate::promotion::lacks_local_copies;
 
 /// Bounds the CPU share of a pass over many groups.
 const PAGE_DELAY: Duration = Duration::from_millis(20);
 
-/// The groups with a reservation or a hold, and the version up to which each has been loaded, or 0.
-pub(crate) type LoadedVersions = BTreeMap<GroupKey, u64>;
+/// The groups with a reservation or a hold, each with the version and the count of target changes
+/// up to which it has been loaded, or with zeros.
+pub(crate) type LoadedVersions = BTreeMap<GroupKey, (u64, u64)>;
 
 impl Engine {
     pub(crate) async fn reconcile_dram_targets(&self) -> Result<TaskReport> {
@@ -106,29 +107,50 @@ impl Engine {
             return Ok(());
         }
         let is_intact = dram.get_reservation(group) > 0 && dram.is_resident(group);
-        let loaded_version = loaded.get(group).copied().filter(|_| is_intact).unwrap_or(0);
-        if loaded_version == record.version {
+        let loaded_version = loaded.get(group).copied().filter(|_| is_intact).unwrap_or_default();
+        let policy = self.policy.lock().clone();
+        let loads_objects = needs_only_objects(&record, &policy);
+        let change_count =
+            if loads_objects { record.extension.parts.target_change_count } else { 0 };
+        let version = (record.version, change_count);
+        if loaded_version == version {
             return Ok(());
         }
         let capacity_bytes = self.member.config.dram.capacity.as_u64();
-        let bytes = estimate_dram_bytes(&record).min(compute_group_limit(capacity_bytes)).max(1);
+        let rows = self.shard.take_snapshot().rows;
+        let (mut payloads, bytes) = if loads_objects {
+            let payloads = self.member.check_index(list_target_payloads(&rows, group, &record))?;
+            let bytes = estimate_payload_bytes(&payloads);
+            (payloads, bytes)
+        } else {
+            let known_version = if loaded_version.1 == 0 { loaded_version.0 } else { 0 };
+            let min_version = record.created_version.max(known_version + 1);
+            let newest =
+                query::list_newest_payloads(&rows, group, min_version, FULL_LOAD_ROW_COUNT);
+            (self.member.check_index(newest)?, estimate_dram_bytes(&record))
+        };
+        drop(rows);
+        let bytes = bytes.min(compute_group_limit(capacity_bytes)).max(1);
         let limit_bytes = compute_reservation_limit(capacity_bytes, is_pin);
         // A group that has grown beyond the limit keeps its earlier reservation.
         if !dram.pin_group(group, bytes, limit_bytes, now) && !is_intact {
             return Ok(());
         }
         loaded.insert(group.clone(), loaded_version);
-        if lacks_local_copies(&record) {
+        payloads.retain(|(_, payload)| {
+            payload.extension.target.is_none_or(|own| own.get_latency() < NVME_LATENCY)
+        });
+        // A promotion ends by removing large blobs from DRAM, so the load must follow it.
+        if record.lacks_local_copies()
+            || payloads.iter().any(|(_, payload)| payload.is_cold())
+            || self.touches.promoting_bytes.load(Relaxed) > 0 && self.claims.lock().contains(group)
+        {
             return Ok(());
         }
-        let min_version = record.created_version.max(loaded_version + 1);
-        let rows = self.shard.take_snapshot().rows;
-        let newest = query::list_newest_payloads(&rows, group, min_version, FULL_LOAD_ROW_COUNT);
-        drop(rows);
-        let selected = select_all_payloads(self.member.check_index(newest)?, capacity_bytes);
+        let selected = select_all_payloads(payloads, capacity_bytes);
         self.load_into_dram(group, self.list_missing_payloads(group, selected), now).await?;
         dram.mark_resident(group, now);
-        loaded.insert(group.clone(), record.version);
+        loaded.insert(group.clone(), version);
         tokio::task::yield_now().await;
         Ok(())
     }

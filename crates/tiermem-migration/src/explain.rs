@@ -2,7 +2,7 @@
 
 use tiermem_placement::cost::compute_monthly_rent;
 use tiermem_placement::explain_group;
-use tiermem_proto::api::explain_response::PlannedMove;
+use tiermem_proto::api::explain_response::{Part, PlannedMove};
 use tiermem_proto::{AgingTime, GroupKey, Result, api};
 
 use crate::description::{create_absent_group_error, describe_group};
@@ -42,6 +42,14 @@ impl Leadership {
             tier: (*tier).into(),
             delay_us: compute_delay_us(*time),
         });
+        let parts = explanation.parts.iter().map(|part| Part {
+            tier: part.tier.into(),
+            reason: part.reason.describe().0.into(),
+            bytes: part.bytes,
+            move_delay_us: Some(part.move_time)
+                .filter(|time| *time != AgingTime::NEVER && precedes_expiry(time))
+                .map(compute_delay_us),
+        });
         let (reason, description) = explanation.reason.describe();
         let fastest = record.placement.requirement.fastest;
         let dram_bytes = migrator.store.dram.count_payload_bytes(group);
@@ -55,6 +63,7 @@ impl Leadership {
                 dram_bytes,
             )),
             moves: moves.collect(),
+            parts: parts.collect(),
             upload_delay_us: explanation.upload_time.filter(precedes_expiry).map(compute_delay_us),
             target: fastest.map(|(target, _)| target.into()),
             target_scope: fastest.map_or("", |(_, scope)| scope.get_name()).into(),

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tiermem_config::PlacementTarget;
 use tiermem_control::NodeState;
 use tiermem_member::Warning;
 use tiermem_placement::ArchiveLatencyFilter;
+use tiermem_placement::Policy;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{Epoch, NodeId, Result};
-use tiermem_shard::{Command, KindTargets, ShardRecord, Target, query};
+use tiermem_shard::{Command, ShardRecord, query};
 use tokio::time::Instant;
 
 use crate::engine::{Engine, TICK};
@@ -34,17 +34,6 @@ pub(crate) struct HousekeepingState {
     ownerless_times: BTreeMap<Epoch, Instant>,
 }
 
-fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
-    [targets.state, targets.vector, targets.blob, targets.trace].map(|target| {
-        Some(match target? {
-            PlacementTarget::Latency(latency) => Target::Latency(latency),
-            PlacementTarget::Dram => Target::PinDram,
-            PlacementTarget::Nvme => Target::PinNvme,
-            PlacementTarget::Archive => Target::PinArchive,
-        })
-    })
-}
-
 impl Engine {
     pub(crate) async fn update_shard(&self) -> Result<TaskReport> {
         let mut state = self.task_states.housekeeping.lock().await;
@@ -67,7 +56,7 @@ impl Engine {
         if draining != shard.excluded_holders {
             self.shard.propose(&Command::SetExcludedHolders(draining)).await?;
         }
-        let targets = convert_kind_targets(self.member.policy.get_config().policy.targets);
+        let targets = *Policy::new(&self.member.policy.get_config()).kind_targets();
         if targets != shard.kind_targets {
             let time = self.member.get_aging_time();
             self.shard.propose(&Command::SetKindTargets { targets, time }).await?;

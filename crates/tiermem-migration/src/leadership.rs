@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use tiermem_placement::parts::needs_payload_touch;
 use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
 use tiermem_replica::Shard;
-use tiermem_shard::GroupRecord;
+use tiermem_shard::query::Slice;
+use tiermem_shard::{GroupRecord, Slot};
 use tiermem_storage::Tasks;
 
 use crate::engine::Engine;
@@ -33,8 +35,29 @@ impl Leadership {
         self.engine.migrator.reconciler.remove_engine(&self.engine);
     }
 
-    /// A read has touched the group, and has put what it fetched into DRAM.
-    pub fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {
+    /// The payloads among `slices` whose read at `time` must be persisted; usually there is none.
+    pub fn list_stale_slots(
+        &self,
+        record: &GroupRecord,
+        slices: &[Slice],
+        time: AgingTime,
+    ) -> Vec<Slot> {
+        let policy = self.engine.policy.lock().clone();
+        let is_stale = |slice: &&Slice| needs_payload_touch(record, &slice.payload, time, &policy);
+        slices.iter().filter(is_stale).map(|slice| slice.slot).collect()
+    }
+
+    /// A read has touched the group and its `stale_slots`, and has put what it fetched into DRAM.
+    pub fn record_touch(
+        &self,
+        group: &GroupKey,
+        record: &GroupRecord,
+        stale_slots: &[Slot],
+        time: AgingTime,
+    ) {
+        if !stale_slots.is_empty() {
+            self.engine.record_payload_touch(group, Some(stale_slots), time);
+        }
         self.engine.record_touch(group, record, time);
     }
 

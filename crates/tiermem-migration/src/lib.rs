@@ -53,6 +53,7 @@ mod ownership;
 mod pack_erasure;
 mod pack_scrub;
 mod packs;
+mod payload_touches;
 mod pins;
 mod planted;
 mod prefetch;

@@ -37,7 +37,7 @@ impl Engine {
             return Err(Error::new(ErrorKind::Conflict, message));
         }
         // No touch from before the request may be persisted after it and end the hold.
-        self.touches.pending.remove(group);
+        self.touches.discard_touches(group);
         drop(self.touches.flush_lock.lock().await);
         let request_time = self.member.get_aging_time();
         let durable_tier =

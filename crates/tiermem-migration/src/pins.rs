@@ -1,12 +1,13 @@
 //! Admission of pins. A pin to a full tier is refused before it is proposed.
 
 use tiermem_placement::dram::{
-    compute_group_limit, compute_reservation_limit, estimate_dram_bytes,
+    compute_group_limit, compute_reservation_limit, estimate_dram_bytes, estimate_payload_bytes,
+    list_target_payloads,
 };
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, PACK_BYTES};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
-use tiermem_shard::{GroupRecord, OverrideAddress, Target};
+use tiermem_shard::{GroupRecord, NVME_LATENCY, OverrideAddress, Target, parts, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
@@ -67,14 +68,40 @@ impl Engine {
         self.visit_groups(&prefix, visit_affected).await
     }
 
+    /// The size of the object that `address` names, if it names one.
+    fn get_object_size(&self, address: &OverrideAddress) -> Result<Option<u64>> {
+        let OverrideAddress::Object(group, name) = address else { return Ok(None) };
+        self.member.check_index(parts::get_object_size(
+            &self.shard.take_snapshot().rows,
+            group,
+            name,
+        ))
+    }
+
+    /// The DRAM that a group needs for the object at `address` and for its other pinned objects.
+    fn estimate_object_pin(&self, address: &OverrideAddress) -> Result<Option<u64>> {
+        let OverrideAddress::Object(group, _) = address else { return Ok(None) };
+        let rows = self.shard.take_snapshot().rows;
+        let Some(record) = self.get_group(&rows, group)? else { return Ok(None) };
+        let pinned = self.member.check_index(list_target_payloads(&rows, group, &record))?;
+        let target =
+            self.member.check_index(query::get_overrides(&rows, address))?.and_then(|o| o.target);
+        let added_bytes = match target.is_some_and(|target| target.get_latency() < NVME_LATENCY) {
+            true => 0,
+            false => self.get_object_size(address)?.unwrap_or(0),
+        };
+        Ok(Some(estimate_payload_bytes(&pinned) + added_bytes))
+    }
+
     /// Returns the groups to load.
     async fn check_dram_space(&self, address: &OverrideAddress) -> Result<Vec<GroupKey>> {
         let (dram, capacity_bytes) = (&self.store.dram, self.member.config.dram.capacity.as_u64());
         let free_bytes =
             compute_reservation_limit(capacity_bytes, true).saturating_sub(dram.reserved_bytes());
+        let object_bytes = self.estimate_object_pin(address)?;
         let (mut groups, mut required_bytes, mut largest_bytes) = (Vec::new(), 0, 0);
         let add_group = |group, record: GroupRecord| {
-            let bytes = estimate_dram_bytes(&record);
+            let bytes = estimate_dram_bytes(&record).min(object_bytes.unwrap_or(u64::MAX));
             largest_bytes = bytes.max(largest_bytes);
             required_bytes += bytes.saturating_sub(dram.get_reservation(&group));
             if required_bytes <= free_bytes {
@@ -109,6 +136,7 @@ impl Engine {
         let mut required_bytes = 0;
         self.visit_affected_groups(address, |_, record| required_bytes += record.usage.cold_bytes)
             .await?;
+        let required_bytes = required_bytes.min(self.get_object_size(address)?.unwrap_or(u64::MAX));
         let view = self.take_view()?;
         let holders = view.topology.eligible.iter();
         let free_bytes: u64 =

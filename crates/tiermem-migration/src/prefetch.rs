@@ -40,7 +40,8 @@ impl Leadership {
             // Distinct times keep the order of use for the next prefetch and for eviction.
             let time = now - Duration::from_micros(response.groups.len() as u64);
             migrator.store.dram.get(&group, &[], Some(time));
-            self.record_touch(&group, &record, time);
+            self.engine.record_payload_touch(&group, None, time);
+            self.engine.record_touch(&group, &record, time);
             let [_, _, name] = group.decode_names();
             response.groups.push(name);
             response.logical_bytes += record.logical_bytes;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tiermem_placement::parts::estimate_return_bytes;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{
@@ -18,10 +19,6 @@ use crate::view::View;
 
 const TOUCHED_CONCURRENCY: usize = 16;
 const RESTORATION_CONCURRENCY: usize = 3;
-
-pub(crate) fn lacks_local_copies(record: &GroupRecord) -> bool {
-    record.placement.tier == DurableTier::Archive || record.usage.cold_bytes > 0
-}
 
 /// Adds `bytes` to `total` until it is dropped.
 struct SpaceReservation<'a> {
@@ -75,7 +72,8 @@ impl Engine {
         }
         let node_bytes = self.store.segments.used_bytes() + self.store.segments.available_bytes();
         let capacity_bytes = node_bytes * view.topology.eligible.len() as u64;
-        let added_bytes = self.touches.promoting_bytes.load(Relaxed) + record.usage.cold_bytes;
+        let added_bytes =
+            self.touches.promoting_bytes.load(Relaxed) + estimate_return_bytes(record);
         let utilization = view.utilization + added_bytes as f64 / capacity_bytes.max(1) as f64;
         Context { pressure: Pressure::classify_promotion(utilization), ..view.get_context() }
     }

@@ -80,7 +80,7 @@ impl Engine {
         while let Some(group) = groups.first() {
             let record = self.get_group(&view.rows, group)?;
             let is_waiting = record
-                .is_some_and(|r| r.placement.tier == DurableTier::Nvme && r.usage.cold_bytes > 0);
+                .is_some_and(|r| r.placement.tier == DurableTier::Nvme && r.lacks_local_copies());
             // Without space, a missing local copy is the desired state.
             if is_waiting && view.get_pressure() < Pressure::High {
                 break;

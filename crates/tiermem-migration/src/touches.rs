@@ -6,24 +6,30 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tiermem_placement::parts::{plan_payload_touch, plan_prefetch};
 use tiermem_placement::plan_touch;
 use tiermem_placement::reconciler::{Task, TaskReport};
 use tiermem_proto::{AgingTime, GroupKey, Result};
-use tiermem_shard::{Command, GroupRecord};
+use tiermem_shard::parts::PayloadTouch;
+use tiermem_shard::{Command, DurableTier, GroupRecord, Slot};
 
 use crate::engine::Engine;
-use crate::promotion::lacks_local_copies;
+use crate::payload_touches::PayloadTouches;
 use crate::queue::GroupQueue;
 use crate::reconciler::TaskTrigger;
 
 /// The time for which touches are collected into one entry.
 pub(crate) const BATCH_DELAY: Duration = Duration::from_millis(15);
 const ENTRY_TOUCH_COUNT: usize = 1024;
+/// The payload rows at which an entry takes no further group. The others wait for the next entry.
+const ENTRY_SLOT_COUNT: usize = 1024;
 const MAX_RECENT_COUNT: usize = 1 << 15;
 
 pub(crate) struct Touches {
     /// Touches that must be persisted or need a promotion.
     pub pending: GroupQueue<AgingTime>,
+    /// The payloads that the groups in `pending` have read, as far as that must be persisted.
+    payloads: Mutex<PayloadTouches>,
     /// Held while touches are between `pending` and the index.
     pub flush_lock: tokio::sync::Mutex<()>,
     /// Touched groups that have been loaded into DRAM, and wait for their entry to be recorded.
@@ -37,15 +43,21 @@ pub(crate) struct Touches {
 
 impl Touches {
     pub fn new(trigger: &Arc<TaskTrigger>) -> Self {
-        let (flush_lock, promoting_bytes, recent) = Default::default();
+        let (payloads, flush_lock, promoting_bytes, recent) = Default::default();
         let pending = GroupQueue::new(trigger, Task::Touches);
         let dram_entries = GroupQueue::new(trigger, Task::DramEntries);
-        Self { pending, flush_lock, dram_entries, promoting_bytes, recent }
+        Self { pending, payloads, flush_lock, dram_entries, promoting_bytes, recent }
     }
 
     /// The latest recent touch of `group`, or time 0.
     pub fn get_recent_time(&self, group: &GroupKey) -> AgingTime {
         self.recent.lock().iter().find_map(|times| times.get(group)).copied().unwrap_or_default()
+    }
+
+    /// Forgets the touches of `group` that have not been persisted.
+    pub fn discard_touches(&self, group: &GroupKey) {
+        self.pending.remove(group);
+        self.payloads.lock().take_reads(group, usize::MAX);
     }
 
     fn record_recent_time(&self, group: &GroupKey, time: AgingTime) {
@@ -64,6 +76,17 @@ impl Engine {
         if must_persist || !self.store.dram.is_resident(group) {
             self.touches.pending.record_time(group.clone(), time);
         }
+    }
+
+    /// Queues reads of `slots`, or a prefetch of the whole group if that is `None`.
+    pub(crate) fn record_payload_touch(
+        &self,
+        group: &GroupKey,
+        slots: Option<&[Slot]>,
+        time: AgingTime,
+    ) {
+        self.touches.payloads.lock().add_reads(group, slots);
+        self.touches.pending.record_time(group.clone(), time);
     }
 
     pub(crate) fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {
@@ -90,20 +113,61 @@ impl Engine {
         result
     }
 
+    /// Adds the pending reads of `group` to `entry` as far as it has space, and queues the group
+    /// again for the others. Returns whether they may have requested a promotion.
+    fn plan_payload_touches(
+        &self,
+        group: &GroupKey,
+        record: &GroupRecord,
+        time: AgingTime,
+        entry: &mut Vec<PayloadTouch>,
+    ) -> Result<bool> {
+        let mut payloads = self.touches.payloads.lock();
+        let slot_count = entry.iter().flat_map(|touch| &touch.slots).map(Vec::len).sum();
+        // A group in the archive needs its reads in this entry, which precedes its promotion.
+        let limit = match record.placement.tier {
+            DurableTier::Archive => ENTRY_SLOT_COUNT,
+            DurableTier::Nvme => ENTRY_SLOT_COUNT.saturating_sub(slot_count),
+        };
+        let Some(reads) = payloads.take_reads(group, limit) else { return Ok(false) };
+        if payloads.contains(group) {
+            self.touches.pending.record_time(group.clone(), time);
+        }
+        drop(payloads);
+        let (view, slots) = (self.take_view()?, Vec::from_iter(reads.slots));
+        let (context, previous_count) = (view.get_context(), entry.len());
+        let touch = plan_payload_touch(&view.rows, group, record, &slots, time, &context);
+        entry.extend(self.member.check_index(touch)?);
+        entry.extend(
+            plan_prefetch(group, record, time, &view.policy).filter(|_| reads.is_prefetched),
+        );
+        Ok(entry.len() > previous_count && record.usage.cold_bytes > 0)
+    }
+
     /// Persists the touches that need it, then queues the promotions.
     async fn flush_touches(&self, touches: &[(GroupKey, AgingTime)]) -> Result<()> {
         let (rows, policy) = (self.shard.take_snapshot().rows, self.policy.lock().clone());
         let (mut persisted, mut promotions) = (Vec::new(), Vec::new());
+        let mut payload_touches = Vec::new();
         for (group, time) in touches {
-            let Some(record) = self.get_group(&rows, group)? else { continue };
+            let Some(record) = self.get_group(&rows, group)? else {
+                self.touches.payloads.lock().take_reads(group, usize::MAX);
+                continue;
+            };
+            let has_request =
+                self.plan_payload_touches(group, &record, *time, &mut payload_touches)?;
             persisted.extend(plan_touch(group, &record, *time, &policy));
-            let queue = match lacks_local_copies(&record) {
+            let queue = match record.lacks_local_copies() || has_request {
                 true => &self.nvme_promotions,
                 false => &self.dram_promotions,
             };
             promotions.push((queue, group, *time));
         }
         drop(rows);
+        // These come first, so that the promotion of a cold group finds what was read.
+        if !payload_touches.is_empty() {
+            self.shard.propose(&Command::TouchPayloads(payload_touches)).await?;
+        }
         if !persisted.is_empty() {
             self.shard.propose(&Command::Touch(persisted)).await?;
         }

@@ -4,7 +4,13 @@
 use std::time::Duration;
 
 use tiermem_config::DampingConfig;
-use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord, Slot};
+use tiermem_proto::GroupKey;
+use tiermem_shard::parts::list_targeted_payloads;
+use tiermem_shard::{GroupRecord, NVME_LATENCY, ObjectKind, PayloadRecord, Slot};
+use tiermem_storage::{Result, index::IndexRead};
+
+use crate::Policy;
+use crate::parts::{list_untargeted_kinds, resolve_target};
 
 /// The newest rows of the version log that a promotion considers.
 pub const CANDIDATE_ROW_COUNT: usize = 1024;
@@ -22,6 +28,30 @@ const OBJECT_OVERHEAD_BYTES: u64 = 192;
 /// Estimates the DRAM that all of a group needs.
 pub fn estimate_dram_bytes(record: &GroupRecord) -> u64 {
     record.logical_bytes + GROUP_OVERHEAD_BYTES + record.object_count * OBJECT_OVERHEAD_BYTES
+}
+
+/// Estimates the DRAM for only `payloads` of a group.
+pub fn estimate_payload_bytes(payloads: &[(Slot, PayloadRecord)]) -> u64 {
+    let sizes = payloads.iter().map(|(_, payload)| u64::from(payload.size) + OBJECT_OVERHEAD_BYTES);
+    GROUP_OVERHEAD_BYTES + sizes.sum::<u64>()
+}
+
+/// Whether only targets of single objects can need DRAM, so that only those objects are loaded.
+pub fn needs_only_objects(record: &GroupRecord, policy: &Policy) -> bool {
+    let mut targets =
+        list_untargeted_kinds(record).filter_map(|kind| resolve_target(record, policy, kind, None));
+    record.extension.parts.target_change_count > 0
+        && targets.all(|target| target.get_latency() >= NVME_LATENCY)
+}
+
+/// Lists the payloads of the objects whose own target needs DRAM, the newest first.
+pub fn list_target_payloads(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+) -> Result<Vec<(Slot, PayloadRecord)>> {
+    let max_latency = NVME_LATENCY - Duration::from_micros(1);
+    list_targeted_payloads(index, group, record, max_latency, FULL_LOAD_ROW_COUNT)
 }
 
 /// The most that one group may reserve or load of a tier with `capacity_bytes`.
@@ -73,7 +103,8 @@ pub fn select_all_payloads(
     newest_first
 }
 
-fn take_bytes(remaining_bytes: &mut u64, size: u64) -> bool {
+/// Subtracts `size` from `remaining_bytes` if it fits, and returns whether it did.
+pub(crate) fn take_bytes(remaining_bytes: &mut u64, size: u64) -> bool {
     remaining_bytes.checked_sub(size).map(|rest| *remaining_bytes = rest).is_some()
 }
 

@@ -12,12 +12,13 @@ use tiermem_storage::{Result, index::IndexRead};
 use crate::durability::{get_restoration_time, plan_restoration};
 use crate::history::{Demotion, MIN_RESIDENCY};
 use crate::job::SAMPLE_ROW_COUNT;
+use crate::parts::PartPlanner;
 use crate::planner::Topology;
 use crate::space::Pressure;
 use crate::{DemotionCause, History, Job, Policy, Purpose, Reason};
 
 /// How often a group that is in the archive for lack of space checks for free space.
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
+pub(crate) const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// What the leader knows beside the index.
 #[derive(Clone, Copy, Debug)]
@@ -54,11 +55,14 @@ pub(crate) struct TierPlan {
 pub(crate) struct Unsettled {
     first_version: Option<u64>,
     oldest_write_time: Option<AgingTime>,
+    /// That of the first observed payload, settled or not.
+    first_write_time: Option<AgingTime>,
 }
 
 impl Unsettled {
     /// Accounts for one payload. Calls are in version order.
     pub fn observe_payload(&mut self, slot: Slot, payload: &PayloadRecord, topology: &Topology) {
+        self.first_write_time.get_or_insert(payload.write_time);
         if !topology.is_backed(payload) || payload.locations.len() > 2 {
             self.first_version.get_or_insert(slot.version);
             let oldest = self.oldest_write_time.get_or_insert(payload.write_time);
@@ -81,9 +85,12 @@ impl Unsettled {
         Ok(rows)
     }
 
-    /// The new `History::settled_version`, after all payloads up to `group_version`.
-    pub fn get_settled_version(&self, group_version: u64) -> u64 {
-        self.first_version.unwrap_or(group_version + 1)
+    /// Stores in `history` what has been observed of the payloads of `job`, up to `record.version`.
+    pub fn update_history(&self, history: &mut History, job: &Job, record: &GroupRecord) {
+        history.settled_version = self.first_version.unwrap_or(record.version + 1);
+        if *job.versions.start() <= record.created_version {
+            history.details.first_write_time = self.first_write_time.unwrap_or_default();
+        }
     }
 
     /// When the oldest observed payload is due for its upload; `NEVER` if there is none.
@@ -105,11 +112,20 @@ pub fn evaluate_group(
     let mut unsettled = Unsettled::default();
     let plan = plan_tier(record, &history, context);
     let is_move_due = plan.move_time <= now;
+    let parts = PartPlanner::new(index, group, record, &history, context);
+    let is_archive_durable = context.policy.is_archive_durable();
+    if is_archive_durable
+        && record.placement.tier == DurableTier::Nvme
+        && !is_move_due
+        && let Some(job) = parts.plan_job()?
+    {
+        return Ok(Decision::Migrate(job));
+    }
     let job = match record.placement.tier {
-        _ if !context.policy.is_archive_durable() => plan_restoration(group, record, context),
-        DurableTier::Archive if is_move_due => {
-            Some(Job::plan_promotion(group, record, Purpose::Promotion))
+        _ if !is_archive_durable => {
+            plan_restoration(group, record, context).or(parts.plan_due_job()?)
         }
+        DurableTier::Archive if is_move_due => Some(parts.plan_return(plan.reason)?),
         DurableTier::Nvme if is_move_due => {
             Some(Job::plan_demotion(index, group, record, Purpose::Demotion)?)
         }
@@ -124,16 +140,12 @@ pub fn evaluate_group(
             ..Job::plan_demotion(index, group, record, Purpose::Demotion)?
         }),
         DurableTier::Archive => None,
-        // Repair has dropped the lost local copy of a warm payload.
-        DurableTier::Nvme if usage.cold_bytes > 0 => {
-            Some(Job { target: None, ..Job::plan_promotion(group, record, Purpose::Promotion) })
-        }
         DurableTier::Nvme => match get_upload_cutoff(context) {
             None => None,
             Some(cutoff) => {
                 let mut job = Job::plan_upload(group, record, Purpose::Demotion, cutoff)?;
                 let rows = unsettled.observe_sample(index, &job, context.topology)?;
-                history.settled_version = unsettled.get_settled_version(record.version);
+                unsettled.update_history(&mut history, &job, record);
                 let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
                 if is_conclusive {
                     let old = rows.iter().filter(|(_, payload)| payload.write_time <= cutoff);
@@ -144,10 +156,12 @@ pub fn evaluate_group(
             }
         },
     };
-    Ok(job.map_or_else(
-        || Decision::Wait(build_schedule(group, record, &history, &unsettled, context)),
-        Decision::Migrate,
-    ))
+    Ok(match job {
+        Some(job) => Decision::Migrate(job),
+        None => {
+            Decision::Wait(build_schedule(index, group, record, &history, &unsettled, context)?)
+        }
+    })
 }
 
 /// The latest write time of the payloads that an upload includes. It includes those that are
@@ -285,12 +299,13 @@ pub fn is_promotion_admitted(record: &GroupRecord, context: &Context<'_>) -> boo
 
 /// Computes the next evaluation of a group whose placement and `unsettled` payloads are as given.
 pub(crate) fn build_schedule(
+    index: &dyn IndexRead,
     group: &GroupKey,
     record: &GroupRecord,
     history: &History,
     unsettled: &Unsettled,
     context: &Context<'_>,
-) -> Schedule {
+) -> Result<Schedule> {
     let Context { policy, now, .. } = *context;
     let access_time = record.placement.last_access_time;
     let is_on_nvme = record.placement.tier == DurableTier::Nvme;
@@ -298,12 +313,13 @@ pub(crate) fn build_schedule(
         Some(_) if !is_on_nvme => now,
         _ => unsettled.get_upload_time(policy),
     };
-    let due_time = plan_tier(record, history, context).move_time.min(upload_time);
+    let part_time = PartPlanner::new(index, group, record, history, context).find_due_time()?;
+    let due_time = plan_tier(record, history, context).move_time.min(upload_time).min(part_time);
     // A busy group always changes, so it must not become due at once. A change of any other group
     // is a touch that ends a hold or a stay in the archive, or an import of old data.
     let is_busy = is_on_nvme && now.duration_since(access_time) < policy.hot_window();
     let recheck_time = if is_busy { now + policy.get_write_delay() / 8 } else { now };
-    Schedule {
+    Ok(Schedule {
         group: group.clone(),
         observed_version: record.version,
         observed_access_time: access_time,
@@ -312,7 +328,7 @@ pub(crate) fn build_schedule(
         due_time,
         due_time_if_changed: due_time.min(recheck_time),
         history: history.encode(),
-    }
+    })
 }
 
 /// The touch to persist for a read at `time`; `None` if the persisted one is recent enough.

@@ -6,10 +6,11 @@ use tiermem_shard::{DurableTier, GroupRecord, Target};
 use tiermem_storage::{Result, index::IndexRead};
 
 use crate::evaluation::{Unsettled, plan_tier};
+use crate::parts::{Part, PartPlanner, explain_parts};
 use crate::space::Pressure;
-use crate::{Context, Decision, History, evaluate_group, is_promotion_admitted};
+use crate::{Context, Decision, History, Job, Purpose, evaluate_group, is_promotion_admitted};
 
-/// The rule that decides the tier of a group.
+/// The rule that decides the tier of a group, or of a part of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)] // `Reason::describe` documents each variant.
 pub enum Reason {
@@ -29,6 +30,8 @@ pub enum Reason {
     RecentReads,
     AwaitingDram,
     ArchiveNotDurable,
+    RecentlyWritten,
+    RecentlyRead,
 }
 
 impl Reason {
@@ -75,6 +78,12 @@ impl Reason {
                 "it was demoted because the NVMe tier was full; it returns after a touch, or \
                  when utilization is under 50%",
             ),
+            Self::RecentlyWritten => {
+                ("recently_written", "it was written too recently for the archive")
+            }
+            Self::RecentlyRead => {
+                ("recently_read", "it or a sibling was read too recently for the archive")
+            }
             Self::Pinned => ("pinned", "a pin decides its tier"),
             Self::LatencyTarget => ("latency_target", "no slower tier meets its latency target"),
             Self::RecentReads => (
@@ -100,6 +109,8 @@ pub struct Explanation {
     pub moves: Vec<(Tier, AgingTime)>,
     /// The next upload that leaves the serving tier unchanged.
     pub upload_time: Option<AgingTime>,
+    /// The payloads by tier and reason.
+    pub parts: Vec<Part>,
 }
 
 /// Explains `group`, whose latest touch, persisted or not, was at `access_time`. If DRAM is its
@@ -112,7 +123,8 @@ pub fn explain_group(
     eviction_time: Option<AgingTime>,
     context: &Context<'_>,
 ) -> Result<Explanation> {
-    let plan = plan_tier(record, &History::decode(&record.placement.history)?, context);
+    let history = History::decode(&record.placement.history)?.clamp_times(context.now);
+    let plan = plan_tier(record, &history, context);
     let requirement = record.placement.requirement;
     let is_on_nvme = record.placement.tier == DurableTier::Nvme;
     let is_hot = context.now.duration_since(access_time) < context.policy.hot_window();
@@ -138,22 +150,37 @@ pub fn explain_group(
     let eviction = eviction_time.filter(|time| *time < move_time).map(|time| (Tier::Nvme, time));
     let other_tier = if is_on_nvme { Tier::Archive } else { Tier::Nvme };
     let durable_move = (move_time != AgingTime::NEVER).then_some((other_tier, move_time));
-    let upload_time = match evaluate_group(index, group, record, context)? {
-        Decision::Wait(schedule) => Some(schedule.due_time).filter(|time| *time < plan.move_time),
-        Decision::Migrate(job) if job.target.is_some() || !job.needs_upload() => None,
-        Decision::Migrate(_) if !is_on_nvme => Some(context.now),
-        // A group with more payloads than the sample always yields a job, which the loop runs
-        // only at the due time, and which uploads only the payloads that are old enough by then.
-        Decision::Migrate(job) => {
-            let mut unsettled = Unsettled::default();
-            unsettled.observe_sample(index, &job, context.topology)?;
-            let time = match unsettled.get_upload_time(context.policy) {
-                AgingTime::NEVER => record.placement.due_time,
-                time => time,
-            };
-            Some(time.max(context.now)).filter(|time| *time < plan.move_time)
-        }
+    let upload_time = match is_on_nvme {
+        true => Some(find_upload_time(index, group, record, context)?)
+            .filter(|time| *time < plan.move_time),
+        false => match evaluate_group(index, group, record, context)? {
+            Decision::Migrate(job) if job.needs_upload() => Some(context.now),
+            _ => None,
+        },
     };
+    let planner = PartPlanner::new(index, group, record, &history, context);
+    let parts = explain_parts(&planner, if is_on_nvme { plan.reason } else { reason }, move_time)?;
     let moves = eviction.into_iter().chain(durable_move);
-    Ok(Explanation { reason, moves: moves.collect(), upload_time })
+    Ok(Explanation { reason, moves: moves.collect(), upload_time, parts })
+}
+
+/// When the placement loop next uploads payloads of a group on NVMe.
+fn find_upload_time(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    context: &Context<'_>,
+) -> Result<AgingTime> {
+    if record.usage.fresh_bytes == 0 || context.policy.get_upload_delay().is_none() {
+        return Ok(AgingTime::NEVER);
+    }
+    let mut unsettled = Unsettled::default();
+    let job = Job::plan_upload(group, record, Purpose::Demotion, context.now)?;
+    unsettled.observe_sample(index, &job, context.topology)?;
+    // The fresh payloads may be beyond the sample, and the loop finds them at the due time.
+    let time = match unsettled.get_upload_time(context.policy) {
+        AgingTime::NEVER => record.placement.due_time,
+        time => time,
+    };
+    Ok(time.max(context.now))
 }

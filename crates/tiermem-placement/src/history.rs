@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingTime, codec};
 use tiermem_storage::{Result, StorageError};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 1 has no [`Details`].
+const FORMAT_VERSION: u8 = 2;
 /// The time on NVMe after a return from the archive. It doubles with each further reversal.
 pub(crate) const MIN_RESIDENCY: Duration = Duration::from_secs(86_400);
 const MAX_DOUBLING_COUNT: u8 = 4;
@@ -37,6 +38,17 @@ pub(crate) struct Demotion {
     pub access_time: AgingTime,
 }
 
+/// The fields that version 2 stores after those of version 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Details {
+    /// Reads until this time were stored only for the group, so they count for every payload.
+    pub untracked_until: AgingTime,
+    /// A lower bound of the write time of the first payload in the version log.
+    pub first_write_time: AgingTime,
+    /// The local copies beyond the first that the warm payloads below `settled_version` have.
+    pub extra_warm_copy_count: u8,
+}
+
 /// What the placement loop remembers about a group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -49,6 +61,8 @@ pub struct History {
     /// No automatic demotion happens before this time.
     pub(crate) residency_end: AgingTime,
     reversal_count: u8,
+    #[serde(skip)]
+    pub(crate) details: Details,
 }
 
 impl History {
@@ -59,31 +73,40 @@ impl History {
 
     /// Decodes `Placement::history`, which is empty for a new group.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        match bytes.split_first() {
-            None => Ok(Self::default()),
-            Some((&FORMAT_VERSION, encoded)) => match codec::decode(encoded)? {
-                Self { reversal_count, .. } if reversal_count > MAX_DOUBLING_COUNT + 1 => {
-                    Err(StorageError::undecodable(format!(
-                        "placement history has reversal_count={reversal_count}, expected at most {}",
-                        MAX_DOUBLING_COUNT + 1
-                    )))
-                }
-                history => Ok(history),
-            },
-            Some((version, _)) => Err(StorageError::Fatal(format!(
-                "placement history has format_version={version}, expected {FORMAT_VERSION}"
-            ))),
+        let (history, details): (Self, _) = match bytes.split_first() {
+            None => Default::default(),
+            // `clamp_times` turns this into the time of the first evaluation after the upgrade.
+            Some((1, encoded)) => (
+                codec::decode(encoded)?,
+                Details { untracked_until: AgingTime::NEVER, ..Details::default() },
+            ),
+            Some((&FORMAT_VERSION, encoded)) => codec::decode(encoded)?,
+            Some((version, _)) => {
+                return Err(StorageError::Fatal(format!(
+                    "placement history has format_version={version}, expected 1 to {FORMAT_VERSION}"
+                )));
+            }
+        };
+        if history.reversal_count > MAX_DOUBLING_COUNT + 1 {
+            return Err(StorageError::undecodable(format!(
+                "placement history has reversal_count={}, expected at most {}",
+                history.reversal_count,
+                MAX_DOUBLING_COUNT + 1
+            )));
         }
+        Ok(Self { details, ..history })
     }
 
     /// Encodes the value of `Placement::history`.
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(FORMAT_VERSION, self)).into()
+        codec::encode(&(FORMAT_VERSION, self, self.details)).into()
     }
 
     /// Lowers the times that a wrong clock has put further into the future than any rule allows.
     pub(crate) fn clamp_times(mut self, now: AgingTime) -> Self {
         self.residency_end = self.residency_end.min(now + self.get_residency());
+        self.details.untracked_until = self.details.untracked_until.min(now);
+        self.details.first_write_time = self.details.first_write_time.min(now);
         if let Some(demotion) = &mut self.demotion {
             demotion.time = demotion.time.min(now);
         }
@@ -113,7 +136,8 @@ impl History {
         self.residency_end - (self.get_residency() - MIN_RESIDENCY)
     }
 
-    fn get_residency(&self) -> Duration {
+    /// The time for which the group, or a part of it, stays on NVMe after a promotion.
+    pub(crate) fn get_residency(&self) -> Duration {
         MIN_RESIDENCY * (1 << self.reversal_count.saturating_sub(1))
     }
 }
@@ -158,6 +182,20 @@ mod tests {
         let clamped = history.clamp_times(now);
         assert_eq!(clamped.residency_end, now + MIN_RESIDENCY);
         assert_eq!(clamped.clamp_times(AgingTime(200)), clamped);
+    }
+
+    #[test]
+    fn version_1_counts_earlier_reads_for_every_payload() {
+        let history = History::decode(&[1, 7, 5, 0, 9, 2]).unwrap().clamp_times(AgingTime(100));
+        let expected = History {
+            settled_version: 7,
+            repacked_version: 5,
+            demotion: None,
+            residency_end: AgingTime(9),
+            reversal_count: 2,
+            details: Details { untracked_until: AgingTime(100), ..Details::default() },
+        };
+        assert_eq!(History::decode(&history.encode()), Ok(expected));
     }
 
     #[test]

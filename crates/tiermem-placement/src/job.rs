@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tiermem_proto::{AgingTime, FileId, GroupKey};
+use tiermem_shard::parts::PartUpdate;
 use tiermem_shard::{
     DurableTier, FileRecord, GroupRecord, PayloadRecord, Requirement, Slot, query,
 };
 use tiermem_storage::{Result, index::IndexRead};
 
+use crate::parts::{PartRules, Rule, Step};
 use crate::planner::{Goal, Topology};
 use crate::{History, PACK_BYTES, Policy};
 
@@ -80,6 +82,26 @@ impl Scope {
     }
 }
 
+/// The cold payloads that get a local copy in a job, apart from those that are due for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Restoration {
+    Nothing,
+    /// Those that belong on NVMe by their own idle time and target.
+    ByIdleTime,
+    /// Those that are not pinned to the archive.
+    Unpinned,
+    All,
+}
+
+/// The payloads of a job that moves parts of a group, and gives them new due times.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Selection {
+    pub slots: BTreeSet<Slot>,
+    /// The job moves the cursor only if these two values of the group are unchanged.
+    pub cursor: Slot,
+    pub move_count: u32,
+}
+
 /// The desired state of one group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
@@ -105,6 +127,17 @@ pub struct Job {
     pub(crate) requirement: Requirement,
     /// For an explicit move, its time. Otherwise the hold on which the decision is based.
     pub(crate) hold_time: Option<AgingTime>,
+    pub(crate) restoration: Restoration,
+    /// Replaces the scan of `versions`.
+    pub(crate) selection: Option<Selection>,
+    /// The selected payloads are demoted unless they have been used after this time.
+    pub(crate) eviction_cutoff: Option<AgingTime>,
+    /// The rules for single payloads on which the decision is based, if it uses them.
+    pub(crate) rules_fingerprint: Option<u32>,
+    /// Applied with a cutover on NVMe that follows no failed copy.
+    pub(crate) part_update: PartUpdate,
+    /// That cutover counts as an access to every payload.
+    pub(crate) records_load: bool,
 }
 
 fn has_warm_copies(record: &GroupRecord) -> bool {
@@ -127,13 +160,27 @@ impl Job {
             access_time: record.placement.last_access_time,
             requirement: record.placement.requirement,
             hold_time: record.placement.hold_time,
+            restoration: Restoration::Nothing,
+            selection: None,
+            rules_fingerprint: None,
+            eviction_cutoff: None,
+            part_update: PartUpdate::default(),
+            records_load: false,
         }
     }
 
     /// Gives every payload a local copy.
     pub(crate) fn plan_promotion(group: &GroupKey, record: &GroupRecord, purpose: Purpose) -> Self {
         let (target, estimated_bytes) = (Some(DurableTier::Nvme), record.usage.cold_bytes);
-        Self { target, estimated_bytes, ..Self::new(group, record, purpose) }
+        let served_request_count = record.extension.parts.restoration_request_count;
+        Self {
+            target,
+            estimated_bytes,
+            restoration: Restoration::All,
+            part_update: PartUpdate { served_request_count, ..PartUpdate::default() },
+            records_load: purpose == Purpose::Move,
+            ..Self::new(group, record, purpose)
+        }
     }
 
     /// Uploads the payloads written until `until`, and leaves them one local copy.
@@ -161,13 +208,14 @@ impl Job {
     ) -> Result<Self> {
         let usage = record.usage;
         let repacked_version = History::decode(&record.placement.history)?.repacked_version;
+        let archived_bytes = usage.warm_bytes + usage.cold_bytes;
         let repack = purpose != Purpose::SpaceRelief
             && record.placement.tier == DurableTier::Nvme
-            && usage.warm_bytes > 0
+            && archived_bytes > 0
             && is_scattered(index, group, record, repacked_version)?;
         Ok(Self {
             target: Some(DurableTier::Archive),
-            estimated_bytes: usage.fresh_bytes + if repack { usage.warm_bytes } else { 0 },
+            estimated_bytes: usage.fresh_bytes + if repack { archived_bytes } else { 0 },
             upload_until: Some(AgingTime::NEVER),
             repack_above: repack.then_some(repacked_version),
             ..Self::new(group, record, purpose)
@@ -274,13 +322,47 @@ impl Job {
             || self.relocates && topology.needs_relocation(payload)
     }
 
-    /// The desired state of the payload at `slot` while the group is on `tier`.
-    pub(crate) fn get_goal(&self, tier: DurableTier, slot: Slot, policy: &Policy) -> Goal<'_> {
+    /// The change of tier of `payload` itself, while the group is on `tier`.
+    pub(crate) fn plan_step(
+        &self,
+        tier: DurableTier,
+        payload: &PayloadRecord,
+        rules: &PartRules<'_>,
+    ) -> Step {
+        let is_restored = || match self.restoration {
+            Restoration::Nothing => false,
+            Restoration::ByIdleTime => rules.belongs_on_nvme(payload),
+            Restoration::Unpinned => rules.get_rule(payload) != Rule::Archive,
+            Restoration::All => true,
+        };
+        if payload.is_cold() && is_restored() {
+            return Step::Promote;
+        }
+        let step = if self.purpose == Purpose::Promotion { Step::Promote } else { Step::Demote };
+        let moves_parts = self.selection.is_some() && tier == DurableTier::Nvme;
+        let is_evicted =
+            || self.eviction_cutoff.is_some_and(|time| rules.allows_eviction(payload, time));
+        if moves_parts && (rules.plan_step(payload) == step || is_evicted()) {
+            step
+        } else {
+            Step::Keep
+        }
+    }
+
+    /// The desired state of `payload`, which takes `step` while the group is on `tier`.
+    pub(crate) fn get_goal(
+        &self,
+        tier: DurableTier,
+        (slot, payload): (Slot, &PayloadRecord),
+        step: Step,
+        policy: &Policy,
+    ) -> Goal<'_> {
+        let is_demoted = step == Step::Demote;
         Goal {
-            tier,
-            upload_until: self.upload_until,
+            tier: if is_demoted { DurableTier::Archive } else { tier },
+            upload_until: self.upload_until.filter(|_| is_demoted || self.selection.is_none()),
             repack: self.repack_above.is_some_and(|version| slot.version > version),
-            restore: self.purpose.restores(),
+            restore: self.purpose.restores() && (step == Step::Promote || !payload.is_cold()),
             relocate: self.relocates,
             is_archive_durable: policy.is_archive_durable(),
             evacuated: &self.evacuated,

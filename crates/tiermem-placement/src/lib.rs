@@ -5,6 +5,7 @@
 //!   thresholds.
 //! - [`evaluate_group`] compares the desired with the actual placement. It yields a [`Job`] or the
 //!   next due time. [`History`] damps oscillation.
+//! - [`parts`] ages the payloads of a group on NVMe by their own idle times and targets.
 //! - [`explain_group`] reports that decision, with its reason, to a user.
 //! - [`planner`] decides which copies of one payload to add and to drop, for every kind of job.
 //! - [`Attempt`] runs a batch of jobs under one epoch.
@@ -25,6 +26,7 @@ mod fuzzing;
 mod history;
 mod job;
 pub mod packs;
+pub mod parts;
 pub mod planner;
 mod policy;
 pub mod reconciler;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tiermem_config::{Config, DampingConfig, Prices};
+use tiermem_config::{Config, DampingConfig, PlacementTarget, Prices};
 use tiermem_proto::{AgingTime, codec};
-use tiermem_shard::{Requirement, Target};
+use tiermem_shard::{KindTargets, Requirement, Target};
 
 use crate::cost::{self, Inputs, State, TARGET_PREFIX_BYTES};
 
@@ -15,7 +15,7 @@ const MIN_RECALL_WINDOW: Duration = Duration::from_millis(100);
 const MAX_TOUCH_GRANULARITY: Duration = Duration::from_secs(60);
 const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
 /// Increment it when a change of the code alters due times.
-const RULES_VERSION: u32 = 2;
+const RULES_VERSION: u32 = 3;
 
 /// The placement policy of a cluster. All durations are aging time.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,6 +27,7 @@ pub struct Policy {
     damping: DampingConfig,
     archive_p99: Duration,
     is_archive_durable: bool,
+    kind_targets: KindTargets,
     requirement: Requirement,
 }
 
@@ -47,6 +48,7 @@ impl Policy {
             damping: config.damping,
             archive_p99: Self::DEFAULT_ARCHIVE_P99,
             is_archive_durable: config.archive.is_durable(),
+            kind_targets: convert_kind_targets(config.policy.targets),
             requirement: Requirement::default(),
         }
     }
@@ -103,6 +105,11 @@ impl Policy {
         self.recall_window
     }
 
+    /// The targets of the object kinds.
+    pub fn kind_targets(&self) -> &KindTargets {
+        &self.kind_targets
+    }
+
     /// The prices of the tiers.
     pub fn prices(&self) -> &Prices {
         &self.prices
@@ -117,7 +124,7 @@ impl Policy {
     pub fn compute_fingerprint(&self) -> u64 {
         let windows = (self.hot_window, self.recall_window, self.upload_delay);
         let archive = (classify_latency(self.archive_p99), self.is_archive_durable);
-        let inputs = (RULES_VERSION, windows, &self.prices, archive);
+        let inputs = (RULES_VERSION, windows, &self.prices, archive, self.kind_targets);
         xxhash_rust::xxh3::xxh3_64(&codec::encode(&inputs))
     }
 
@@ -141,6 +148,17 @@ impl Policy {
     /// Touches within this time of the persisted one are not persisted.
     pub fn get_touch_granularity(&self) -> Duration {
         MAX_TOUCH_GRANULARITY.min(self.recall_window / 64)
+    }
+
+    /// Reads of a payload with `target` within this time of the stored one are not persisted, and
+    /// its demotion waits as much longer. By default that is two days, or 1% of the rent for a year.
+    pub(crate) fn get_part_granularity(&self, target: Option<Target>) -> Duration {
+        let minimum = (self.get_write_delay() / 8).max(self.get_touch_granularity());
+        match target {
+            // The archive meets this target, so the payload may leave NVMe after `hot_window`.
+            Some(Target::Latency(latency)) if latency > self.archive_p99 => minimum,
+            _ => minimum.max(self.recall_window / 32),
+        }
     }
 
     /// Applies the cost model to a group.
@@ -191,6 +209,17 @@ impl Policy {
         }
         self.find_demotion_threshold(size_bytes).unwrap_or(self.recall_window) / 32 * 31
     }
+}
+
+fn convert_kind_targets(targets: tiermem_config::KindTargets) -> KindTargets {
+    [targets.state, targets.vector, targets.blob, targets.trace].map(|target| {
+        Some(match target? {
+            PlacementTarget::Latency(latency) => Target::Latency(latency),
+            PlacementTarget::Dram => Target::PinDram,
+            PlacementTarget::Nvme => Target::PinNvme,
+            PlacementTarget::Archive => Target::PinArchive,
+        })
+    })
 }
 
 fn build_reference_inputs(archive_p99: Duration) -> Inputs {

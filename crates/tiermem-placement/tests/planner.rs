@@ -36,6 +36,7 @@ fn build_location(holder: u32, sequence: u32) -> Location {
 
 fn build_payload(kind: ObjectKind, size: u32, holders: &[u32]) -> PayloadRecord {
     PayloadRecord {
+        extension: Default::default(),
         id: PayloadId { boot: BOOT, sequence: 1 },
         size,
         checksum: 0,

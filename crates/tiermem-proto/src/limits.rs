@@ -27,6 +27,8 @@ pub const MAX_PAGE_LENGTH: u64 = 10_000;
 pub const MAX_READ_PLAN_BYTES: u64 = 256 << 20;
 /// The most distinct targets among the objects of one group.
 pub const MAX_OBJECT_TARGET_COUNT: u64 = 32;
+/// The highest offset at which a trace may be created, so that no append can overflow its length.
+pub const MAX_INITIAL_OFFSET: u64 = 1 << 62;
 /// The page length that `limit = 0` selects.
 pub const DEFAULT_PAGE_LENGTH: usize = 1000;
 
@@ -142,14 +144,18 @@ pub fn resolve_page_length(limit: u32) -> Result<usize> {
 
 /// Whether a commit only deletes. No quota refuses such a commit.
 pub fn is_deletion(request: &CommitRequest) -> bool {
-    let deletes = request.delete_group || request.deletes.len() + request.delete_ranges.len() > 0;
+    let deletes = request.delete_group || count_deletions(request) > 0;
     deletes && request.puts.is_empty() && request.appends.is_empty()
+}
+
+fn count_deletions(request: &CommitRequest) -> usize {
+    request.deletes.len() + request.delete_ranges.len() + request.trims.len()
 }
 
 /// Counts the operations of a commit. An append counts once for each record, and at least once.
 pub fn count_operations(request: &CommitRequest) -> u64 {
     let record_count: usize = request.appends.iter().map(|a| a.records.len().max(1)).sum();
-    let delete_count = request.deletes.len() + request.delete_ranges.len();
+    let delete_count = count_deletions(request);
     (request.conditions.len() + delete_count + request.puts.len() + record_count) as u64
 }
 
@@ -200,7 +206,30 @@ pub fn validate_commit(request: &CommitRequest) -> Result<()> {
             validate_record_size(&append.name, record.len() as u64)?;
         }
     }
-    Ok(())
+    validate_trace_offsets(request)
+}
+
+fn validate_trace_offsets(request: &CommitRequest) -> Result<()> {
+    for trim in &request.trims {
+        validate_name("object", &trim.name)?;
+        if trim.bound.is_none() {
+            return Err(Error::invalid_argument(format!(
+                "the trim of {:?} has neither before_offset nor keep_last",
+                trim.name
+            )));
+        }
+    }
+    let offsets = &request.initial_offsets;
+    let used_count = request.appends.iter().filter(|a| offsets.contains_key(&a.name)).count();
+    if used_count < offsets.len() {
+        return Err(Error::invalid_argument(format!(
+            "initial_offsets has {} names, but the commit appends to only {used_count} of them",
+            offsets.len()
+        )));
+    }
+    offsets.iter().try_for_each(|(name, offset)| {
+        check_limit(format_args!("the initial offset of {name:?}"), *offset, MAX_INITIAL_OFFSET)
+    })
 }
 
 /// Checks a read.

@@ -39,6 +39,9 @@ pub struct GroupExtension {
     /// The key of the first object that has not been counted, while counting is in progress.
     #[serde(rename = "c", skip_serializing_if = "is_default")]
     pub(crate) count_cursor: Option<Key>,
+    /// The placement of single payloads.
+    #[serde(rename = "p", skip_serializing_if = "is_default")]
+    pub parts: crate::parts::PartState,
 }
 
 /// The charge for a namespace, without its groups.
@@ -103,7 +106,7 @@ impl GroupRecord {
 
     /// What `object`, which is stored under `key`, contributes to `metadata_bytes`.
     pub(crate) fn measure_object(&self, group: &GroupKey, key: &[u8], object: &ObjectRow) -> u64 {
-        let GroupExtension { metadata_bytes, count_cursor } = &self.extension.0;
+        let GroupExtension { metadata_bytes, count_cursor, .. } = &self.extension.0;
         if metadata_bytes.is_none() || count_cursor.as_deref().is_some_and(|cursor| key >= cursor) {
             return 0;
         }
@@ -112,7 +115,10 @@ impl GroupRecord {
         let name_bytes = version_and_name.len() - 1 - usize::from(version_and_name[0]);
         match object {
             ObjectRow::Value { metadata, .. } => measure_value(group, name_bytes, metadata),
-            ObjectRow::Trace(trace) => measure_trace(group, name_bytes, trace.length),
+            ObjectRow::Trace(trace) => {
+                let record_count = trace.length.saturating_sub(trace.extension.start_offset);
+                measure_trace(group, name_bytes, record_count)
+            }
         }
     }
 

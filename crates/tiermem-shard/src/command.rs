@@ -158,6 +158,8 @@ pub enum Command {
     LocatePayloads(Vec<crate::PayloadLocations>),
     /// Records a step of a backup.
     Backup(crate::backup::BackupStep),
+    /// Persists reads of single payloads, and requests the promotion of the cold ones.
+    TouchPayloads(Vec<crate::parts::PayloadTouch>),
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.
@@ -213,7 +215,7 @@ pub enum Condition {
     GroupVersion(u64),
     /// The version of the named object; 0 if it is absent.
     ObjectVersion(String, u64),
-    /// The record count of the named trace; 0 if it is absent.
+    /// The number of records ever appended to the named trace; 0 if it is absent.
     TraceLength(String, u64),
 }
 
@@ -242,6 +244,10 @@ pub enum Operation {
     RestartTtl { time: AgingTime },
     /// Makes a TTL count from `time` on the TTL clock, instead of from the time of the commit.
     SetTtlStart { time: AgingTime },
+    /// Removes the oldest records of a trace, if it exists. A trim of a value is refused.
+    Trim { name: String, bound: crate::TrimBound },
+    /// If the next append creates its trace, the first record gets `offset`.
+    SetInitialOffset { offset: u64 },
 }
 
 /// An atomic change of one group.
@@ -305,6 +311,8 @@ pub struct Relocate {
     pub pack_sizes: Vec<(PackId, u64)>,
     /// The changes.
     pub groups: Vec<GroupRelocation>,
+    /// The fields that were added after format 3.
+    pub extension: tiermem_proto::codec::Extension<crate::parts::RelocateExtension>,
 }
 
 /// The changes of one group.

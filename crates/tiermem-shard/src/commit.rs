@@ -3,22 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, validate_bound};
+use tiermem_proto::limits::{MAX_INITIAL_OFFSET, MAX_PAYLOAD_BYTES, validate_bound};
 use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, codec};
 use tiermem_storage::Result;
 
 use crate::copies::{LOCAL_COPY_COUNT, has_local_copy_count};
 use crate::keys::{self, Key};
+use crate::parts::PayloadExtension;
 use crate::range_deletion::INLINE_DELETION_BUDGET;
 use crate::request::Execution;
 use crate::rows::{
     self, ChunkRow, IndexEntries, ObjectRow, PayloadRun, TraceId, TraceRow, get_row,
 };
+use crate::trace_trimming::TraceExtension;
 use crate::writer::Writer;
 use crate::{
     Commit, Condition, DurableTier, GroupOverrides, GroupRecord, NewPayload, ObjectKind, Operation,
-    Overrides, PayloadRecord, Placement, Receipt, Slot, Usage, WriteOutcome,
+    Overrides, PayloadRecord, Placement, Receipt, Slot, Target, TrimBound, Usage, WriteOutcome,
 };
 
 impl Writer<'_> {
@@ -92,6 +94,8 @@ impl Writer<'_> {
             receipt: Receipt { version, ..Receipt::default() },
             stale_segments: BTreeSet::new(),
             has_deleted_objects: false,
+            copies_targets: metadata_bytes.is_some(),
+            initial_offset: 0,
             has_tags: commit.extension.has_tags,
             inline_data: commit.extension.0.inline_data.into_iter(),
         };
@@ -193,6 +197,10 @@ struct GroupEditor<'w, 'a> {
     receipt: Receipt,
     stale_segments: BTreeSet<SegmentId>,
     has_deleted_objects: bool,
+    /// Whether new payloads get the target of their object, which format 3 did not do.
+    copies_targets: bool,
+    /// The offset at which the next append creates its trace.
+    initial_offset: u64,
     has_tags: bool,
     /// The bytes of the inline payloads in the remaining operations.
     inline_data: std::vec::IntoIter<Bytes>,
@@ -233,6 +241,8 @@ impl GroupEditor<'_, '_> {
             }
             Operation::RestartTtl { time } => self.record.restart_ttl(time),
             Operation::SetTtlStart { time } => self.ttl_time = time,
+            Operation::Trim { name, bound } => return self.trim_trace(&name, bound),
+            Operation::SetInitialOffset { offset } => self.initial_offset = offset,
         }
         Ok(Ok(()))
     }
@@ -295,7 +305,7 @@ impl GroupEditor<'_, '_> {
         {
             self.writer.set_tag(self.group, self.record.created_version, tag, true)?;
         }
-        let payloads = self.add_payloads(kind, payloads)?;
+        let payloads = self.add_payloads(kind, target, payloads)?;
         self.put_object(&key, &ObjectRow::Value { kind, metadata, payloads, target });
         Ok(Ok(()))
     }
@@ -306,7 +316,8 @@ impl GroupEditor<'_, '_> {
         record_sizes: Vec<u32>,
         payloads: Vec<NewPayload>,
     ) -> Result<Result<(), Error>> {
-        let version = self.record.version;
+        let (version, start_offset) =
+            (self.record.version, std::mem::take(&mut self.initial_offset));
         let (key, existing) = self.get_object(name)?;
         if let Some(object) = &existing {
             self.record.uncharge_object(self.group, &key, object)?;
@@ -325,16 +336,17 @@ impl GroupEditor<'_, '_> {
                 TraceRow {
                     id: TraceId { version, append_index },
                     version,
-                    length: 0,
+                    length: start_offset,
                     size: 0,
                     target: None,
                     tail: ChunkRow::default(),
+                    extension: TraceExtension { start_offset }.into(),
                 }
             }
         };
         self.receipt.first_offsets.push(trace.length);
         if !record_sizes.is_empty() {
-            let payloads = self.add_payloads(ObjectKind::Trace, payloads)?;
+            let payloads = self.add_payloads(ObjectKind::Trace, trace.target, payloads)?;
             trace.version = version;
             trace.length += record_sizes.len() as u64;
             trace.size += payloads.size();
@@ -348,7 +360,42 @@ impl GroupEditor<'_, '_> {
         Ok(Ok(()))
     }
 
-    fn add_payloads(&mut self, kind: ObjectKind, payloads: Vec<NewPayload>) -> Result<PayloadRun> {
+    fn trim_trace(&mut self, name: &str, bound: TrimBound) -> Result<Result<(), Error>> {
+        let (key, Some(object)) = self.get_object(name)? else { return Ok(Ok(())) };
+        let ObjectRow::Trace(mut trace) = object.clone() else {
+            return Ok(Err(Error::invalid_argument(format!(
+                "cannot trim object {name:?}, which has kind {} and is not a trace",
+                object.kind()
+            ))));
+        };
+        let start_offset = trace.resolve_trim(bound);
+        if start_offset > trace.extension.start_offset {
+            self.record.uncharge_object(self.group, &key, &object)?;
+            self.writer.trim_trace(
+                self.group,
+                &mut self.record,
+                (&key, &mut trace),
+                start_offset,
+            )?;
+            trace.version = self.record.version;
+            self.has_deleted_objects = true;
+            self.put_object(&key, &ObjectRow::Trace(trace));
+        }
+        Ok(Ok(()))
+    }
+
+    fn add_payloads(
+        &mut self,
+        kind: ObjectKind,
+        target: Option<Target>,
+        payloads: Vec<NewPayload>,
+    ) -> Result<PayloadRun> {
+        let target = target.filter(|_| self.copies_targets);
+        let extension = PayloadExtension::for_new_payload(target, self.time);
+        self.record.extension.parts.has_due_times |= extension.due_time.is_some();
+        if target == Some(Target::PinArchive) {
+            self.record.placement.due_time = self.record.placement.due_time.min(self.time);
+        }
         let first_slot = Slot { version: self.record.version, ordinal: self.next_ordinal };
         let sizes = payloads.iter().map(|payload| payload.size).collect();
         for NewPayload { id, size, checksum, locations } in payloads {
@@ -362,8 +409,15 @@ impl GroupEditor<'_, '_> {
                 }
                 self.writer.add_reference(location, slot, size)?;
             }
-            let payload =
-                PayloadRecord { id, size, checksum, kind, write_time: self.time, locations };
+            let payload = PayloadRecord {
+                id,
+                size,
+                checksum,
+                kind,
+                write_time: self.time,
+                locations,
+                extension: extension.into(),
+            };
             if payload.is_inline() {
                 let data = self.inline_data.next().expect("validate_commit has found the bytes");
                 self.writer.add_inline_row(self.group, slot, data);
@@ -371,6 +425,7 @@ impl GroupEditor<'_, '_> {
             self.record.logical_bytes += u64::from(size);
             self.record.usage += payload.usage();
             self.writer.shard.usage += payload.usage();
+            self.writer.update_payload_indexes(self.group, slot, &Default::default(), &extension);
             self.writer.create(&keys::encode_payload(self.group, slot), &payload);
         }
         Ok(PayloadRun { first_slot, sizes })
@@ -398,7 +453,13 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
             Operation::DeleteRange { prefix, start, end } => {
                 [prefix, start, end].iter().try_for_each(|name| validate_bound("object", name))?;
             }
-            Operation::Delete { name } => validate_bound("object", name)?,
+            Operation::Delete { name } | Operation::Trim { name, .. } => {
+                validate_bound("object", name)?
+            }
+            Operation::SetInitialOffset { offset: ..=MAX_INITIAL_OFFSET } => {}
+            Operation::SetInitialOffset { offset } => {
+                return report(&format!("has offset={offset}, above {MAX_INITIAL_OFFSET}"));
+            }
             Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
             Operation::Put { name, payloads, .. } => {
                 validate_bound("object", name)?;

@@ -93,6 +93,7 @@ impl Writer<'_> {
         }
         self.shard.usage.decrease(payload.usage())?;
         self.dropped_payloads.push(payload.id);
+        self.unindex_payload(key, payload)?;
         self.delete(key);
         Ok(())
     }

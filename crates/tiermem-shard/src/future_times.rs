@@ -3,14 +3,14 @@
 //! The shard row has the latest start of any TTL, so a leader notices such times without a scan.
 //! The rows are then visited through the garbage queue, in bounded steps.
 
-use bytes::Bytes;
 use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_storage::Result;
 
 use crate::keys::{self, Key, RowRange, Table};
+use crate::parts::PayloadExtension;
 use crate::rows::{Garbage, GarbageKind, NamespaceRow};
 use crate::writer::Writer;
-use crate::{Overrides, PayloadRecord};
+use crate::{Overrides, PayloadRecord, Slot};
 
 impl Overrides {
     fn clamp_ttl_start(&mut self, limit: AgingTime) {
@@ -61,6 +61,7 @@ impl Writer<'_> {
         self.update_group(group, |record| {
             record.ttl_start_time = record.ttl_start_time.min(ttl_limit);
             record.overrides.own.clamp_ttl_start(ttl_limit);
+            record.extension.parts.load_time = record.extension.parts.load_time.min(aging_time);
             let placement = &mut record.placement;
             placement.hold_time = placement.hold_time.map(|time| time.min(aging_time));
             if placement.last_access_time > aging_time {
@@ -81,19 +82,25 @@ impl Writer<'_> {
         self.discard(Garbage { kind, rows }).map(drop)
     }
 
-    /// Lowers the write time of the payload row `key`, which would delay its upload.
-    pub fn clamp_write_time(
+    /// Lowers the times of the payload in `slot`, which would delay its upload and its demotion.
+    pub fn clamp_payload_times(
         &mut self,
         group: &GroupKey,
-        key: &Bytes,
-        payload: PayloadRecord,
+        slot: Slot,
         aging_time: AgingTime,
     ) -> Result<()> {
-        if payload.write_time <= aging_time {
+        let mut has_changes = false;
+        self.update_payload(group, slot, |PayloadRecord { write_time, extension, .. }| {
+            let PayloadExtension { access_time, due_time, .. } = &mut extension.0;
+            for time in [write_time, access_time].into_iter().chain(due_time) {
+                has_changes |= *time > aging_time;
+                *time = aging_time.min(*time);
+            }
+        })?;
+        if !has_changes {
             return Ok(());
         }
-        self.put(&Key::from(key), &PayloadRecord { write_time: aging_time, ..payload });
-        // The leader may have scheduled the group by the old write time while this row was queued.
+        // The leader may have scheduled the group by the old times while this row was queued.
         self.update_group(group, |record| {
             record.placement.due_time = record.placement.due_time.min(aging_time);
         })

@@ -178,6 +178,9 @@ impl Writer<'_> {
         if let GarbageKind::Objects { group, version, time } = &garbage.kind {
             return self.collect_objects(group, *version, *time, &mut garbage.rows);
         }
+        if let GarbageKind::TrimmedChunks { group, object } = &garbage.kind {
+            return self.collect_trimmed_chunks(group, object, &mut garbage.rows);
+        }
         // With one row more than the budget, reaching the end of `rows` proves completion.
         let limit = self.row_budget + 1;
         let rows = match garbage.kind {
@@ -191,7 +194,15 @@ impl Writer<'_> {
             }
             self.row_budget -= 1;
             match &garbage.kind {
-                GarbageKind::Objects { .. } => unreachable!("collect_objects has handled it"),
+                GarbageKind::Objects { .. } | GarbageKind::TrimmedChunks { .. } => {
+                    unreachable!("this kind has its own function")
+                }
+                GarbageKind::StaleObjectTargets { group, time } => {
+                    self.copy_object_target(group, &key, codec::decode(&value)?, *time)?;
+                }
+                GarbageKind::StaleChunkTargets { group, object, time } => {
+                    self.copy_trace_target(group, object, (&key, codec::decode(&value)?), *time)?;
+                }
                 GarbageKind::GroupRows => self.delete_object_row(&key)?,
                 GarbageKind::GroupPayloads => self.remove_payload(&key, &codec::decode(&value)?)?,
                 GarbageKind::Trace { group, .. } => {
@@ -208,7 +219,9 @@ impl Writer<'_> {
                     self.clamp_group_times(&KeyReader::new(&key).read_group()?, *aging_time)?;
                 }
                 GarbageKind::FuturePayloadTimes { group, aging_time } => {
-                    self.clamp_write_time(group, &key, codec::decode(&value)?, *aging_time)?;
+                    let mut reader = KeyReader::new(&key);
+                    reader.skip_group()?;
+                    self.clamp_payload_times(group, reader.read_slot()?, *aging_time)?;
                 }
                 GarbageKind::ForeignGroups => {
                     self.trim_group(&KeyReader::new(&key).read_group()?, &codec::decode(&value)?)?;
@@ -227,7 +240,9 @@ impl Writer<'_> {
                 }
             }
         }
-        match garbage.kind {
+        match &garbage.kind {
+            GarbageKind::StaleObjectTargets { group, .. }
+            | GarbageKind::StaleChunkTargets { group, .. } => self.finish_target_copy(group)?,
             GarbageKind::Namespace => self.collector.deleted_namespace_count.decrease(1)?,
             GarbageKind::ForeignNamespaces => self.collector.trimmed_range = None,
             _ => {}
@@ -235,7 +250,7 @@ impl Writer<'_> {
         Ok(true)
     }
 
-    fn remove_chunk_payloads(&mut self, group: &GroupKey, chunk: &ChunkRow) -> Result<Usage> {
+    pub fn remove_chunk_payloads(&mut self, group: &GroupKey, chunk: &ChunkRow) -> Result<Usage> {
         let mut freed = Usage::default();
         for (slot, _) in &chunk.payloads {
             let key = keys::encode_payload(group, *slot);
@@ -270,8 +285,9 @@ impl Writer<'_> {
             if self.collect_rows(&mut garbage, &mut freed)? {
                 self.delete(&key);
                 self.collector.queue_head += 1;
-                if let GarbageKind::Trace { group, .. } | GarbageKind::Objects { group, .. } =
-                    &garbage.kind
+                if let GarbageKind::Trace { group, .. }
+                | GarbageKind::Objects { group, .. }
+                | GarbageKind::TrimmedChunks { group, .. } = &garbage.kind
                 {
                     self.record_group_deletion(group)?;
                 }

@@ -16,6 +16,8 @@
 //! | `Garbage` | sequence number | `Garbage` |
 //! | `ExpiryTimes` | expiry time, group | `created_version` |
 //! | `DramGroups` | group that needs DRAM at every idle time | `created_version` |
+//! | `PayloadDueTimes` | group, due time, version, ordinal | `true` |
+//! | `PayloadTargets` | group, latency target in microseconds, version, ordinal | `true` |
 //! | `Erasure` | | `ErasureRecord` |
 //! | `Deletions` | sequence number | hash of a deleted group or namespace |
 //! | `Uploads` | | the packs of the open uploads |
@@ -64,6 +66,8 @@ pub(crate) enum Table {
     Garbage = 11,
     ExpiryTimes = 12,
     DramGroups = 13,
+    PayloadDueTimes = 14,
+    PayloadTargets = 15,
     Erasure = 20,
     Deletions = 21,
     Uploads = 22,

@@ -32,6 +32,8 @@ mod inline_payloads;
 mod keys;
 mod migration;
 mod overrides;
+pub mod parts;
+mod payload_targets;
 pub mod query;
 mod range_deletion;
 mod read;
@@ -44,6 +46,7 @@ mod shard_extension;
 mod split;
 pub mod tags;
 mod tenant_deletion;
+mod trace_trimming;
 pub mod uploads;
 mod verify;
 mod writer;
@@ -63,6 +66,7 @@ pub use shard_extension::ShardExtension;
 pub use split::{Half, Lineage, can_split, is_trimming};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
+pub use trace_trimming::TrimBound;
 pub use verify::{Audit, list_live_payloads, verify_invariants};
 
 use crate::keys::{Key, Table};
@@ -141,14 +145,11 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
                 writer.update_group(&group, |record| record.placement.touch(time, due_time))?;
             }
         }
+        Command::TouchPayloads(touches) => {
+            touches.into_iter().try_for_each(|touch| writer.touch_payloads(touch))?;
+        }
         Command::Schedule(schedules) => {
-            for schedule in schedules {
-                writer.update_group(&schedule.group, |record| {
-                    if schedule.observed_move_count == record.placement.move_count {
-                        record.schedule(&schedule);
-                    }
-                })?;
-            }
+            schedules.iter().try_for_each(|schedule| writer.schedule_group(schedule))?;
             writer.advance_due_cursor()?;
         }
         Command::RecordDramEntries { groups, time } => {
@@ -173,11 +174,11 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::FinishSegmentCheck { node, boot, damaged } => {
             writer.finish_segment_check(node, boot, damaged)?;
         }
-        Command::SetOverrides(change @ OverrideChange { time, .. }) => {
-            return writer.set_overrides(change, time, WriteGuard::default()).map(Outcome::Write);
+        Command::SetOverrides(change) => {
+            return writer.set_overrides(change, None, WriteGuard::default()).map(Outcome::Write);
         }
         Command::SetOverridesAt { change, ttl_time, guard } => {
-            return writer.set_overrides(change, ttl_time, *guard).map(Outcome::Write);
+            return writer.set_overrides(change, Some(ttl_time), *guard).map(Outcome::Write);
         }
         Command::DeleteTenant { tenant, map_version } => {
             return writer.delete_tenant(&tenant, map_version).map(Outcome::DeletedNamespaces);

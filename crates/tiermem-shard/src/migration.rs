@@ -10,6 +10,7 @@ use crate::copies::{
     LOCAL_COPY_COUNT, is_confirmed, is_reachable, measure_redundancy, merge_locations,
 };
 use crate::counter::Counter;
+use crate::parts::PartUpdate;
 use crate::writer::Writer;
 use crate::{
     Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, PayloadRecord, Placement,
@@ -85,12 +86,27 @@ impl Writer<'_> {
         Ok(epoch)
     }
 
+    /// Applies one element of [`crate::Command::Schedule`].
+    pub fn schedule_group(&mut self, schedule: &Schedule) -> Result<()> {
+        let is_current =
+            |record: &GroupRecord| record.placement.move_count == schedule.observed_move_count;
+        let group = &schedule.group;
+        let Some(mut record) = self.get_group(group)?.filter(is_current) else { return Ok(()) };
+        let indexed = record.get_index_entries();
+        record.schedule(schedule);
+        self.keep_group_due(group, &mut record, indexed.due_time)?;
+        self.put_group(group, &record, indexed);
+        Ok(())
+    }
+
     pub fn relocate(&mut self, relocate: &Relocate) -> Result<Vec<Result<(), RelocateError>>> {
         for (pack, size) in &relocate.pack_sizes {
             self.register_pack(*pack, *size)?;
         }
-        let groups = relocate.groups.iter();
-        let results = groups.map(|relocation| self.relocate_group(relocate.epoch, relocation));
+        let results = relocate.groups.iter().enumerate().map(|(index, relocation)| {
+            let part_update = relocate.extension.part_updates.get(&index);
+            self.relocate_group(relocate.epoch, relocation, part_update)
+        });
         let results = results.collect::<Result<_>>()?;
         self.advance_due_cursor()?;
         Ok(results)
@@ -101,6 +117,7 @@ impl Writer<'_> {
         &mut self,
         epoch: Epoch,
         GroupRelocation { group, changes, cutover }: &GroupRelocation,
+        part_update: Option<&PartUpdate>,
     ) -> Result<Result<(), RelocateError>> {
         let is_open = self.shard.open_attempts.contains(&epoch);
         let record = self.get_group(group)?;
@@ -141,8 +158,12 @@ impl Writer<'_> {
             for location in subtract(&old.locations, &locations) {
                 self.remove_reference(location, old.size)?;
             }
-            let old_usage = old.usage();
-            let new = PayloadRecord { locations, ..old };
+            let (old_usage, was_cold) = (old.usage(), old.is_cold());
+            let mut new = PayloadRecord { locations, ..old };
+            if was_cold && !new.is_cold() {
+                record.track_restored_payload(slot, &mut new);
+                self.update_payload_indexes(group, slot, &old.extension, &new.extension);
+            }
             for usage in [&mut record.usage, &mut self.shard.usage] {
                 usage.decrease(old_usage)?;
                 *usage += new.usage();
@@ -150,8 +171,12 @@ impl Writer<'_> {
             self.put(&keys::encode_payload(group, slot), &new);
         }
         let indexed = record.get_index_entries();
+        if let Some(update) = part_update {
+            self.update_parts(group, &mut record, update)?;
+        }
         if let Some(cutover) = cutover {
             record.cut_over(cutover);
+            self.keep_group_due(group, &mut record, indexed.due_time)?;
         }
         self.put_group(group, &record, indexed);
         Ok(Ok(()))

@@ -58,12 +58,14 @@ impl OverrideAddress {
 }
 
 impl Writer<'_> {
+    /// A command of format 3 has no `ttl_time`, and leaves the payload rows unchanged.
     pub fn set_overrides(
         &mut self,
         change: OverrideChange,
-        ttl_time: AgingTime,
+        ttl_time: Option<AgingTime>,
         guard: WriteGuard,
     ) -> Result<WriteOutcome> {
+        let (copies_targets, ttl_time) = (ttl_time.is_some(), ttl_time.unwrap_or(change.time));
         if let Err(error) = change.address.validate_names() {
             return Ok(WriteOutcome::Refused(error));
         }
@@ -78,10 +80,10 @@ impl Writer<'_> {
                     Ok(writer.change_namespace(&prefix, &change, ttl_time)?)
                 }
                 OverrideAddress::Group(group) => {
-                    writer.change_group(group, None, &change, ttl_time)?
+                    writer.change_group(group, None, &change, ttl_time, copies_targets)?
                 }
                 OverrideAddress::Object(group, name) => {
-                    writer.change_group(group, Some(name), &change, ttl_time)?
+                    writer.change_group(group, Some(name), &change, ttl_time, copies_targets)?
                 }
             };
             Ok(match result {
@@ -118,16 +120,19 @@ impl Writer<'_> {
         object: Option<&str>,
         change: &OverrideChange,
         ttl_time: AgingTime,
+        copies_targets: bool,
     ) -> Result<Result<(), Error>> {
         let Some(mut record) = self.get_group(group)? else {
             return Ok(Err(change.address.create_absent_error()));
         };
-        let indexed = record.get_index_entries();
+        let (indexed, shared_target) = (record.get_index_entries(), record.get_shared_target());
+        let mut stale_objects = None;
         if let Some(name) = object {
             let key = keys::encode_object(group, record.created_version, name);
             let Some(mut row) = get_object(&self.rows, group, &record, name)? else {
                 return Ok(Err(change.address.create_absent_error()));
             };
+            stale_objects = copies_targets.then(|| record.select_stale_objects(group, &key));
             record.overrides.remove_object(row.kind(), row.target())?;
             row.set_target(change.target.unwrap_or(row.target()));
             record.overrides.add_object(row.kind(), row.target());
@@ -145,7 +150,12 @@ impl Writer<'_> {
             record.overrides.own.apply_change(change, ttl_time);
         }
         record.update_requirement(&self.shard.kind_targets, change.time);
+        record.check_shared_target(shared_target, change.time);
         self.put_group(group, &record, indexed);
+        if let Some(rows) = stale_objects {
+            let kind = GarbageKind::StaleObjectTargets { group: group.clone(), time: change.time };
+            self.discard(Garbage { kind, rows })?;
+        }
         Ok(Ok(()))
     }
 
@@ -167,7 +177,9 @@ impl Writer<'_> {
         let Some(namespace) = get_row::<NamespaceRow>(&self.rows, &key)? else { return Ok(()) };
         let kind_targets = self.shard.kind_targets;
         self.update_group(group, |record| {
+            let shared_target = record.get_shared_target();
             record.overrides.inherited = namespace.overrides;
+            record.check_shared_target(shared_target, time);
             record.update_requirement(&kind_targets, time);
         })
     }

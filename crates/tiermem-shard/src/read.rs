@@ -254,7 +254,10 @@ impl Planner<'_> {
                 object.metadata = metadata;
                 object.data_length = self.add_slices(payloads.iter(), bytes)?;
             }
-            ObjectRow::Trace(trace) => object.trace_length = trace.length,
+            ObjectRow::Trace(trace) => {
+                object.trace_length = trace.length;
+                object.trace_start_offset = trace.extension.start_offset;
+            }
         }
         let entries = object.metadata.iter();
         let entry_bytes: usize =
@@ -313,6 +316,7 @@ impl Planner<'_> {
             Some(Start::Offset(offset)) => offset.min(trace.length),
             None => 0,
         };
+        let start = start.max(trace.extension.start_offset).min(trace.length);
         let end = start.saturating_add(read.limit.unwrap_or(u64::MAX)).min(trace.length);
         let partial = self.response.traces.pop_if(|_| self.is_resuming);
         let mut result = partial.unwrap_or_else(|| api::Trace {
@@ -320,6 +324,7 @@ impl Planner<'_> {
             version: trace.version,
             length: trace.length,
             first_offset: start,
+            start_offset: trace.extension.start_offset,
             records: Vec::new(),
             record_sizes: Vec::new(),
         });
@@ -346,7 +351,7 @@ impl Planner<'_> {
             let clamp = |offset: u64| offset.saturating_sub(chunk_start).min(record_count) as usize;
             let (skipped, selected) =
                 chunk.record_sizes[..clamp(offsets.end)].split_at(clamp(offsets.start));
-            let first_byte = sum_sizes(skipped);
+            let first_byte = chunk.count_trimmed_bytes() + sum_sizes(skipped);
             self.add_slices(chunk.payloads, first_byte..first_byte + sum_sizes(selected))?;
             record_sizes.extend(selected);
         }

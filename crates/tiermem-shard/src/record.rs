@@ -75,6 +75,8 @@ pub struct PayloadRecord {
     pub write_time: AgingTime,
     /// At most one copy on each node, and at most one in the archive. An inline payload has none.
     pub locations: Vec<Location>,
+    /// The fields that were added after format 3.
+    pub extension: tiermem_proto::codec::Extension<crate::parts::PayloadExtension>,
 }
 
 /// Live payload bytes by durable home.

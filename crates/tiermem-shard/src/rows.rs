@@ -158,13 +158,14 @@ pub(crate) enum ObjectRow {
 pub(crate) struct TraceRow {
     pub id: TraceId,
     pub version: u64,
-    /// The record count.
+    /// The offset of the next record.
     pub length: u64,
-    /// The total size of the records.
+    /// The total size of the records. Trimmed ones count until they are collected.
     pub size: u64,
     pub target: Option<Target>,
     /// The newest records, which have no chunk row yet. It is not full, and may be empty.
     pub tail: ChunkRow,
+    pub extension: codec::Extension<crate::trace_trimming::TraceExtension>,
 }
 
 impl ObjectRow {
@@ -247,6 +248,12 @@ pub(crate) enum GarbageKind {
     FutureGroupTimes { aging_time: AgingTime },
     /// Payload rows of `group` whose write time may follow `aging_time`.
     FuturePayloadTimes { group: GroupKey, aging_time: AgingTime },
+    /// Live object rows whose payloads must adopt their target, and then become due at `time`.
+    StaleObjectTargets { group: GroupKey, time: AgingTime },
+    /// As `StaleObjectTargets`, for the chunks of the trace in the row `object`.
+    StaleChunkTargets { group: GroupKey, object: Key, time: AgingTime },
+    /// The chunks below the start offset of the trace in the row `object`, with their payloads.
+    TrimmedChunks { group: GroupKey, object: Key },
 }
 
 pub(crate) fn get_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &Key) -> Result<Option<T>> {

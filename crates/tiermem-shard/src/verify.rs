@@ -142,14 +142,26 @@ fn read_contents(
             contents.chunk_count += 1;
         }
         chunks.push((trace.length, trace.tail.clone()));
-        let (mut length, mut size) = (0, 0);
+        let start_offset = trace.extension.start_offset;
+        let (mut length, mut size) = (start_offset, 0);
         for (chunk_end, ChunkRow { record_sizes, payloads }) in chunks {
-            let payload_bytes: u64 = payloads.iter().map(|(_, size)| u64::from(*size)).sum();
-            length += record_sizes.len() as u64;
-            size += payload_bytes;
+            let record_bytes = rows::sum_sizes(&record_sizes);
+            size += record_bytes;
+            if chunk_end <= start_offset {
+                continue;
+            }
+            let mut payload_bytes: u64 = payloads.iter().map(|(_, size)| u64::from(*size)).sum();
+            // Only the first payload of a trimmed trace may begin with bytes of trimmed records.
+            if let Some((_, first_size)) = payloads.first().filter(|_| length == start_offset)
+                && start_offset > 0
+                && (record_bytes..record_bytes + u64::from(*first_size)).contains(&payload_bytes)
+            {
+                payload_bytes = record_bytes;
+            }
+            length = length.saturating_add(record_sizes.len() as u64);
             check_equal(
                 format_args!("the end offset and size of a chunk of {trace:?} in {group:?}"),
-                (chunk_end, rows::sum_sizes(&record_sizes)),
+                (chunk_end, record_bytes),
                 (length, payload_bytes),
             )?;
             runs.push((ObjectKind::Trace, payloads));
@@ -190,6 +202,10 @@ fn verify_group(
     let mut usage = Usage::default();
     for (_, payload) in query::list_payloads(index, group, start, usize::MAX)? {
         usage += payload.usage();
+        check(
+            payload.extension.due_time.is_none() || record.extension.parts.has_due_times,
+            format_args!("{payload:?} has a due time, but {group:?} has has_due_times=false"),
+        )?;
     }
     check_equal(
         format_args!("(object_count, logical_bytes, usage) of {group:?}"),
@@ -276,6 +292,7 @@ fn verify_references(
 ) -> Result<u64> {
     let (mut payload_count, mut usage) = (0, Usage::default());
     let mut live_bytes = BTreeMap::<FileId, u64>::new();
+    let mut index_keys = Vec::new();
     let mut inline_payloads = BTreeMap::new();
     for row in RowRange::of_table(Table::Payloads).scan(index) {
         let (key, value) = row?;
@@ -302,7 +319,13 @@ fn verify_references(
         }
         payload_count += 1;
         usage += payload.usage();
+        index_keys.extend(crate::parts::list_index_keys(&group, slot, &payload.extension));
     }
+    index_keys.sort();
+    let tables = [Table::PayloadDueTimes, Table::PayloadTargets];
+    let entries = tables.into_iter().flat_map(|table| RowRange::of_table(table).scan(index));
+    let stored_keys = entries.map(|entry| Ok(Key::from(&entry?.0))).collect::<Result<_>>()?;
+    check_equal("the indexes of payloads", stored_keys, index_keys)?;
     let (mut pack_bytes, mut damaged_file_count) = (0u64, 0);
     for (file, record) in files {
         let expected = live_bytes.get(file).copied().unwrap_or_default();

@@ -200,6 +200,12 @@ impl Workload {
         }
         let record_count = random.random_range(usize::from(commit.puts.is_empty())..3);
         commit.records = (0..record_count).map(|_| allocate(random)).collect();
+        // Trims are rare and keep many records, so that old records remain to be checked and to age.
+        match random.random_range(0..40) {
+            0 => commit.trim_offset = Some(random.random_range(0..30)),
+            1 => commit.kept_record_count = Some(random.random_range(0..40)),
+            _ => {}
+        }
         commit
     }
 
@@ -215,6 +221,9 @@ impl Workload {
         let records: Vec<Bytes> = commit.records.iter().map(|id| derive_bytes(*id)).collect();
         let append =
             (!records.is_empty()).then(|| api::Append { name: TRACE_NAME.into(), records });
+        let bounds = commit.trim_offset.map(api::trim::Bound::BeforeOffset).into_iter();
+        let bounds = bounds.chain(commit.kept_record_count.map(api::trim::Bound::KeepLast));
+        let trims = bounds.map(|bound| api::Trim { name: TRACE_NAME.into(), bound: Some(bound) });
         let mut request = api::CommitRequest {
             namespace,
             group: group.clone(),
@@ -223,6 +232,7 @@ impl Workload {
             deletes: commit.deletes.iter().map(u8::to_string).collect(),
             puts: puts.collect(),
             appends: append.into_iter().collect(),
+            trims: trims.collect(),
             ..api::CommitRequest::default()
         };
         let start = self.recorder.advance_time();

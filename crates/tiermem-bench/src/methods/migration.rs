@@ -140,6 +140,7 @@ pub fn build_relocation(
     let groups =
         vec![GroupRelocation { group: shard.group.clone(), changes: changes.collect(), cutover }];
     Command::Relocate(Relocate {
+        extension: Default::default(),
         epoch: upload.pack_size.0.epoch,
         pack_sizes: vec![upload.pack_size],
         groups,

@@ -13,7 +13,7 @@ use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, SegmentId, ap
 use tiermem_replica::Shard;
 use tiermem_shard::{
     Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
-    RequestKey, WriteGuard, WriteOutcome, query,
+    RequestKey, TrimBound, WriteGuard, WriteOutcome, query,
 };
 use tiermem_storage::Payload;
 use tiermem_storage::scheduler::Priority;
@@ -206,8 +206,17 @@ fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Ope
         operations.push(Operation::Put { name, kind, metadata, if_absent, payloads });
     }
     for (append, Value { record_sizes, payloads, .. }) in header.appends.into_iter().zip(values) {
+        let initial_offset = header.initial_offsets.get(&append.name);
+        operations.extend(initial_offset.map(|&offset| Operation::SetInitialOffset { offset }));
         operations.push(Operation::Append { name: append.name, record_sizes, payloads });
     }
+    operations.extend(header.trims.into_iter().filter_map(|api::Trim { name, bound }| {
+        let bound = match bound? {
+            api::trim::Bound::BeforeOffset(offset) => TrimBound::BeforeOffset(offset),
+            api::trim::Bound::KeepLast(record_count) => TrimBound::KeepLast(record_count),
+        };
+        Some(Operation::Trim { name, bound })
+    }));
     operations
 }
 
@@ -238,7 +247,15 @@ async fn replace_stale_copies(
         return Ok(());
     }
     let (kind, write_time) = (ObjectKind::Blob, AgingTime::default());
-    let record = PayloadRecord { id, size, checksum, kind, write_time, locations };
+    let record = PayloadRecord {
+        id,
+        size,
+        checksum,
+        kind,
+        write_time,
+        locations,
+        extension: Default::default(),
+    };
     let data =
         node.store.fetch_payloads(&[(group, &record)], Priority::Foreground).await.remove(0)?;
     let write = SegmentWrite {

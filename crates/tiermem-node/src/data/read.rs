@@ -19,8 +19,8 @@ use tiermem_migration::get_serving_tier;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{AgingTime, Error, GroupKey, PayloadId, Result, api, limits};
 use tiermem_replica::Shard;
-use tiermem_shard::GroupRecord;
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner, Slice};
+use tiermem_shard::{GroupRecord, Slot};
 use tiermem_storage::catch_violation;
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::{CHUNK_BYTES, LatencyClass, Priority};
@@ -149,7 +149,8 @@ async fn read(
         if large_data == LargeData::Omitted && is_bulk_work {
             return Ok((create_omitted_response(), None));
         }
-        let source = PlanSource { record, inline_source };
+        let stale_slots = reader.list_stale_slots(&record, &slices);
+        let source = PlanSource { record, stale_slots, inline_source };
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             response.streamed = true;
             let reader = Reader { flow: flow.to_stream_flow(), ..reader };
@@ -178,7 +179,7 @@ async fn read(
                     .scheduler()
                     .record_latency(LatencyClass::Request, start_time.elapsed());
             }
-            reader.record_touch(&source.record);
+            reader.record_touch(&source.record, &source.stale_slots);
             fill_response(&mut response, parts.into());
             permits.finish_call();
             return Ok((response, None));
@@ -296,12 +297,20 @@ impl Reader {
         }
     }
 
+    /// The payloads among `slices` whose read must be persisted.
+    fn list_stale_slots(&self, record: &GroupRecord, slices: &[Slice]) -> Vec<Slot> {
+        match (self.touch_time, self.node.migrator.get_leadership(&self.shard)) {
+            (Some(time), Ok(leadership)) => leadership.list_stale_slots(record, slices, time),
+            _ => Vec::new(),
+        }
+    }
+
     /// It follows the fetch: a promotion that began first would not share its GET with the read.
-    fn record_touch(&self, record: &GroupRecord) {
+    fn record_touch(&self, record: &GroupRecord, stale_slots: &[Slot]) {
         if let (Some(time), Ok(leadership)) =
             (self.touch_time, self.node.migrator.get_leadership(&self.shard))
         {
-            leadership.record_touch(&self.group, record, time);
+            leadership.record_touch(&self.group, record, stale_slots, time);
         }
     }
 }

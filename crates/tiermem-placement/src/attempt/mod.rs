@@ -7,7 +7,8 @@
 //! - A staged entry only adds copies. Copies are dropped in or after the cutover, by a plan that
 //!   is made from the snapshot of that step.
 //! - A group with a failed copy does not change its tier. Nor does it enter the archive unless the
-//!   archive copies from earlier attempts have been read back intact or replaced.
+//!   archive copies from earlier attempts have been read back intact or replaced. Both also hold
+//!   for the parts of a group.
 //! - Each step reads a bounded number of rows, and each entry has a bounded number of changes.
 //! - A round ends at the version at which it began, and rounds are bounded, so no writer delays
 //!   the cutover. Later payloads keep the copies with which they were acknowledged.
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use progress::{Budget, Progress};
 use tiermem_proto::{Epoch, GroupKey, Location, PackId};
+use tiermem_shard::parts::{PartUpdate, RelocateExtension};
 use tiermem_shard::{GroupRelocation, PayloadRecord, Relocate, RelocateError, Slot};
 use tiermem_storage::{Result, index::IndexRead};
 
@@ -219,6 +221,14 @@ impl Attempt {
         let packs: BTreeSet<PackId> =
             changes.flat_map(|change| &change.added).filter_map(Location::pack).collect();
         let pack_sizes = packs.into_iter().map(|pack| (pack, self.pack_sizes[&pack])).collect();
-        Action::Relocate(Relocate { epoch: self.epoch, pack_sizes, groups })
+        let mut part_updates = BTreeMap::new();
+        for (index, group) in self.proposed.iter().enumerate() {
+            let progress = self.groups.get_mut(group).expect("group of another attempt");
+            if progress.part_update != PartUpdate::default() {
+                part_updates.insert(index, std::mem::take(&mut progress.part_update));
+            }
+        }
+        let extension = RelocateExtension { part_updates }.into();
+        Action::Relocate(Relocate { epoch: self.epoch, pack_sizes, groups, extension })
     }
 }

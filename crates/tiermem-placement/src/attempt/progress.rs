@@ -1,8 +1,9 @@
 //! The progress of one group within an attempt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tiermem_proto::{Epoch, Location, PayloadId};
+use tiermem_proto::{AgingTime, Epoch, Location, PayloadId};
+use tiermem_shard::parts::{PartUpdate, PayloadSchedule};
 use tiermem_shard::{
     Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, ObjectKind, PayloadRecord,
     RelocateError, Slot, merge_locations, query,
@@ -11,6 +12,8 @@ use tiermem_storage::{Result, index::IndexRead};
 
 use super::{CopyTask, GROUP_CHANGE_COUNT, JobOutcome, PACK_BYTES};
 use crate::evaluation::{Unsettled, build_schedule, get_upload_cutoff};
+use crate::job::Restoration;
+use crate::parts::{OUTDATED_FINGERPRINT, PartRules, Step};
 use crate::planner::{plan_additions, plan_removals};
 use crate::{Context, DemotionCause, History, Job, Purpose};
 
@@ -47,6 +50,13 @@ impl Scan {
         job: &Job,
     ) -> Result<(Vec<(Slot, PayloadRecord)>, bool)> {
         let Self { next, end_version } = *self;
+        if let Some(selection) = &job.selection {
+            let mut rows = Vec::new();
+            for slot in selection.slots.range(next..) {
+                rows.extend(query::get_payload(index, &job.group, *slot)?.map(|row| (*slot, row)));
+            }
+            return Ok((rows, true));
+        }
         let rows =
             query::list_payloads_through(index, &job.group, next, end_version, GROUP_CHANGE_COUNT)?;
         let is_last = rows.len() < GROUP_CHANGE_COUNT;
@@ -77,6 +87,12 @@ pub(super) struct Progress {
     /// The proposed entry ends the job.
     is_last_entry: bool,
     unsettled: Unsettled,
+    /// The selected payloads whose archive copy this attempt has written or read back.
+    demoted_slots: BTreeSet<Slot>,
+    /// A read has brought a part of the group back from the archive.
+    has_returned_part: bool,
+    /// Accompanies the latest planned entry.
+    pub part_update: PartUpdate,
 }
 
 impl Progress {
@@ -94,6 +110,9 @@ impl Progress {
             entry_name: "",
             is_last_entry: false,
             unsettled: Unsettled::default(),
+            demoted_slots: BTreeSet::new(),
+            has_returned_part: false,
+            part_update: PartUpdate::default(),
         }
     }
 
@@ -150,6 +169,9 @@ impl Progress {
             return Ok(());
         }
         let Some(record) = self.refresh_group(index, epoch, context)? else { return Ok(()) };
+        let history = History::decode(&record.placement.history)?.clamp_times(context.now);
+        let rules = PartRules::new(&record, &history, context);
+        self.compare_rules(&rules);
         let job = &self.job;
         let tier = job.target.unwrap_or(record.placement.tier);
         let scan = self.scan.get_or_insert(Scan {
@@ -180,10 +202,12 @@ impl Progress {
                 {
                     continue;
                 }
-                let goal = job.get_goal(tier, slot, context.policy);
+                let step = job.plan_step(tier, &payload, &rules);
+                self.demoted_slots.extend((step == Step::Demote).then_some(slot));
+                let goal = job.get_goal(tier, (slot, &payload), step, context.policy);
                 let additions = plan_additions(&job.group, &payload, &goal, context.topology);
                 self.has_failed_copy |= additions.lacks_holders;
-                let verifies_pack = leaves_nvme
+                let verifies_pack = (leaves_nvme || step == Step::Demote)
                     && !additions.upload
                     && context.topology.is_backed(&payload)
                     && payload.locations.iter().any(|copy| copy.holder().is_some());
@@ -250,27 +274,47 @@ impl Progress {
             self.job.target = None;
         }
         let tier = self.job.target.unwrap_or(record.placement.tier);
+        let history = History::decode(&record.placement.history)?.clamp_times(context.now);
+        let rules = PartRules::new(&record, &history, context);
+        self.compare_rules(&rules);
+        let updates_parts = tier == DurableTier::Nvme && !self.has_failed_copy && !self.is_cut_over;
+        if updates_parts {
+            self.part_update = self.build_part_update(&record, context);
+        }
         let (mut changes, mut needs_evaluation) = (Vec::new(), false);
         for (slot, mut payload) in rows {
             scan.advance_past(slot);
             let had_pack = payload.locations.iter().any(|copy| copy.pack().is_some());
-            if let Some(change) = self.plan_change(slot, &mut payload, tier, context) {
+            let (was_cold, mut step) =
+                (payload.is_cold(), self.job.plan_step(tier, &payload, &rules));
+            if step == Step::Demote && (self.has_failed_copy || !self.demoted_slots.contains(&slot))
+            {
+                step = Step::Keep;
+            }
+            if let Some(change) = self.plan_change(slot, &mut payload, tier, step, context) {
                 let has_pack = payload.locations.iter().any(|copy| copy.pack().is_some());
-                let is_only_in_archive = has_pack && payload.locations.len() == 1;
-                needs_evaluation |= had_pack && !has_pack;
-                needs_evaluation |= is_only_in_archive && tier == DurableTier::Nvme;
+                let has_lost_copy = payload.is_cold()
+                    && !was_cold
+                    && tier == DurableTier::Nvme
+                    && step != Step::Demote;
+                self.part_update.requests_restoration |= has_lost_copy;
+                needs_evaluation |= has_lost_copy || had_pack && !has_pack;
                 changes.push(change);
+            }
+            if updates_parts && self.job.selection.is_some() {
+                self.schedule_payload(slot, &payload, was_cold, &rules);
             }
             self.unsettled.observe_payload(slot, &payload, context.topology);
         }
         self.copies.clear();
         let sets_schedule = !self.job.purpose.is_maintenance() && !self.has_failed_copy;
         let cutover = if needs_evaluation || (sets_schedule && (is_last || !self.is_cut_over)) {
-            let restores = self.job.purpose.restores();
+            let restores = self.job.restoration != Restoration::Nothing;
             needs_evaluation |=
-                tier == DurableTier::Nvme && record.usage.cold_bytes > 0 && !restores;
+                tier == DurableTier::Nvme && record.lacks_local_copies() && !restores;
             let is_settled = sets_schedule && is_last && !needs_evaluation;
-            Some(self.build_cutover(record, scan.end_version, is_settled, context)?)
+            let settled_version = is_settled.then_some(scan.end_version);
+            Some(self.build_cutover(index, record, history, settled_version, context)?)
         } else {
             None
         };
@@ -283,12 +327,58 @@ impl Progress {
         Ok(Some(GroupRelocation { group: self.job.group.clone(), changes, cutover }))
     }
 
+    fn compare_rules(&mut self, rules: &PartRules<'_>) {
+        if self.job.rules_fingerprint.is_some_and(|old| old != rules.compute_fingerprint()) {
+            self.job.rules_fingerprint = Some(OUTDATED_FINGERPRINT);
+        }
+    }
+
+    fn build_part_update(&self, record: &GroupRecord, context: &Context<'_>) -> PartUpdate {
+        let mut update = self.job.part_update.clone();
+        // A scan leaves the cursor, so it must not hide that the stored fingerprint is outdated.
+        let replaces_fingerprint =
+            self.job.selection.is_some() || record.extension.parts.rules_fingerprint == 0;
+        update.rules_fingerprint = self
+            .job
+            .rules_fingerprint
+            .filter(|new| replaces_fingerprint || *new == OUTDATED_FINGERPRINT);
+        if self.job.records_load {
+            update.load_time = context.now;
+        }
+        // An attempt between the evaluation and this one may have restored other payloads.
+        let current = (record.extension.parts.cursor(), record.placement.move_count);
+        if self.job.selection.as_ref().is_some_and(|old| (old.cursor, old.move_count) != current) {
+            update.cursor = update.cursor.map(|cursor| cursor.min(current.0));
+        }
+        update
+    }
+
+    /// Plans the next due time of a selected `payload`, which has its final locations.
+    fn schedule_payload(
+        &mut self,
+        slot: Slot,
+        payload: &PayloadRecord,
+        was_cold: bool,
+        rules: &PartRules<'_>,
+    ) {
+        let (observed, due_time) = (*payload.extension, rules.plan_due_time(payload, was_cold));
+        self.has_returned_part |= observed.is_requested && !payload.is_cold();
+        // A request that arrived after the evaluation is left to the next job.
+        let awaits_promotion = observed.is_requested
+            && rules.admits_promotions()
+            && rules.plan_step(payload) == Step::Promote;
+        if !awaits_promotion && due_time != observed.due_time {
+            self.part_update.schedules.push(PayloadSchedule { slot, observed, due_time });
+        }
+    }
+
     /// Plans the final locations of `payload`, and stores them in it.
     fn plan_change(
         &mut self,
         slot: Slot,
         payload: &mut PayloadRecord,
         tier: DurableTier,
+        step: Step,
         context: &Context<'_>,
     ) -> Option<LocationChange> {
         let copied = self.copies.remove(&slot).filter(|(id, _)| *id == payload.id);
@@ -298,7 +388,7 @@ impl Progress {
         }
         let previous = payload.locations.clone();
         merge_locations(&mut payload.locations, &added);
-        let goal = self.job.get_goal(tier, slot, context.policy);
+        let goal = self.job.get_goal(tier, (slot, payload), step, context.policy);
         let surplus = plan_removals(&self.job.group, payload, &goal, context.topology);
         payload.locations.retain(|copy| !surplus.contains(copy));
         added.retain(|copy| !surplus.contains(copy));
@@ -314,18 +404,18 @@ impl Progress {
         })
     }
 
-    /// Unless the group `is_settled` up to `end_version`, it is due at once, so that the next
+    /// Unless the job is complete up to `end_version`, the group is due at once, so that the next
     /// leader completes an interrupted release.
     fn build_cutover(
         &self,
+        index: &dyn IndexRead,
         mut record: GroupRecord,
-        end_version: u64,
-        is_settled: bool,
+        mut history: History,
+        end_version: Option<u64>,
         context: &Context<'_>,
     ) -> Result<Cutover> {
         let (job, now) = (&self.job, context.now);
         let placement = &mut record.placement;
-        let mut history = History::decode(&placement.history)?.clamp_times(now);
         let is_explicit = job.purpose == Purpose::Move;
         match job.target {
             _ if self.is_cut_over => {}
@@ -352,15 +442,30 @@ impl Progress {
             placement.hold_time = hold_time.filter(|time| placement.last_access_time <= *time);
             placement.tier = tier;
         }
-        if is_settled {
-            history.settled_version = self.unsettled.get_settled_version(end_version);
-            record.version = end_version;
-        } else {
-            history.settled_version = history.settled_version.min(*job.versions.start());
+        if self.has_returned_part {
+            // A demotion of the whole group would otherwise end the residency of that part.
+            history.residency_end = now + history.get_residency();
         }
-        let mut schedule = build_schedule(&job.group, &record, &history, &self.unsettled, context);
-        if !is_settled {
-            (schedule.due_time, schedule.due_time_if_changed) = (now, now);
+        match end_version {
+            None => history.settled_version = history.settled_version.min(*job.versions.start()),
+            Some(_) if job.selection.is_some() => {}
+            Some(version) => {
+                record.version = version;
+                self.unsettled.update_history(&mut history, job, &record);
+            }
+        }
+        record.extension.parts.apply_update(&self.part_update);
+        let mut schedule =
+            build_schedule(index, &job.group, &record, &history, &self.unsettled, context)?;
+        // `index` does not show the effect of this entry on the payloads or on the cursor.
+        let max_due_time = match () {
+            () if end_version.is_none() || job.selection.is_some() => now,
+            () if job.restoration == Restoration::Nothing => AgingTime::NEVER,
+            () if record.extension.parts.cursor() == Slot::default() => AgingTime::NEVER,
+            () => now + context.policy.get_part_granularity(None),
+        };
+        for time in [&mut schedule.due_time, &mut schedule.due_time_if_changed] {
+            *time = if max_due_time == now { now } else { max_due_time.min(*time) };
         }
         Ok(Cutover { tier: record.placement.tier, hold_time: record.placement.hold_time, schedule })
     }

@@ -1,5 +1,6 @@
 //! The placement loop and migration attempts against the real shard state machine.
 
+mod parts;
 mod shard;
 
 use std::collections::BTreeSet;

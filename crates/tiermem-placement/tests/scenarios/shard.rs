@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tiermem_config::Config;
+use tiermem_placement::parts::plan_payload_touch;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{
@@ -32,7 +33,9 @@ pub struct TestShard {
     pub object_kind: ObjectKind,
     pub is_archive_down: bool,
     pub uploaded_bytes: u64,
-    membership: Membership,
+    /// The bytes that promotions have read from the archive.
+    pub downloaded_bytes: u64,
+    pub membership: Membership,
     sequence: u64,
 }
 
@@ -58,6 +61,7 @@ impl TestShard {
             object_kind: ObjectKind::State,
             is_archive_down: false,
             uploaded_bytes: 0,
+            downloaded_bytes: 0,
             membership: Membership { voters: nodes().collect(), members, ..Membership::default() },
             sequence: 0,
         }
@@ -95,11 +99,14 @@ impl TestShard {
         Location { file, offset: self.sequence << 20 }
     }
 
-    /// Commits `count` new objects of `size` bytes to segment 0 of the nodes 1 to 3.
-    pub fn put_objects(&mut self, group: &GroupKey, count: usize, size: u32) {
+    /// Commits `count` new objects of `size` bytes to segment 0 of the nodes 1 to 3, and returns
+    /// their names.
+    pub fn put_objects(&mut self, group: &GroupKey, count: usize, size: u32) -> Vec<String> {
+        let mut names = Vec::new();
         let mut build_put = |_| {
             let locations = (1..=3).map(|node| self.allocate_location(NodeId(node), 0)).collect();
             let id = PayloadId { boot: BOOT, sequence: self.sequence };
+            names.push(self.sequence.to_string());
             Operation::Put {
                 name: self.sequence.to_string(),
                 kind: self.object_kind,
@@ -119,11 +126,25 @@ impl TestShard {
             extension: Default::default(),
         }));
         assert!(matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. })), "{outcome:?}");
+        names
     }
 
+    /// Persists a read of all payloads.
     pub fn touch_group(&mut self, group: &GroupKey) {
+        let rows = query::list_payloads(&*self.index.snapshot(), group, Slot::default(), 1 << 20);
+        self.touch_payloads(group, &Vec::from_iter(rows.unwrap().into_iter().map(|row| row.0)));
+    }
+
+    /// Persists a read of `slots`, and returns whether that has changed payload rows.
+    pub fn touch_payloads(&mut self, group: &GroupKey, slots: &[Slot]) -> bool {
+        let (snapshot, record) = (self.index.snapshot(), self.get_group(group));
+        let payload_touch =
+            plan_payload_touch(&*snapshot, group, &record, slots, self.now, &self.get_context())
+                .unwrap();
+        self.apply_command(Command::TouchPayloads(Vec::from_iter(payload_touch.clone())));
         let touch = plan_touch(group, &self.get_group(group), self.now, &self.policy);
         self.apply_command(Command::Touch(touch.into_iter().collect()));
+        payload_touch.is_some()
     }
 
     fn copy_payloads(&mut self, epoch: Epoch, tasks: Vec<CopyTask>) -> CopyReport {
@@ -138,6 +159,8 @@ impl TestShard {
                 added.push(Location { file: FileId::Pack(pack), offset });
                 offset += u64::from(task.payload.size);
             }
+            self.downloaded_bytes +=
+                task.payload.usage().cold_bytes * task.additions.holders.len() as u64;
             copies.push((task, added));
         }
         self.uploaded_bytes += offset;
@@ -194,11 +217,22 @@ impl TestShard {
     /// Advances the clock, runs the placement loop, and checks that it leaves no group due.
     pub fn advance_time(&mut self, duration: Duration) {
         self.now = self.now + duration;
+        if self.run_pass() {
+            return;
+        }
+        // Only a job for parts leaves its group due, so that a further pass schedules it.
+        let groups = query::list_group_records(&*self.index.snapshot(), None, 1000).unwrap();
+        let has_parts = groups.iter().any(|(_, group)| group.extension.parts.cursor().version > 0);
+        assert!(has_parts && (0..2).any(|_| self.run_pass()), "a group is still due: {groups:?}");
+    }
+
+    /// Runs one pass of the placement loop, and returns whether it has left no group due.
+    pub fn run_pass(&mut self) -> bool {
         let jobs = self.evaluate_due_groups();
         if !jobs.is_empty() {
             let outcomes = self.run_attempt(jobs, |_, _| true);
             assert!(outcomes.iter().all(|outcome| *outcome == JobOutcome::Completed));
         }
-        assert_eq!(query::list_due_groups(&*self.index.snapshot(), None, self.now, 1), Ok(vec![]));
+        query::list_due_groups(&*self.index.snapshot(), None, self.now, 1).unwrap().is_empty()
     }
 }

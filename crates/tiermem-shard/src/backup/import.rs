@@ -35,6 +35,10 @@ pub fn import_row(key: &[u8], value: Bytes) -> Result<Bytes> {
     }
     let mut record: GroupRecord = codec::decode(&value)?;
     record.usage = convert_to_cold(record.usage);
+    // In a group with demoted parts, cold payloads would otherwise count as the desired state.
+    if !record.lacks_local_copies() {
+        record.request_restoration();
+    }
     Ok(codec::encode(&record).into())
 }
 

@@ -179,7 +179,7 @@ impl Shard {
         let relocation =
             GroupRelocation { group: group.clone(), changes: changes.collect(), cutover: None };
         let pack_sizes = added.iter().filter_map(Location::pack).map(|pack| (pack, 1000)).collect();
-        Relocate { epoch, pack_sizes, groups: vec![relocation] }
+        Relocate { epoch, pack_sizes, groups: vec![relocation], extension: Default::default() }
     }
 
     /// Applies the relocation of one group.

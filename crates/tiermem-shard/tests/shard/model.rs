@@ -13,6 +13,8 @@ struct Object {
     metadata: BTreeMap<String, String>,
     /// `None` for a value.
     record_sizes: Option<Vec<u32>>,
+    /// The model keeps the trimmed records below it, and hides them.
+    start_offset: u64,
 }
 
 #[derive(Clone, Default)]
@@ -52,7 +54,7 @@ pub fn compute_commit(
             .flat_map(|payload| list_bytes(payload.id.sequence, 0..payload.size))
             .collect()
     };
-    let (mut receipt, mut put_count) = (Receipt::default(), 0);
+    let (mut receipt, mut put_count, mut initial_offset) = (Receipt::default(), 0, 0);
     if commit.operations.is_empty() {
         group.get_or_insert_default();
     }
@@ -65,6 +67,21 @@ pub fn compute_commit(
             (Operation::Delete { name }, Some(group)) => drop(group.objects.remove(name)),
             (Operation::DeleteRange { .. } | Operation::Delete { .. }, None) => {}
             (Operation::RestartTtl { .. } | Operation::SetTtlStart { .. }, _) => {}
+            (Operation::SetInitialOffset { offset }, _) => initial_offset = *offset,
+            (Operation::Trim { name, bound }, group) => {
+                let Some(trace) = group.as_mut().and_then(|g| g.objects.get_mut(name)) else {
+                    continue;
+                };
+                let length =
+                    trace.record_sizes.as_ref().ok_or(ErrorKind::InvalidArgument)?.len() as u64;
+                let offset = match *bound {
+                    TrimBound::BeforeOffset(offset) => offset.min(length),
+                    TrimBound::KeepLast(count) => length - count.min(length),
+                };
+                if offset > trace.start_offset {
+                    (trace.start_offset, trace.version) = (offset, version);
+                }
+            }
             (Operation::Put { name, metadata, if_absent, payloads, .. }, group) => {
                 let objects = &mut group.get_or_insert_default().objects;
                 match objects.get(name) {
@@ -76,14 +93,21 @@ pub fn compute_commit(
                         let (data, metadata) = (list_data(payloads), metadata.clone());
                         objects.insert(
                             name.clone(),
-                            Object { version, data, metadata, record_sizes: None },
+                            Object { version, data, metadata, ..Object::default() },
                         );
                     }
                 }
                 put_count += 1;
             }
             (Operation::Append { name, record_sizes, payloads }, group) => {
-                let empty = Object { version, record_sizes: Some(Vec::new()), ..Object::default() };
+                let start_offset = std::mem::take(&mut initial_offset);
+                let hidden_sizes = Some(vec![0; start_offset as usize]);
+                let empty = Object {
+                    version,
+                    record_sizes: hidden_sizes,
+                    start_offset,
+                    ..Object::default()
+                };
                 let trace =
                     group.get_or_insert_default().objects.entry(name.clone()).or_insert(empty);
                 let sizes = trace.record_sizes.as_mut().ok_or(ErrorKind::InvalidArgument)?;
@@ -115,11 +139,13 @@ pub fn compute_read(
         let length = if metadata_only || is_trace { 0 } else { length.unwrap_or(u64::MAX) };
         let bytes = object.data.iter().skip(offset as usize).take(length as usize);
         data.extend(bytes.clone());
+        let trimmed_sizes = object.record_sizes.iter().flatten().take(object.start_offset as usize);
         Some(api::Object {
             name: name.into(),
             kind: if is_trace { api::Kind::Trace } else { api::Kind::Blob }.into(),
             version: object.version,
-            size: object.data.len() as u64,
+            size: object.data.len() as u64 - u64::from(trimmed_sizes.sum::<u32>()),
+            trace_start_offset: object.start_offset,
             metadata: object.metadata.clone(),
             data_length: bytes.len() as u64,
             trace_length: object.record_sizes.as_ref().map_or(0, Vec::len) as u64,
@@ -157,6 +183,7 @@ pub fn compute_read(
             Some(Start::Offset(offset)) => sizes.len().min(offset as usize),
             None => 0,
         };
+        let start = start.max(trace.start_offset as usize);
         let limit = read.limit.unwrap_or(u64::MAX) as usize;
         let record_sizes: Vec<_> = sizes[start..].iter().copied().take(limit).collect();
         let sum = |sizes: &[u32]| sizes.iter().sum::<u32>() as usize;
@@ -166,6 +193,7 @@ pub fn compute_read(
             version: trace.version,
             length: sizes.len() as u64,
             first_offset: start as u64,
+            start_offset: trace.start_offset,
             records: Vec::new(),
             record_sizes,
         });

@@ -68,7 +68,15 @@ impl Simulation {
         let name = self.choose_name(&NAMES);
         let payloads = self.create_payloads();
         let is_trace_name = name.len() == 1;
-        match self.random.random_range(0..20) {
+        match self.random.random_range(0..25) {
+            20 | 21 => Operation::Trim {
+                name,
+                bound: TrimBound::BeforeOffset(self.random.random_range(0..150)),
+            },
+            22 | 23 => {
+                Operation::Trim { name, bound: TrimBound::KeepLast(self.random.random_range(0..6)) }
+            }
+            24 => Operation::SetInitialOffset { offset: self.random.random_range(0..50) },
             0 => {
                 let [prefix, start, end] = [(); 3].map(|()| self.choose_name(&BOUNDS));
                 Operation::DeleteRange { prefix, start, end }
@@ -185,6 +193,18 @@ impl Simulation {
             12 => {
                 let due_time = AgingTime(self.random.random_range(0..1000));
                 Command::Touch(vec![Touch { group: self.choose_group(), time: due_time, due_time }])
+            }
+            24 | 25 => {
+                let (group, time) =
+                    (self.choose_group(), AgingTime(self.random.random_range(0..1000)));
+                let slots = self.shard.list_payloads(&group).into_iter().map(|(slot, _)| slot);
+                let slots = Some(slots.choose_multiple(&mut self.random, 5));
+                Command::TouchPayloads(vec![parts::PayloadTouch {
+                    group,
+                    time,
+                    slots,
+                    requests_promotion: true,
+                }])
             }
             13..=17 => {
                 self.holders.insert(node, (boot, sequence + 1));
@@ -312,7 +332,23 @@ impl Simulation {
             ..Default::default()
         };
         let expected = compute_read(self.groups.get(key).unwrap_or(&Group::default()), &request);
-        assert_eq!(self.shard.read(key, &request).ok(), expected, "{key:?}: {request:?}");
+        let mut actual = self.shard.read(key, &request).ok();
+        // Trimmed records count in the size of their trace until they are collected.
+        if let (Some((actual, _)), Some((expected, _))) = (&mut actual, &expected)
+            && !erasure::get_garbage_queue(&*self.shard.snapshot()).unwrap().is_empty()
+        {
+            let actual = actual
+                .objects
+                .iter_mut()
+                .chain(actual.ranges.iter_mut().flat_map(|r| &mut r.objects));
+            let expected =
+                expected.objects.iter().chain(expected.ranges.iter().flat_map(|r| &r.objects));
+            for (actual, expected) in actual.zip(expected).filter(|(o, _)| o.trace_start_offset > 0)
+            {
+                actual.size = actual.size.min(expected.size);
+            }
+        }
+        assert_eq!(actual, expected, "{key:?}: {request:?}");
     }
 
     fn check_listings(&mut self, namespace: &str) {

@@ -174,6 +174,18 @@ mod tests {
         Call::Read { tail: None, snapshot }
     }
 
+    /// Appends the record 2 and trims the record before it, and then reads `records`.
+    fn trim_and_read(first_offset: u64, records: &[WriteId]) -> Vec<Call> {
+        let commit = Commit { records: vec![2], kept_record_count: Some(1), ..Commit::default() };
+        let snapshot = Snapshot {
+            version: 7,
+            objects: [(0, 1)].into(),
+            first_offset,
+            records: records.to_vec(),
+        };
+        vec![Call::Commit(commit, applied(7)), Call::Read { tail: None, snapshot }]
+    }
+
     #[test]
     fn checker_names_the_broken_guarantee() {
         use CommitOutcome::{Conflict, Refused, Unknown};
@@ -186,6 +198,10 @@ mod tests {
             ),
             (vec![commit(2, None, Unknown), read(5, Some(1), &[1])], None),
             (vec![read(5, Some(CORRUPT), &[1])], Some("P1 intact bytes")),
+            (trim_and_read(1, &[2]), None),
+            (trim_and_read(0, &[2]), Some("P1-P4 linearizability")),
+            (trim_and_read(0, &[1, 2]), Some("P1-P4 linearizability")),
+            (trim_and_read(2, &[]), Some("P1-P4 linearizability")),
             (vec![], Some("P1 final read of every group")),
             (vec![read(0, None, &[])], Some("P1-P4 linearizability")),
             (

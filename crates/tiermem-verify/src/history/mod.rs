@@ -29,6 +29,12 @@ pub struct Commit {
     pub puts: BTreeMap<u8, WriteId>,
     /// Records to append.
     pub records: Vec<WriteId>,
+    /// Then removes the records below this offset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trim_offset: Option<u64>,
+    /// Then removes all but this many of the newest records.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_record_count: Option<u64>,
 }
 
 /// What the client finally learned about a commit.

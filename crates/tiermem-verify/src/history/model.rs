@@ -15,14 +15,23 @@ pub(super) struct GroupState {
     /// The highest version that has been revealed. Versions are never reused.
     max_version: u64,
     objects: BTreeMap<u8, WriteId>,
+    /// Includes the trimmed records, which are below `start_offset`.
     records: Vector<WriteId>,
+    start_offset: u64,
     /// Summarizes `records`, so that comparing states does not depend on their number.
     record_hash: u64,
 }
 
 impl GroupState {
     fn get_identity(&self) -> impl Eq + Hash + '_ {
-        (self.exists, self.version, self.max_version, &self.objects, self.record_hash)
+        (
+            self.exists,
+            self.version,
+            self.max_version,
+            &self.objects,
+            self.record_hash,
+            self.start_offset,
+        )
     }
 
     fn has_version(&self, version: u64) -> bool {
@@ -43,6 +52,10 @@ impl GroupState {
             self.record_hash = (self.record_hash ^ record).wrapping_mul(0x9E37_79B9_7F4A_7C15);
             self.record_hash = self.record_hash.rotate_left(29);
         }
+        let length = self.records.len() as u64;
+        let kept_offset = commit.kept_record_count.map(|count| length.saturating_sub(count));
+        let trim_offset = commit.trim_offset.max(kept_offset).unwrap_or(0);
+        self.start_offset = trim_offset.clamp(self.start_offset, length);
         self.exists |= !commit.puts.is_empty() || !commit.records.is_empty();
         self.version = None;
     }
@@ -77,6 +90,7 @@ impl GroupState {
     fn step_read(&mut self, tail: Option<u64>, snapshot: &Snapshot) -> bool {
         let length = self.records.len();
         let first_offset = length.saturating_sub(tail.map_or(length, |tail| tail as usize));
+        let first_offset = first_offset.max(self.start_offset as usize);
         self.reveal_version(snapshot.version)
             && snapshot.objects == self.objects
             && snapshot.first_offset == first_offset as u64

@@ -37,7 +37,8 @@ pub(super) async fn run_override_client(workload: &Workload, client: &SimulatedC
         let mut request = SetOverridesRequest {
             namespace,
             group: (scope_depth > 0).then(|| group.clone()),
-            object: (scope_depth > 1).then(|| random.random_range(0..4).to_string()),
+            object: (scope_depth > 1)
+                .then(|| ["0", "1", "2", "3", "trace"][random.random_range(0..5)].into()),
             ..Default::default()
         };
         let mut may_expire = false;

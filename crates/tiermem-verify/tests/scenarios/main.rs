@@ -22,6 +22,7 @@ mod known_faults;
 mod membership;
 mod overload;
 mod overrides;
+mod parts;
 mod placement;
 mod planted_bugs;
 mod policy;

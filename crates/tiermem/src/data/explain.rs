@@ -54,6 +54,14 @@ fn build_json(explanation: &ExplainResponse) -> Value {
         let delay_seconds = convert_to_seconds(planned.delay_us);
         json!({"tier": format_tier(planned.tier()), "delay_seconds": delay_seconds})
     });
+    let parts = explanation.parts.iter().map(|part| {
+        json!({
+            "tier": format_tier(part.tier()),
+            "reason": part.reason,
+            "bytes": part.bytes,
+            "move_delay_seconds": part.move_delay_us.map(convert_to_seconds),
+        })
+    });
     json!({
         "tier": format_tier(stat.tier()),
         "reason": explanation.reason,
@@ -68,6 +76,7 @@ fn build_json(explanation: &ExplainResponse) -> Value {
         "monthly_cost": cost.dram + cost.nvme + cost.archive,
         "monthly_cost_by_tier": {"dram": cost.dram, "nvme": cost.nvme, "archive": cost.archive},
         "moves": moves.collect::<Vec<_>>(),
+        "parts": parts.collect::<Vec<_>>(),
         "upload_delay_seconds": explanation.upload_delay_us.map(convert_to_seconds),
     })
 }
@@ -112,5 +121,10 @@ fn build_rows(explanation: &ExplainResponse) -> Vec<(&'static str, String)> {
     let scope = &explanation.target_scope;
     rows.extend(target.map(|target| ("target", format!("{target}, set for the {scope}"))));
     rows.extend(explanation.expiry_delay_us.map(|delay_us| ("expiry", format_delay(delay_us))));
+    rows.extend(explanation.parts.iter().map(|part| {
+        let (size, tier) = (format_bytes(part.bytes), format_tier(part.tier()));
+        let next_move = part.move_delay_us.map(|us| format!(", next move {}", format_delay(us)));
+        ("part", format!("{size} on {tier}: {}{}", part.reason, next_move.unwrap_or_default()))
+    }));
     rows
 }

@@ -309,6 +309,9 @@ async fn commit_page(
         if entry.kind() == Kind::Trace {
             let records = entry.record_sizes.iter().map(|size| data.split_to(*size as usize));
             commit = commit.append(&entry.name, records);
+            if entry.start_offset > 0 {
+                commit = commit.initial_offset(&entry.name, entry.start_offset);
+            }
             continue;
         }
         let put =

@@ -19,7 +19,8 @@ pub const FILE_NAME: &str = "manifest.json";
 /// A killed export may leave this file.
 pub const TEMPORARY_FILE_NAME: &str = "manifest.json.tmp";
 const FORMAT_NAME: &str = "tiermem-export";
-const FORMAT_VERSION: u64 = 1;
+/// Version 1 has no trimmed traces. Its reader would ignore their start offsets.
+const FORMAT_VERSION: u64 = 2;
 
 /// The description of an export.
 #[derive(Serialize, Deserialize)]
@@ -71,9 +72,9 @@ impl Manifest {
         let document: Value = serde_json::from_slice(&text).with_context(describe_damage)?;
         let (format, version) = (&document["format"], &document["version"]);
         ensure!(
-            format == FORMAT_NAME && version == FORMAT_VERSION,
+            format == FORMAT_NAME && matches!(version.as_u64(), Some(1..=FORMAT_VERSION)),
             "{path:?} has format {format} and version {version}, but this program reads format \
-             {FORMAT_NAME:?} and version {FORMAT_VERSION}"
+             {FORMAT_NAME:?} and versions 1 to {FORMAT_VERSION}"
         );
         let manifest = Self::deserialize(&document["export"]).with_context(describe_damage)?;
         let is_intact = document["crc32"] == manifest.compute_checksum()?;

@@ -327,7 +327,7 @@ async fn damaged_export_is_refused_before_any_write() {
         (data, |data| data.extend(data.clone()), damaged),
         (manifest, |data| data.truncate(50), damaged),
         (manifest, |data| replace_text(data, "source", "sourcf"), "the checksum does not match"),
-        (manifest, |data| replace_text(data, r#"version": 1"#, r#"version": 2"#), "version 2"),
+        (manifest, |data| replace_text(data, r#"version": 2"#, r#"version": 3"#), "version 3"),
     ];
     for (name, damage, expected) in cases {
         let path = fixture.get_path().join(name);

@@ -14,8 +14,8 @@ use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use tiermem_admission::Resource;
 use tiermem_proto::{PayloadId, Result};
-use tiermem_shard::GroupRecord;
 use tiermem_shard::query::{self, Slice};
+use tiermem_shard::{GroupRecord, Slot};
 
 use super::Reader;
 use super::bulk::{Parts, PlanSource};
@@ -77,8 +77,11 @@ impl Reader {
         let ranges =
             slices.iter().map(|slice| (slice.payload.id, slice.range.start, slice.range.end));
         let key = (self.touch_time.is_some(), ranges.collect());
-        let start =
-            |guard| self.clone().run_fetch(slices, missing_bytes, record.clone(), guard).boxed();
+        let start = |guard| {
+            self.clone()
+                .run_fetch(slices, missing_bytes, record.clone(), source.stale_slots.clone(), guard)
+                .boxed()
+        };
         self.node.load_limiter.archive_fetches.join_or_start(key, start).await
     }
 
@@ -87,6 +90,7 @@ impl Reader {
         mut slices: Vec<Slice>,
         missing_bytes: u64,
         record: GroupRecord,
+        stale_slots: Vec<Slot>,
         guard: FetchGuard,
     ) -> Result<Parts> {
         let cost = missing_bytes.max(MIN_FETCH_COST);
@@ -98,7 +102,7 @@ impl Reader {
         self.update_locations(&mut slices, &record)?;
         let inline_source = InlineSource::new(&self.shard.take_snapshot().rows, &slices);
         let parts = self.fetch(slices, &inline_source).await?;
-        Ok(parts.inspect(|_| self.record_touch(&record)))
+        Ok(parts.inspect(|_| self.record_touch(&record, &stale_slots)))
     }
 
     /// Adds the copies that a promotion has made since the read was planned. Returns the bytes that

@@ -8,8 +8,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource};
 use tiermem_holder::{Pin, is_only_in_archive};
 use tiermem_proto::{Error, PayloadId, Result};
-use tiermem_shard::GroupRecord;
 use tiermem_shard::query::Slice;
+use tiermem_shard::{GroupRecord, Slot};
 use tiermem_transport::split_by_size;
 
 use super::inline_source::InlineSource;
@@ -34,6 +34,8 @@ pub(super) type Parts = Option<Vec<Bytes>>;
 /// What the fetches of one plan need beside its slices.
 pub(super) struct PlanSource {
     pub record: GroupRecord,
+    /// The payloads of the plan whose read the touch persists.
+    pub stale_slots: Vec<Slot>,
     pub inline_source: InlineSource,
 }
 
@@ -187,7 +189,7 @@ impl WindowReader {
         let Some((fetch, buffer)) = self.running.pop_front() else { return Ok(None) };
         let parts = fetch.join().await??.ok_or_else(create_overwritten_error)?;
         if !std::mem::replace(&mut self.has_touched, true) {
-            self.source.0.record_touch(&self.source.1.record);
+            self.source.0.record_touch(&self.source.1.record, &self.source.1.stale_slots);
         }
         Ok(Some((parts, buffer)))
     }

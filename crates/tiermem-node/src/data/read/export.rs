@@ -52,8 +52,8 @@ struct Pager {
     record: GroupRecord,
     /// Listed objects that no page has completed.
     pending: VecDeque<api::Object>,
-    /// The next record of the first pending object, if that is a trace.
-    trace_offset: u64,
+    /// The exported records of the first pending object, if that is a trace.
+    exported_record_count: u64,
     /// The cursor of the next listing; `None` after the last.
     cursor: Option<String>,
     is_finished: bool,
@@ -93,7 +93,7 @@ pub(crate) async fn export_group(
         snapshot,
         record,
         pending: VecDeque::new(),
-        trace_offset: 0,
+        exported_record_count: 0,
         cursor: Some(String::new()),
         is_finished: false,
     };
@@ -107,7 +107,11 @@ pub(crate) async fn export_group(
             let parts = match step {
                 Step::Describe(page) => vec![Part::Page(page)],
                 Step::Fetch(inline_source, slices) => {
-                    let source = PlanSource { record: state.1.clone(), inline_source };
+                    let source = PlanSource {
+                        record: state.1.clone(),
+                        stale_slots: Vec::new(),
+                        inline_source,
+                    };
                     let tasks = state.0.node.member.tasks.clone();
                     let fetch = async move { state.0.fetch_in_steps(slices, &source).await };
                     let data = Subtask::spawn(&tasks, fetch).join().await??;
@@ -187,14 +191,14 @@ impl Pager {
             let is_oversized = entry.size > free_bytes;
             free_bytes = free_bytes.saturating_sub(entry.size);
             free_record_count -= entry.record_sizes.len() as u64;
-            self.trace_offset += entry.record_sizes.len() as u64;
+            self.exported_record_count += entry.record_sizes.len() as u64;
             entries.push(entry);
             slices.extend(entry_slices);
             // A commit names a trace once, so its remaining records start the next page.
-            if self.trace_offset < object.trace_length {
+            if object.trace_start_offset + self.exported_record_count < object.trace_length {
                 break;
             }
-            self.trace_offset = 0;
+            self.exported_record_count = 0;
             self.pending.pop_front();
             self.list_objects()?;
             if is_oversized {
@@ -223,16 +227,19 @@ impl Pager {
             target: self.get_target(&object.name)?,
             size: object.size,
             record_sizes: Vec::new(),
+            start_offset: object.trace_start_offset,
         };
         if object.kind() != Kind::Trace {
             let objects = vec![api::ObjectRead { name: object.name.clone(), ..Default::default() }];
             let plan = self.plan_read(api::ReadRequest { objects, ..Default::default() })?;
             return Ok((entry, plan.slices));
         }
-        let mean_size = object.size.div_ceil(object.trace_length.max(1)).max(1);
+        let record_count = object.trace_length - object.trace_start_offset;
+        let offset = object.trace_start_offset + self.exported_record_count;
+        let mean_size = object.size.div_ceil(record_count.max(1)).max(1);
         let mut limit = (free_bytes / mean_size).clamp(1, free_record_count);
         loop {
-            let (name, start) = (object.name.clone(), Some(Start::Offset(self.trace_offset)));
+            let (name, start) = (object.name.clone(), Some(Start::Offset(offset)));
             let traces = vec![api::TraceRead { name, start, limit: Some(limit) }];
             let mut plan = self.plan_read(api::ReadRequest { traces, ..Default::default() })?;
             entry.record_sizes = plan.response.traces.remove(0).record_sizes;

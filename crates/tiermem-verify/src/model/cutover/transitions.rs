@@ -324,6 +324,7 @@ fn build_relocation(attempt: &Attempt, step: Step) -> Relocate {
     });
     let packs = change.added.iter().filter_map(Location::pack);
     Relocate {
+        extension: Default::default(),
         epoch: Epoch(attempt.epoch),
         pack_sizes: packs.map(|pack| (pack, PAYLOAD_BYTES.into())).collect(),
         groups: vec![GroupRelocation { group: create_group_key(), changes: vec![change], cutover }],
