@@ -38,6 +38,8 @@ pub struct NodeHistory {
     pub is_resumed: bool,
     /// The fingerprint that its map has for the other node, if that is a control replica.
     pub peer_fingerprint: Option<u64>,
+    /// The starts of the whole cluster that it knows.
+    pub starts: crate::StartReport,
 }
 
 impl Lineage {
@@ -112,6 +114,7 @@ mod tests {
                 confirmed_fingerprint,
                 is_resumed: true,
                 peer_fingerprint,
+                starts: Default::default(),
             };
         for (case_name, own, peer, recorded, expected) in cases {
             let actual =

@@ -18,6 +18,7 @@ mod ownership;
 mod policy;
 mod slowness;
 mod splits;
+mod starts;
 mod succession;
 mod tenant_deletion;
 
@@ -39,5 +40,6 @@ pub use slowness::{
     LatencyReport, LatencySignal, SLOWNESS_WINDOW, Slowness, SlownessDetector, WindowContext,
 };
 pub use splits::SplitRequest;
+pub use starts::{StartHistory, StartPosition, StartReport, StartVerdict, StartVerifier};
 pub use succession::{BASE_SHARD_LOAD, TransferableShard, plan_transfers};
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{NodeId, VOTER_COUNT};
 
-use crate::Lineage;
+use crate::{Lineage, StartHistory};
 
 /// A delayed PUT can create a replaced claim again, so this many replaced IDs stay known.
 const MAX_REPLACED_CLAIM_COUNT: usize = 64;
@@ -36,6 +36,12 @@ pub struct ArchiveOwnership {
     pub fingerprints: BTreeMap<NodeId, u64>,
     /// The history of this cluster, and those from which it was copied.
     pub lineage: Lineage,
+    /// The starts of the whole cluster, in this history and in those from which it was copied.
+    pub starts: StartHistory,
+    /// The cluster time of a start of the whole cluster, while no pack is deleted because of it.
+    pub restart_hold_start_us: Option<u64>,
+    /// The archive has identified itself as the bundled service, which keeps one copy of each pack.
+    pub is_bundled_service: bool,
 }
 
 /// A change of [`ArchiveOwnership`].
@@ -73,12 +79,25 @@ pub enum OwnershipCommand {
     },
     /// Records that the packs of forgotten histories have been deleted or registered as garbage.
     FinishForeignSweep,
+    /// Records a start of the whole cluster, and holds the deletion of packs.
+    RecordStart {
+        /// Random.
+        id: u32,
+        /// The cluster time.
+        time_us: u64,
+    },
+    /// Records that every control replica has this many starts on its disk.
+    ConfirmStarts(usize),
+    /// Ends the hold of [`OwnershipCommand::RecordStart`].
+    EndRestartHold,
+    /// Sets [`ArchiveOwnership::is_bundled_service`].
+    RecordBundledService(bool),
 }
 
 impl ArchiveOwnership {
     /// Whether another history may need packs that this one has released.
     pub fn is_shared(&self) -> bool {
-        self.is_copy || !self.foreign_claims.is_empty()
+        self.is_copy || !self.foreign_claims.is_empty() || self.restart_hold_start_us.is_some()
     }
 
     /// Whether this history has drawn the claim `id`.
@@ -125,10 +144,21 @@ impl ArchiveOwnership {
             OwnershipCommand::ForgetClaims { claims, takes_ownership } => {
                 self.foreign_claims.retain(|id| !claims.contains(id));
                 self.is_copy &= !takes_ownership;
+                self.restart_hold_start_us = None;
                 // An original of format 3 has packs, but no claim.
                 self.last_foreign_shard = self.last_foreign_shard.max(1);
             }
             OwnershipCommand::FinishForeignSweep => self.last_foreign_shard = 0,
+            OwnershipCommand::RecordStart { id, time_us } => {
+                self.starts.ids.push(id);
+                // A cluster that restarts often would never delete a pack if each start extended it.
+                self.restart_hold_start_us.get_or_insert(time_us);
+            }
+            OwnershipCommand::ConfirmStarts(count) => {
+                self.starts.confirmed_count = self.starts.confirmed_count.max(count);
+            }
+            OwnershipCommand::EndRestartHold => self.restart_hold_start_us = None,
+            OwnershipCommand::RecordBundledService(value) => self.is_bundled_service = value,
         }
     }
 }

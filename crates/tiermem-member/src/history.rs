@@ -1,18 +1,23 @@
 //! Records whether the data directory has run as a member since it was last copied or moved.
 //! `Lineage::has_diverged` needs that to distinguish an original from a lagging node of its copy.
+//!
+//! Invariant: the data shards on a copied directory run only once its index files show whether it
+//! belongs to a copy of the cluster. So no crash hides that a directory has the writes of a copy.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{LazyLock, Once};
 
 use bytes::Bytes;
-use tiermem_control::{ArchiveOwnership, ClusterMap, NodeHistory};
-use tiermem_proto::NodeId;
+use parking_lot::Mutex;
+use tiermem_control::{ArchiveOwnership, ClusterMap, NodeHistory, StartVerdict, StartVerifier};
+use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
+use tiermem_transport::Sender;
 
 use crate::directory_identity::DirectoryIdentity;
 use crate::node_rows::{FINGERPRINT_KEY, encode_row, load_row};
-use crate::view::ClusterRecord;
+use crate::view::{ClusterRecord, ClusterView};
 
 /// The ownership state of `map`, or the default if it has none yet.
 pub fn get_ownership(map: &ClusterMap) -> &ArchiveOwnership {
@@ -27,6 +32,38 @@ pub struct DirectoryHistory {
     row_write: Once,
     /// The generation of the map at the start of this boot, unless the directory was new.
     stored_generation: Option<u32>,
+    /// The generation of the map at the start of this boot.
+    initial_generation: u32,
+    start_verifier: Mutex<StartVerifier>,
+    flushed: Mutex<HistoryState>,
+    may_run_data_shards: AtomicBool,
+}
+
+/// What a directory tells about the copy of the cluster in which it has run.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct HistoryState {
+    generation: u32,
+    start_count: usize,
+    confirmed_start_count: usize,
+    has_fingerprint_row: bool,
+}
+
+impl ClusterView {
+    /// Compares the starts that `sender` knows with those in `map`, the map of the node `own_id`.
+    pub(crate) fn verify_starts(
+        &self,
+        map: &ClusterMap,
+        own_id: NodeId,
+        sender: Sender,
+    ) -> StartVerdict {
+        let list_control_peers = || {
+            let (lost, replicas) = (self.get_lost_nodes(), &map.shards[&ShardId::CONTROL].replicas);
+            replicas.iter().copied().filter(|id| *id != own_id && !lost.contains_key(id)).collect()
+        };
+        let (starts, mut verifier) =
+            (&get_ownership(map).starts, self.history.start_verifier.lock());
+        verifier.verify_report(starts, sender.id, sender.history.starts, list_control_peers)
+    }
 }
 
 impl DirectoryHistory {
@@ -40,14 +77,20 @@ impl DirectoryHistory {
         let stored: Option<u64> = load_row(index, FINGERPRINT_KEY)?;
         // A directory of format 3 has no stored fingerprint.
         let registered = record.map.nodes.get(&record.node_id);
-        let is_original = !identity.may_be_copy
-            && registered.is_some_and(|node| node.info.peer_address == peer_address);
+        let has_address = registered.is_some_and(|node| node.info.peer_address == peer_address);
+        let is_original = !identity.may_be_copy && has_address;
+        let is_unchanged = stored
+            .map_or(has_address && !identity.has_copied_files, |stored| stored == fingerprint);
         let generation = get_ownership(&record.map).lineage.position.generation;
         Ok(Self {
             fingerprint,
             row_write: Once::new(),
             is_confirmed: stored.map_or(is_original, |stored| stored == fingerprint).into(),
             stored_generation: stored.map(|_| generation),
+            initial_generation: generation,
+            start_verifier: Mutex::new(StartVerifier::new(&get_ownership(&record.map).starts)),
+            flushed: Mutex::default(),
+            may_run_data_shards: is_unchanged.into(),
         })
     }
 
@@ -60,6 +103,44 @@ impl DirectoryHistory {
             confirmed_fingerprint: is_confirmed.then_some(self.fingerprint),
             peer_fingerprint: get_ownership(map).fingerprints.get(&peer).copied(),
             is_resumed: self.stored_generation == Some(position.generation),
+            starts: self.start_verifier.lock().create_report(&get_ownership(map).starts, peer),
+        }
+    }
+
+    /// Whether the replicas of data shards may receive Raft messages.
+    pub fn may_run_data_shards(&self) -> bool {
+        self.may_run_data_shards.load(Ordering::Relaxed)
+    }
+
+    /// Whether the cluster with `map` has recognized itself as a copy during this boot.
+    pub fn is_new_copy(&self, map: &ClusterMap) -> bool {
+        get_ownership(map).lineage.position.generation != self.initial_generation
+    }
+
+    /// The number of starts of the whole cluster that the index files are known to hold.
+    pub fn count_flushed_starts(&self) -> usize {
+        self.flushed.lock().start_count
+    }
+
+    /// Flushes `index` if the history in the map of `cluster` has changed.
+    pub async fn flush_changes(&self, cluster: &ClusterView, index: &dyn Index) {
+        // The row follows the adoption of the leader's map, so it must be read before the map.
+        let has_fingerprint_row = self.has_written_row();
+        let map = &cluster.get_map();
+        let ArchiveOwnership { lineage, starts, .. } = get_ownership(map);
+        let state = HistoryState {
+            generation: lineage.position.generation,
+            start_count: starts.get_position().count,
+            confirmed_start_count: starts.confirmed_count,
+            has_fingerprint_row,
+        };
+        if state == *self.flushed.lock() || index.flush().await.is_err() {
+            return;
+        }
+        *self.flushed.lock() = state;
+        let is_start_confirmed = state.confirmed_start_count == state.start_count;
+        if has_fingerprint_row && (is_start_confirmed || !self.is_new_copy(map)) {
+            self.may_run_data_shards.store(true, Ordering::Relaxed);
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_control::StartVerdict;
 use tiermem_proto::{Error, NodeId, Result};
 use tiermem_storage::StorageError;
 use tiermem_transport::{PeerCall, PeerRequest, Route, Sender};
@@ -51,8 +52,14 @@ impl Member {
         let (ownership, own) =
             (get_ownership(&map), self.cluster.history.describe_node(&map, sender.id));
         // The Raft logs of two histories have different committed entries at the same indexes.
-        if !ownership.lineage.has_diverged(own, sender.history) {
-            return self.cluster.addresses.accept_sender(&map, sender);
+        let has_diverged = ownership.lineage.has_diverged(own, sender.history);
+        let verdict = self.cluster.verify_starts(&map, self.id, sender);
+        match (verdict, has_diverged) {
+            (StartVerdict::Accept, false) => {
+                return self.cluster.addresses.accept_sender(&map, sender);
+            }
+            (StartVerdict::Defer, false) => return false,
+            _ => {}
         }
         if !self.cluster.addresses.has_logged_divergence.swap(true, Ordering::Relaxed) {
             tracing::warn!(peer = %sender.id, "refusing a node of another copy of the cluster");
@@ -60,13 +67,16 @@ impl Member {
         // Only a restored directory stops, and only beside three unchanged ones: one or two may be
         // members that were down while the cluster moved.
         let mut peers = self.cluster.addresses.diverged_peers.lock();
-        peers.extend(sender.history.confirmed_fingerprint.map(|_| sender.id));
-        if own.is_resumed && own.confirmed_fingerprint.is_none() && peers.len() > MAX_MISSING_VOTERS
-        {
+        peers.extend(
+            sender.history.confirmed_fingerprint.filter(|_| has_diverged).map(|_| sender.id),
+        );
+        let peer_name = &map.nodes[&sender.id].info.name;
+        let is_restored = own.is_resumed && own.confirmed_fingerprint.is_none();
+        if verdict == StartVerdict::Exit || is_restored && peers.len() > MAX_MISSING_VOTERS {
             self.tasks.fail(StorageError::Fatal(format!(
-                "the data directory of node {:?} has run in a copy of the cluster, to which the \
-                 nodes {peers:?} do not belong; to join their cluster, move the directory aside, \
-                 and start with an empty one, the same name and --join",
+                "the data directory of node {:?} has run in a copy of the cluster, to which node \
+                 {peer_name:?} and two others do not belong; to join their cluster, move the \
+                 directory aside, and start with an empty one, the same name and --join",
                 self.info.name
             )));
         }

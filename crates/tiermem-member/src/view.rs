@@ -125,6 +125,7 @@ impl ClusterView {
         if map.cluster_id == self.cluster_id
             && map.version > record.map.version
             && get_ownership(&map).lineage.find_history(position).is_some()
+            && get_ownership(&map).starts.contains(get_ownership(&record.map).starts.get_position())
         {
             if let Err(refusal) = check_readable(map.extension.cluster_version) {
                 return drop(self.version_refusal.set(refusal));

@@ -253,7 +253,9 @@ impl<'a> Copier<'a> {
         if offsets.is_empty() {
             return None;
         }
-        let ordinal = self.pack_count.fetch_add(1, Ordering::Relaxed);
+        let is_copy = tiermem_member::get_ownership(&migrator.member.get_map()).is_copy;
+        let first_ordinal = if is_copy { PackId::FIRST_COPY_ORDINAL } else { 0 };
+        let ordinal = first_ordinal + self.pack_count.fetch_add(1, Ordering::Relaxed);
         let pack =
             PackId { shard: shard.id, epoch: self.epoch, boot: migrator.member.boot, ordinal };
         let result = self.engine.upload_pack(pack, builder).await;

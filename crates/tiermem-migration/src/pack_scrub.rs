@@ -39,6 +39,11 @@ struct Progress {
 }
 
 impl Leadership {
+    /// Marks the packs of the shard that the archive lacks as damaged.
+    pub(crate) async fn compare_packs_with_listing(&self) -> Result<()> {
+        self.engine.compare_listing_with_rows().await
+    }
+
     /// One message for each of the first damaged packs that still hold live payloads.
     pub fn describe_damaged_packs(&self) -> Vec<String> {
         let Ok(view) = self.engine.take_view() else { return Vec::new() };

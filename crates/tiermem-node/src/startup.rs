@@ -36,6 +36,7 @@ pub(crate) fn start_subsystems(
     split::start(node);
     migrator.start();
     node.backups.start();
+    migrator.start_copy_checks();
     migrator.ownership.start(is_founding_boot);
     Ok(())
 }

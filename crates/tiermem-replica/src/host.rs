@@ -71,10 +71,13 @@ impl ReplicaHost {
     }
 
     /// Hands Raft messages to the replicas, or drops them if too many wait. It does not block.
-    pub fn receive_raft(&self, batch: RaftBatch) {
+    pub fn receive_raft(&self, mut batch: RaftBatch) {
         let (member, Route { cluster_id, from, to }) = (&self.member, batch.route);
         if (cluster_id, to) == (member.cluster.cluster_id, member.id) && member.accept_sender(from)
         {
+            if !member.cluster.history.may_run_data_shards() {
+                batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);
+            }
             let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
             member.record_contact(from.id, batch.available_bytes, is_idle);
             if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {

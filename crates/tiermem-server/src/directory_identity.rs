@@ -18,6 +18,9 @@ pub(crate) fn read_directory_identity(directory: &DataDirectory) -> io::Result<D
     // No node replaces this subdirectory. Its device number is left out, as reboots can change it.
     let path = directory.get_segments_path().canonicalize()?;
     let (inode, birth_time) = read_inode(directory)?;
+    let device = fs::metadata(&path)?.dev();
+    let device_name = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+    let device_ids = read_device_ids(&Path::new("/sys/dev/block").join(device_name));
     let (index_path, log_path) = (directory.get_index_path(), directory.get_log_path());
     let is_original =
         has_original_times(&index_path.with_file_name("lock"), &index_path, &log_path)
@@ -36,11 +39,20 @@ pub(crate) fn read_directory_identity(directory: &DataDirectory) -> io::Result<D
         }
     };
     Ok(DirectoryIdentity {
-        attributes: codec::encode(&(path.as_os_str().as_bytes(), inode, birth_time)),
+        attributes: codec::encode(&(path.as_os_str().as_bytes(), inode, birth_time, device_ids)),
         may_be_copy: !is_original,
         has_copied_files,
         moved_from: None,
     })
+}
+
+/// Reads the permanent identifiers that the block device with the sysfs directory `path` has. A volume
+/// that is created from a snapshot has the inodes of its source, but other identifiers.
+fn read_device_ids(path: &Path) -> Vec<String> {
+    let disk_path = if path.join("partition").exists() { path.join("..") } else { path.to_owned() };
+    // In this order: NVMe, SCSI, virtio, LVM and software RAID.
+    let names = ["wwid", "device/wwid", "serial", "dm/uuid", "md/uuid"];
+    names.iter().filter_map(|name| fs::read_to_string(disk_path.join(name)).ok()).collect()
 }
 
 /// Records that the node is a member with the present files, so that they count as no copy.
@@ -96,6 +108,22 @@ mod tests {
 
     fn read_identity(path: &Path) -> DirectoryIdentity {
         read_directory_identity(&DataDirectory::open(path, "a").unwrap()).unwrap()
+    }
+
+    #[test]
+    fn device_ids_come_from_the_disk_of_a_partition() {
+        let root = tempfile::tempdir().unwrap();
+        for (name, content) in
+            [("disk/wwid", "a"), ("disk/part/partition", "1"), ("lvm/dm/uuid", "b")]
+        {
+            let path = root.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, content).unwrap();
+        }
+        std::os::unix::fs::symlink("disk/part", root.path().join("8:1")).unwrap();
+        for (name, expected) in [("disk", "a"), ("8:1", "a"), ("lvm", "b"), ("0:30", "")] {
+            assert_eq!(read_device_ids(&root.path().join(name)).concat(), expected, "{name}");
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ use crate::*;
 #[cfg(debug_assertions)]
 mod abandoned_reads;
 #[cfg(debug_assertions)]
+mod archive_durability;
 mod copies;
 mod deadlines;
 mod halts;
@@ -48,8 +49,9 @@ impl TestNode {
             credentials: None,
         };
         options.config.archive.url = Some("s3://tiermem".into());
+        options.config.archive.durable = Some(true);
         loop {
-            options.listen_address.set_port(rand::random_range(10_000..30_000));
+            options.listen_address.set_port(reserve_ports());
             match Self::start(options.clone()).await {
                 Err(ServerError::Listen { .. }) => {}
                 result => return result.unwrap(),
@@ -84,6 +86,18 @@ impl TestNode {
     }
 }
 
+/// Returns the first of four ports. As in the launcher, a UDP socket with that number keeps concurrent
+/// tests away from them, also while the node is stopped. It stays open until the process exits.
+fn reserve_ports() -> u16 {
+    loop {
+        let port = rand::random_range(2500..7500) * 4;
+        if let Ok(reservation) = std::net::UdpSocket::bind(("127.0.0.1", port)) {
+            std::mem::forget(reservation);
+            return port;
+        }
+    }
+}
+
 async fn start_nodes(root: &Path, node_count: usize) -> Vec<TestNode> {
     let options = ArchiveOptions {
         credentials: None,
@@ -101,12 +115,17 @@ async fn start_nodes(root: &Path, node_count: usize) -> Vec<TestNode> {
 
 async fn start_cluster(root: &Path) -> (Vec<TestNode>, Client) {
     let nodes = start_nodes(root, 5).await;
+    let client = init_cluster(&nodes).await;
+    (nodes, client)
+}
+
+async fn init_cluster(nodes: &[TestNode]) -> Client {
     let endpoints: Vec<_> = nodes.iter().map(TestNode::get_endpoint).collect();
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
     let client = Client::new(&endpoints.join(","), options).unwrap();
     client.init(api::InitRequest { endpoints, shard_count: 2 }).await.unwrap();
     wait_for_status(&client, |status| status.healthy).await;
-    (nodes, client)
+    client
 }
 
 async fn wait_for_status(client: &Client, is_expected: impl Fn(&api::ClusterStatus) -> bool) {

@@ -136,9 +136,11 @@ impl NodeArguments {
     ) -> Result<Vec<SocketAddr>> {
         let addresses = match (&config.url, &config.endpoint, self.archive.first()) {
             (Some(_), _, None) => {
-                if has_bundled_key {
-                    let is_local = config.endpoint.as_deref().is_some_and(is_loopback_endpoint);
-                    config.durable.get_or_insert(is_local && is_loopback(self.listen));
+                // Without a value here, the cluster decides once the service has identified itself.
+                let is_local = config.endpoint.as_deref().is_none_or(is_loopback_endpoint);
+                let is_one_machine = is_local && is_loopback(self.listen);
+                if has_bundled_key || is_one_machine {
+                    config.durable.get_or_insert(is_one_machine);
                 }
                 return Ok(Vec::new());
             }

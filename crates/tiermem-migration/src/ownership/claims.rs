@@ -61,6 +61,7 @@ pub(super) struct ClaimKeeper {
     /// The start time and the result of the latest listing.
     listing: Option<(Instant, Result<(), ClaimError>)>,
     has_claim: bool,
+    has_identified_service: bool,
 }
 
 /// The highest ID of an existing or reserved shard.
@@ -197,6 +198,14 @@ impl ClaimKeeper {
         }
         if get_ownership(manager).claim != Some(claim) {
             return Err(Error::not_leader(None).into());
+        }
+        if is_published && !self.has_identified_service {
+            let is_bundled = manager.store.packs.detect_bundled_service(claim).await?;
+            if is_bundled != ownership.is_bundled_service {
+                propose_command(manager, OwnershipCommand::RecordBundledService(is_bundled))
+                    .await?;
+            }
+            self.has_identified_service = true;
         }
         self.has_claim = true;
         Ok(())

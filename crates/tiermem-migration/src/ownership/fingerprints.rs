@@ -1,4 +1,4 @@
-//! Notices that the control group runs on copied directories or at other addresses.
+//! Notices that the control group has restarted, runs on copied directories, or has other addresses.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,30 +28,32 @@ struct Fingerprint {
     boot: BootId,
     hash: u64,
     may_be_copy: bool,
+    /// The boot has founded the cluster, or has heard from a leader that had compared fingerprints.
+    has_run: bool,
 }
 
-pub(super) fn register_calls(member: &Arc<Member>) {
-    member.calls.register(member, |member, GetFingerprint| async move {
+pub(super) fn register_calls(member: &Arc<Member>, is_founding_boot: bool) {
+    member.calls.register(member, move |member, GetFingerprint| async move {
         let identity = &member.environment.directory_identity;
         Ok(Fingerprint {
             boot: member.boot,
             hash: identity.compute_hash(&member.info.peer_address),
             may_be_copy: identity.may_be_copy || member.cluster.addresses.has_new_address(),
+            has_run: is_founding_boot || member.cluster.history.has_written_row(),
         })
     });
 }
 
 pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {
-    let (mut answers, mut flushed_state) = (BTreeMap::new(), (0, false));
+    let (Member { cluster, environment, .. }, mut answers) = (&*manager.member, BTreeMap::new());
+    let mut has_reported_copy = false;
     loop {
         manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
-        // The index must show in which history the directory has run, also after a crash.
-        let history = &manager.member.cluster.history;
-        let generation =
-            history.describe_node(&manager.member.get_map(), manager.member.id).position.generation;
-        let state = (generation, history.has_written_row());
-        if state != flushed_state && manager.member.environment.index.flush().await.is_ok() {
-            flushed_state = state;
+        cluster.history.flush_changes(cluster, &*environment.index).await;
+        // This precedes the first message of a data shard, so the copy is never healthy before it.
+        if cluster.history.is_new_copy(&cluster.get_map()) && !has_reported_copy {
+            has_reported_copy = true;
+            manager.member.warnings.set(super::copy_check::create_problem());
         }
         if manager.replicas.is_control_leader()
             && let Err(error) = compare_fingerprints(&manager, &mut answers).await
@@ -108,6 +110,11 @@ async fn compare_fingerprints(
         let command = OwnershipCommand::RecordFingerprints { fingerprints, new_history_id };
         propose_command(manager, command).await?;
     }
+    if is_first_comparison && (is_new_copy || answers.values().all(|answer| !answer.has_run)) {
+        let (id, time_us) =
+            (manager.member.draw_random(), manager.member.clock.get_upper_bound_us()?);
+        propose_command(manager, OwnershipCommand::RecordStart { id: id as u32, time_us }).await?;
+    }
     manager.has_compared_fingerprints.store(true, Ordering::Relaxed);
-    Ok(())
+    super::starts::confirm_start(manager).await
 }

@@ -9,8 +9,11 @@
 //! cluster. See `journal/archive-ownership.md`.
 
 mod claims;
+mod copy_check;
 mod fingerprints;
 mod operator;
+mod restart_hold;
+mod starts;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -52,6 +55,8 @@ pub(crate) enum OwnershipCall {
     ForgetClaim(u64),
     /// Removes the claims of all other histories.
     TakeOwnership,
+    /// Permits the deletion of packs after a start of the whole cluster.
+    EndRestartHold,
 }
 
 impl PeerCall for OwnershipCall {
@@ -93,7 +98,9 @@ impl ClaimManager {
     pub fn start(self: &Arc<Self>, is_founding_boot: bool) {
         let Member { calls, tasks, .. } = &*self.member;
         calls.register(self, |manager, call| async move { serve_call(&manager, call).await });
-        fingerprints::register_calls(&self.member);
+        fingerprints::register_calls(&self.member, is_founding_boot);
+        starts::register_calls(&self.member);
+        tasks.spawn(restart_hold::run_restart_hold(self.clone()));
         tasks.spawn(fingerprints::run_comparisons(self.clone()));
         tasks.spawn(claims::run_claim_maintenance(self.clone()));
         tasks.spawn(operator::run_warning_updates(self.clone()));
@@ -116,6 +123,7 @@ pub(crate) fn describe_erasure_hold(manager: &ClaimManager) -> Option<String> {
     let ownership = get_ownership(manager);
     match describe_sharing(&ownership) {
         Some((cause, remedy)) => Some(format!("{cause}; {remedy}")),
+        None if ownership.is_shared() => Some(restart_hold::HOLD_CAUSE.to_owned()),
         None => (ownership.last_foreign_shard > 0)
             .then(|| "the packs of a forgotten cluster are being deleted".to_owned()),
     }
@@ -179,7 +187,11 @@ pub(crate) async fn authorize_deletions(manager: &Arc<ClaimManager>) -> Result<(
     let ownership = reply.or_else(|error| {
         manager.store.packs.record_blocked_request(ArchiveOperation::Delete, error)
     })?;
-    describe_sharing(&ownership).map_or(Ok(()), |(cause, _)| Err(Error::unavailable(cause)))
+    match describe_sharing(&ownership) {
+        Some((cause, _)) => Err(Error::unavailable(cause)),
+        None if ownership.is_shared() => Err(Error::unavailable(restart_hold::HOLD_CAUSE)),
+        None => Ok(()),
+    }
 }
 
 async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<OwnershipReply> {
@@ -199,6 +211,9 @@ async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<
         | OwnershipCall::AuthorizeDeletions => keeper.refresh_claims(manager, call_time).await,
         OwnershipCall::ForgetClaim(id) => keeper.forget_claims(manager, Some(id)).await,
         OwnershipCall::TakeOwnership => keeper.forget_claims(manager, None).await,
+        OwnershipCall::EndRestartHold => {
+            propose_command(manager, OwnershipCommand::EndRestartHold).await.map_err(Into::into)
+        }
     };
     match result {
         Ok(()) => Ok(Ok(get_ownership(manager))),

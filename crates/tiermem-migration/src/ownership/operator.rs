@@ -18,10 +18,14 @@ pub(super) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, 
     const EFFECT: &str = "no pack is deleted, so the packs of deleted and rewritten data leak, \
                           and erasure in the archive is held";
     if ownership.is_copy {
-        let cause = format!(
+        let mut cause = format!(
             "this cluster runs on copied, restored or moved directories, and the original may \
              need its packs: {EFFECT}"
         );
+        if ownership.published_claim.is_some() && ownership.foreign_claims.is_empty() {
+            cause += "; the original has no claim, so if it runs with format 3, it deletes packs \
+                      that this cluster needs until you stop or upgrade it";
+        }
         let remedy = "in a drill, do nothing; if the original never runs again, run \
                       `tiermem archive take-ownership`";
         return Some((cause, remedy.to_owned()));

@@ -79,14 +79,37 @@ pub(super) async fn run(node: Arc<Node>) {
     tokio::join!(biased; follow_policy(&node), send_votes(&node));
 }
 
+/// The policy in the file of a node. The default of `archive.durable` depends on the archive service,
+/// which the cluster identifies only after its start.
+#[derive(Default)]
+struct FileValues {
+    values: PolicyValues,
+    is_bundled_service: Option<bool>,
+}
+
+impl FileValues {
+    /// Returns whether `values` was computed again.
+    fn refresh(&mut self, node: &Node) -> bool {
+        let is_bundled = tiermem_member::get_ownership(&node.member.get_map()).is_bundled_service;
+        let has_changed = self.is_bundled_service.replace(is_bundled) != Some(is_bundled);
+        if has_changed {
+            let mut config = node.member.config.clone();
+            config.archive.durable.get_or_insert(!is_bundled);
+            self.values = config.extract_policy();
+        }
+        has_changed
+    }
+}
+
 /// It makes no call, so an unreachable control group cannot delay it.
 async fn follow_policy(node: &Node) {
-    let (file, mut adopted) = (node.member.config.extract_policy(), None);
+    let (mut file, mut adopted) = (FileValues::default(), None);
     loop {
-        let policy = node.member.get_map().extension.policy.clone();
-        if adopted.as_ref() != Some(&policy) {
+        let (has_changed, policy) =
+            (file.refresh(node), node.member.get_map().extension.policy.clone());
+        if has_changed || adopted.as_ref() != Some(&policy) {
             node.member.policy.adopt_policy(&node.member.config, &policy);
-            update_warnings(&node.member.warnings, &file, &policy);
+            update_warnings(&node.member.warnings, &file.values, &policy);
         }
         adopted = Some(policy);
         tokio::time::sleep(compute_heartbeat_interval(node)).await;
@@ -94,10 +117,11 @@ async fn follow_policy(node: &Node) {
 }
 
 async fn send_votes(node: &Arc<Node>) {
-    let file = node.member.config.extract_policy();
+    let mut file = FileValues::default();
     loop {
-        if node.member.get_map().extension.policy.file_values != file {
-            let vote = VotePolicy { from: node.member.id, values: file.clone() };
+        file.refresh(node);
+        if node.member.get_map().extension.policy.file_values != file.values {
+            let vote = VotePolicy { from: node.member.id, values: file.values.clone() };
             let _ = node.replicas.call_leader(ShardId::CONTROL, vote).await;
         }
         if let Err(error) = count_votes(node).await {

@@ -5,7 +5,7 @@ use super::*;
 /// Starts a node with `options` on other ports.
 async fn start_at_new_address(mut options: ServerOptions) -> TestNode {
     loop {
-        options.listen_address.set_port(rand::random_range(10_000..30_000));
+        options.listen_address.set_port(reserve_ports());
         match TestNode::start(options.clone()).await {
             Err(ServerError::Listen { .. }) => {}
             result => return result.unwrap(),

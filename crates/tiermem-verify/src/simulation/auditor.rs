@@ -38,6 +38,8 @@ pub(super) struct Auditor {
     pub is_loss_accepted: bool,
     /// Deletions do not make the audit read every copy again.
     pub ignores_deletions: bool,
+    /// The machine whose disk has the replicas of another copy of the cluster.
+    pub foreign_machine: Option<usize>,
 }
 
 impl Auditor {
@@ -68,7 +70,7 @@ impl Auditor {
     /// Takes in the replicas that have applied entries, and returns the shards that advanced.
     fn observe_replicas(&mut self, machines: &[Arc<Machine>]) -> Result<BTreeSet<ShardId>> {
         let mut advanced = BTreeSet::new();
-        for machine in machines {
+        for machine in machines.iter().filter(|m| Some(m.index) != self.foreign_machine) {
             let index = machine.get_storage().index;
             if !index.has_changed.swap(false, Ordering::Relaxed) {
                 continue;

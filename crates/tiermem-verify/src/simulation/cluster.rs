@@ -70,6 +70,7 @@ impl ClusterOptions {
         config.nvme.capacity = ByteSize::mib(16);
         config.nvme.scrub_interval = Duration::from_secs(20);
         config.cluster.failure_timeout = Duration::from_secs(4);
+        config.erasure.restart_hold = Duration::from_secs(5);
         config.cluster.log_retention = ByteSize::kib(8);
         Self {
             seed,

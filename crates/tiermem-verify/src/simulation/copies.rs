@@ -93,6 +93,25 @@ impl Cluster {
         (0..self.list_machines().len()).for_each(|index| self.power_off(index));
     }
 
+    /// Cuts the power of the machine `index`, and gives it the disk that it has in `copy`. Unlike a
+    /// restore, that keeps the identity of the directory.
+    pub fn take_disk(&self, index: usize, copy: &Self) {
+        self.restore_image(index, &copy.capture_image(index));
+        let directory_id = copy.get_machine(index).directory_id.load(Ordering::Relaxed);
+        self.get_machine(index).directory_id.store(directory_id, Ordering::Relaxed);
+    }
+
+    /// Makes the audit skip the replicas on the disk of one machine, or of none.
+    pub fn set_foreign_machine(&self, index: Option<usize>) {
+        self.auditor.lock().foreign_machine = index;
+    }
+
+    /// Limits the audit of this copy to the packs that it uploads itself.
+    pub fn excuse_packs_of(&self, original: &Self) {
+        self.accept_payload_loss();
+        self.auditor.lock().excuse_packs_of(&original.list_machines());
+    }
+
     /// Fails if a live payload of this copy lacks one of its copies, or if a node has failed.
     pub fn audit_copy(&self) -> Result<()> {
         self.auditor.lock().invalidate();
@@ -146,8 +165,7 @@ impl RestoreDrill {
         let copy = original.create_copy(kind);
         // The original may delete its packs until the copy has written a claim. The audit of the
         // copy thus covers the packs that the copy uploads.
-        copy.accept_payload_loss();
-        copy.auditor.lock().excuse_packs_of(&original.list_machines());
+        copy.excuse_packs_of(original);
         (0..copy.list_machines().len()).for_each(|index| copy.power_on(index));
         let (client, seed) = (SimulatedClient::new(copy.clone()), copy.draw_seed());
         let clients = tokio::spawn(async move {

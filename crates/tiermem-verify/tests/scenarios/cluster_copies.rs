@@ -1,5 +1,8 @@
 //! Copies of a whole cluster that run before, after and beside their original.
 
+mod mixed_nodes;
+mod unnoticed;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +11,12 @@ use anyhow::{Context, Result, ensure};
 use tiermem_node::NodeService;
 use tiermem_proto::{ErrorKind, Tier, api};
 use tiermem_verify::history::{Commit, CommitOutcome};
-use tiermem_verify::simulation::{ArchiveFaults, Cluster, CopyKind, SimulatedClient};
+use tiermem_verify::simulation::{
+    ArchiveFaults, Cluster, ClusterOptions, CopyKind, SimulatedClient,
+};
 use tiermem_verify::workload::Workload;
 
-use crate::fixture::{Scenario, run_script, sleep_seconds, wait_until};
+use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
 
 /// Longer than every delay of a pack deletion and of the first sweep for orphans.
 const COLLECTION_SECONDS: u64 = 35;

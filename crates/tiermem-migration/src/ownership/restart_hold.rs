@@ -1,0 +1,62 @@
+//! Ends the hold on pack deletions that follows a start of the whole cluster.
+//!
+//! During that hold, the cluster may be an identical snapshot whose original is stopped, or have a
+//! copy that has not run yet. Neither has a claim that this cluster could notice.
+
+use std::sync::Arc;
+
+use tiermem_member::{Warning, get_ownership};
+use tiermem_shard::erasure::{ErasureRecord, get_erasure};
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::ArchiveOperation;
+use tokio::time::{Instant, sleep};
+
+use super::claims::CHECK_INTERVAL;
+use super::{ClaimManager, OwnershipCall, call_control_leader};
+
+pub(super) const HOLD_CAUSE: &str =
+    "no pack is deleted for erasure.restart_hold after a start of all nodes";
+const WARNING_CODE: &str = "erasure_held";
+
+pub(super) async fn run_restart_hold(manager: Arc<ClaimManager>) {
+    let (member, mut observation_time) = (&manager.member, None);
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let Some(start_us) = get_ownership(&member.get_map()).restart_hold_start_us else {
+            member.warnings.clear(WARNING_CODE);
+            observation_time = None;
+            continue;
+        };
+        let hold = member.policy.get_config().erasure.compute_restart_hold();
+        let end_us = start_us.saturating_add(hold.as_micros() as u64);
+        // The monotonic clock also ends a hold that began, or runs, under a wrong cluster time.
+        let has_expired = observation_time.get_or_insert_with(Instant::now).elapsed() >= hold
+            || member.clock.get_lower_bound_us().is_ok_and(|now_us| now_us >= end_us);
+        // Only deletions make space in a full archive, and that must need no operator.
+        let write_failure = manager.store.packs.get_health().get_failure(ArchiveOperation::Write);
+        let erasures = list_led_erasures(&manager);
+        if has_expired && manager.replicas.is_control_leader()
+            || erasures.iter().any(|erasure| erasure.forced_count > erasure.archive_count)
+            || matches!(write_failure, Some(StorageError::Full(_)))
+        {
+            let _ = call_control_leader(&manager, OwnershipCall::EndRestartHold).await;
+        } else if erasures.iter().any(|erasure| is_overdue(&manager, erasure)) {
+            let cause =
+                format!("erasure in the archive is behind its deadline, because {HOLD_CAUSE}");
+            let remedy = "wait; or, unless this cluster is a snapshot or has been copied, run \
+                          `tiermem erase`";
+            member.warnings.set(Warning::new(WARNING_CODE, cause, remedy));
+        }
+    }
+}
+
+fn list_led_erasures(manager: &ClaimManager) -> Vec<ErasureRecord> {
+    let shards = manager.replicas.list_data_shards().into_iter().filter(|shard| shard.is_leading());
+    shards.filter_map(|shard| get_erasure(&shard.take_snapshot().rows).ok()).collect()
+}
+
+fn is_overdue(manager: &ClaimManager, erasure: &ErasureRecord) -> bool {
+    let deadline_us = manager.member.policy.get_config().erasure.deadline.as_micros() as u64;
+    let times = erasure.archive_wait_start_us.zip(manager.member.clock.get_confirmed_time_us());
+    times.is_some_and(|(start_us, now_us)| now_us.saturating_sub(start_us) > deadline_us)
+}
