@@ -153,6 +153,7 @@ impl Engine {
             };
             match action {
                 Action::Copy(tasks) => {
+                    let tasks = self.locate_tasks(tasks).await?;
                     attempt.record_copies(copier.copy_payloads(tasks, &topology).await);
                     reach_step("after", "copy").await;
                 }

@@ -55,7 +55,7 @@ impl Engine {
         let selected = select_payloads(candidates, self.member.config.dram.capacity.as_u64());
         // The group is served from the archive until its promotion to NVMe has found space.
         let missing = self.list_missing_payloads(group, selected);
-        if !missing.iter().any(is_only_in_archive) {
+        if !missing.iter().any(|(_, payload)| is_only_in_archive(payload)) {
             self.load_into_dram(group, missing, touch_time).await?;
             self.touches.dram_entries.record_time(group.clone(), touch_time);
         }
@@ -123,19 +123,23 @@ impl Engine {
         &self,
         group: &GroupKey,
         rows: Vec<(Slot, PayloadRecord)>,
-    ) -> Vec<PayloadRecord> {
+    ) -> Vec<(Slot, PayloadRecord)> {
         let ids: Vec<_> = rows.iter().map(|(_, payload)| payload.id).collect();
         let rows = rows.into_iter().zip(self.store.dram.get(group, &ids, None));
-        rows.filter(|(_, data)| data.is_none()).map(|((_, payload), _)| payload).collect()
+        rows.filter(|(_, data)| data.is_none()).map(|(row, _)| row).collect()
     }
 
     /// Copies `payloads` into DRAM. One that has been overwritten meanwhile may be unreadable.
     pub(crate) async fn load_into_dram(
         &self,
         group: &GroupKey,
-        payloads: Vec<PayloadRecord>,
+        rows: Vec<(Slot, PayloadRecord)>,
         time: AgingTime,
     ) -> Result<()> {
+        let mut payloads = Vec::with_capacity(rows.len());
+        for (slot, payload) in rows {
+            payloads.extend(self.locate_payload(group, slot, payload).await?);
+        }
         for run in split_by_size(payloads, PACK_BYTES / 4, |payload| payload.size) {
             let references: Vec<_> = run.iter().map(|payload| (group, payload)).collect();
             reach_failpoint(self.member.id, "Dram.before_load").await;

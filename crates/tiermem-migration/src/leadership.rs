@@ -23,6 +23,10 @@ impl Leadership {
     /// The replica has applied an entry of its term, so its state includes all earlier terms.
     pub(crate) fn start(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Arc<Self> {
         let tasks = migrator.member.tasks.create_child();
+        tasks.spawn_background(tiermem_holder::run_write_backs(
+            migrator.store.clone(),
+            shard.clone(),
+        ));
         let engine = Arc::new(Engine::new(migrator, shard));
         // The monotonic clock of a machine that was suspended is behind until the next samples.
         engine.member.clock.request_sampling();

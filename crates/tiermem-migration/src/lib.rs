@@ -43,6 +43,7 @@ mod evacuation;
 mod expiry;
 mod explain;
 mod housekeeping;
+mod inline_payloads;
 mod job_limits;
 mod latency_probes;
 mod leadership;

@@ -1,0 +1,59 @@
+//! Lets attempts and promotions to DRAM meet payloads that have no location yet.
+
+use std::time::Duration;
+
+use tiermem_holder::request_write_back;
+use tiermem_placement::CopyTask;
+use tiermem_proto::fault::{Bug, is_planted};
+use tiermem_proto::{Error, GroupKey, Result};
+use tiermem_shard::{PayloadRecord, Slot, query};
+use tokio::time::Instant;
+
+use crate::engine::Engine;
+
+const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Engine {
+    /// Gives the inline payloads of `tasks` their locations, and drops those that have been deleted
+    /// meanwhile, so that a busy writer cannot make an attempt fail.
+    pub(crate) async fn locate_tasks(&self, tasks: Vec<CopyTask>) -> Result<Vec<CopyTask>> {
+        if is_planted(Bug::MigratedInlinePayload) {
+            return Ok(tasks);
+        }
+        let mut located = Vec::with_capacity(tasks.len());
+        for task in tasks {
+            if let Some(payload) = self.locate_payload(&task.group, task.slot, task.payload).await?
+            {
+                located.push(CopyTask { payload, ..task });
+            }
+        }
+        Ok(located)
+    }
+
+    /// Waits for the write-back of `payload` if it is inline. Returns `None` if it is deleted first.
+    pub(crate) async fn locate_payload(
+        &self,
+        group: &GroupKey,
+        slot: Slot,
+        mut payload: PayloadRecord,
+    ) -> Result<Option<PayloadRecord>> {
+        let mut deadline = None;
+        while payload.is_inline() {
+            if let Some(deadline) = deadline {
+                if Instant::now() >= deadline {
+                    return Err(Error::unavailable(format!(
+                        "shard {} has not written its inline payloads to three nodes within \
+                         {WRITE_BACK_TIMEOUT:?}",
+                        self.shard.id
+                    )));
+                }
+                request_write_back(&self.shard).await;
+            }
+            deadline.get_or_insert_with(|| Instant::now() + WRITE_BACK_TIMEOUT);
+            let current = query::get_payload(&self.shard.take_snapshot().rows, group, slot);
+            let Some(current) = self.member.check_index(current)? else { return Ok(None) };
+            payload = current;
+        }
+        Ok(Some(payload))
+    }
+}
