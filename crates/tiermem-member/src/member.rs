@@ -12,7 +12,7 @@ use tiermem_control::{ArchiveOwnership, ClusterMap, NodeInfo};
 use tiermem_proto::{AgingTime, BootId, Error, NodeId, Result, fault};
 use tiermem_storage::segment::SegmentStore;
 use tiermem_storage::{StorageError, Tasks};
-use tiermem_transport::{CallRouter, PeerLatencies};
+use tiermem_transport::{CallRouter, PeerLatencies, PeerState};
 use tokio::time::Instant;
 
 use crate::activity::Activity;
@@ -62,7 +62,7 @@ pub struct Member {
     /// Whether this node is slow.
     pub slowness: SlownessMonitor,
     pub(crate) segments: Arc<SegmentStore>,
-    pub(crate) peer_contacts: Mutex<BTreeMap<NodeId, (Instant, u64)>>,
+    pub(crate) peer_contacts: Mutex<BTreeMap<NodeId, (Instant, PeerState)>>,
     random: Mutex<StdRng>,
 }
 

@@ -7,7 +7,7 @@ use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::StartVerdict;
 use tiermem_proto::{Error, NodeId, Result};
 use tiermem_storage::StorageError;
-use tiermem_transport::{PeerCall, PeerRequest, Route, Sender};
+use tiermem_transport::{PeerCall, PeerRequest, PeerState, Route, Sender};
 use tokio::time::Instant;
 
 use crate::history::get_ownership;
@@ -24,6 +24,31 @@ pub struct PeerHealth {
     pub is_responsive: bool,
     /// The space for foreground writes on its NVMe tier.
     pub available_bytes: u64,
+    /// The size of its segments.
+    pub used_bytes: u64,
+    /// The load of the shards that it leads, in requests a second.
+    pub leader_load: f32,
+    /// Its latencies are several times those of its peers.
+    pub is_slow: bool,
+    has_caught_up: bool,
+}
+
+impl PeerHealth {
+    fn new(is_responsive: bool, state: PeerState) -> Self {
+        let PeerState { used_bytes, available_bytes, leader_load, is_slow, has_caught_up } = state;
+        Self { is_responsive, available_bytes, used_bytes, leader_load, is_slow, has_caught_up }
+    }
+
+    /// Whether requests to the node can be expected to take the usual time.
+    pub fn is_fast(&self) -> bool {
+        self.is_responsive && !self.is_slow
+    }
+
+    /// Whether the node should get leaderships. While it applies the backlog of some shards, it would
+    /// delay the requests to the others.
+    pub fn can_lead(&self) -> bool {
+        self.is_fast() && self.has_caught_up
+    }
 }
 
 impl Member {
@@ -84,10 +109,10 @@ impl Member {
     }
 
     /// Records a Raft batch of `peer`. A peer whose replicas are idle may be silent for longer.
-    pub fn record_contact(&self, peer: NodeId, available_bytes: u64, is_idle: bool) {
+    pub fn record_contact(&self, peer: NodeId, state: PeerState, is_idle: bool) {
         let divisor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
         let deadline = Instant::now() + SILENCE_LIMIT * divisor;
-        self.peer_contacts.lock().insert(peer, (deadline, available_bytes));
+        self.peer_contacts.lock().insert(peer, (deadline, state));
     }
 
     /// The peers from which this node has received a Raft batch.
@@ -95,17 +120,28 @@ impl Member {
         self.peer_contacts.lock().keys().copied().collect()
     }
 
+    /// What this node tells its peers about itself.
+    pub fn get_own_state(&self) -> PeerState {
+        let replica_load = *self.slowness.replica_load.lock();
+        PeerState {
+            used_bytes: self.segments.used_bytes(),
+            available_bytes: self.segments.available_bytes(),
+            leader_load: replica_load.leader_load,
+            is_slow: self.slowness.is_slow(),
+            has_caught_up: replica_load.has_caught_up,
+        }
+    }
+
     /// The state of `peer`, which may be this node.
     pub fn get_peer_health(&self, peer: NodeId) -> PeerHealth {
         if peer == self.id {
-            let available_bytes = self.segments.available_bytes();
-            return PeerHealth { is_responsive: true, available_bytes };
+            return PeerHealth::new(true, self.get_own_state());
         }
-        let contact = self.peer_contacts.lock().get(&peer).copied();
-        PeerHealth {
-            is_responsive: contact.is_some_and(|(deadline, _)| Instant::now() <= deadline),
-            available_bytes: contact.map_or(self.config.nvme.capacity.as_u64(), |(_, bytes)| bytes),
-        }
+        let Some((deadline, state)) = self.peer_contacts.lock().get(&peer).copied() else {
+            let available_bytes = self.config.nvme.capacity.as_u64();
+            return PeerHealth::new(false, PeerState { available_bytes, ..PeerState::default() });
+        };
+        PeerHealth::new(Instant::now() <= deadline, state)
     }
 
     /// Orders `holders` by preference, with this node last. The order rotates, so that the commits of
@@ -117,6 +153,8 @@ impl Member {
         holders[..peer_count]
             .rotate_left(period.checked_rem(peer_count as u64).unwrap_or(0) as usize);
         self.peer_latencies.move_slow_peers_last(&mut holders[..peer_count]);
+        // A node with a weak link acknowledges the few appends of a lazy voter quickly.
+        holders[..peer_count].sort_by_cached_key(|peer| self.get_peer_health(*peer).is_slow);
     }
 
     /// Calls a member of the cluster, which may be this node. After an error, the call may or may

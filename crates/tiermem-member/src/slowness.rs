@@ -102,7 +102,7 @@ impl Member {
             margin: self.config.cluster.slow_node_margin,
             load: leader_load,
             is_substitute,
-            is_peer_slow: &|_| false,
+            is_peer_slow: &|peer| self.get_peer_health(peer).is_slow,
         });
         drop(detector);
         if monitor.is_slow.swap(slowness.is_some(), Ordering::Relaxed) != slowness.is_some() {

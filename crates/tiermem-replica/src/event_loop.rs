@@ -394,11 +394,10 @@ impl EventLoop {
             return;
         }
         let (host, map) = (&self.host, self.host.member.get_map());
-        let available_bytes = host.segments.available_bytes();
+        let sender_state = host.member.get_own_state();
         for (to, messages) in std::mem::take(&mut self.outgoing) {
             if let Some(address) = host.member.cluster.addresses.resolve_address(&map, to) {
-                let batch =
-                    RaftBatch { route: host.member.get_route(to), available_bytes, messages };
+                let batch = RaftBatch { route: host.member.get_route(to), sender_state, messages };
                 host.member.environment.network.send_raft(&address, batch);
             }
         }

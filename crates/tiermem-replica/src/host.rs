@@ -79,7 +79,7 @@ impl ReplicaHost {
                 batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);
             }
             let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
-            member.record_contact(from.id, batch.available_bytes, is_idle);
+            member.record_contact(from.id, batch.sender_state, is_idle);
             if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
                 let _ = self.inbox.send(Input::Messages(from.id, batch.messages, permit));
             }

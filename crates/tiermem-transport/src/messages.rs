@@ -65,13 +65,28 @@ pub struct Route {
     pub to: NodeId,
 }
 
+/// What a node tells the members of its Raft groups about itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PeerState {
+    /// The size of its segments.
+    pub used_bytes: u64,
+    /// The space for foreground writes on its NVMe tier.
+    pub available_bytes: u64,
+    /// The load of the shards that it leads, in requests a second.
+    pub leader_load: f32,
+    /// Its latencies are several times those of its peers.
+    pub is_slow: bool,
+    /// Its replicas have caught up since its start.
+    pub has_caught_up: bool,
+}
+
 /// The Raft messages of all groups from one node to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftBatch {
     /// The sender and the recipient.
     pub route: Route,
-    /// The free space on the NVMe tier of the sender.
-    pub available_bytes: u64,
+    /// The state of the sender.
+    pub sender_state: PeerState,
     /// In the order in which the replicas have produced them.
     pub messages: Vec<(ShardId, Envelope)>,
 }
