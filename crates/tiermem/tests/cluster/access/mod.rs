@@ -1,5 +1,6 @@
 //! Credentials, tenants, tokens and quotas.
 
+mod backups;
 mod credentials;
 mod isolation;
 mod listeners;
