@@ -8,6 +8,8 @@ tests:
       - {series: 'tiermem_raft_leaderless_replicas', values: 0x40}
       - {series: 'tiermem_raft_degraded_shards', values: 0x40}
       - {series: 'tiermem_pending_repairs', values: 0x40}
+      - {series: 'tiermem_backup_age_seconds', values: 650x40}
+      - {series: 'tiermem_backup_max_age_seconds', values: 900x40}
       - {series: 'tiermem_tier_bytes{tier="dram"}', values: 100x40}
       - {series: 'tiermem_tier_capacity_bytes{tier="dram"}', values: 100x40}
       - {series: 'tiermem_request_failures_total', values: 0+1x40}
@@ -31,6 +33,9 @@ tests:
       - {series: 'tiermem_raft_leaderless_replicas', values: 1x40}
       - {series: 'tiermem_raft_degraded_shards', values: 0x40}
       - {series: 'tiermem_pending_repairs', values: 3x40}
+      - {series: 'tiermem_backup_age_seconds', values: 0+60x40}
+      - {series: 'tiermem_backup_max_age_seconds', values: 900x40}
+      - {series: 'tiermem_condition{code="backup_overdue", kind="warning"}', values: 1x40}
       - {series: 'tiermem_condition{code="disk_full", kind="warning"}', values: 1x40}
       - {series: 'tiermem_condition{code="scrub_finding", kind="problem"}', values: 1x40}
       - {series: 'tiermem_condition{code="policy_mismatch", kind="warning"}', values: 1x40}
@@ -54,3 +59,4 @@ tests:
           - {labels: '{alertname="TiermemNvmeFilling"}', value: 1}
           - {labels: '{alertname="TiermemRequestsFailing"}', value: 1}
           - {labels: '{alertname="TiermemReadsSlow"}', value: 1}
+          - {labels: '{alertname="TiermemBackupOverdue"}', value: 1}

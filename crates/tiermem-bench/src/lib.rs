@@ -20,6 +20,7 @@ mod oscillation;
 mod payload;
 mod recall;
 mod replay;
+mod restore;
 mod run_arguments;
 mod scale;
 mod schedule;
@@ -56,6 +57,8 @@ pub enum Command {
     Oscillation(oscillation::OscillationArguments),
     /// Measure nodes with 50 million index entries against nodes with 1 million
     Density(density::DensityArguments),
+    /// Measure backups under load, and a restore after the loss of all nodes
+    Restore(restore::RestoreArguments),
     /// Compare log catch-up with copy-on-write and dual writes, on a group that is being written
     Methods(methods::MethodsArguments),
     /// Time single calls through Rust, Python and the CLI, by the size of value, group and trace
@@ -87,6 +90,7 @@ impl Command {
             Self::Delay(arguments) => delay::run_program(&arguments),
             Self::TcpReference(arguments) => tcp_reference::run_server(&arguments),
             Self::Density(arguments) => density::run_benchmark(&arguments, output),
+            Self::Restore(arguments) => restore::run_benchmark(&arguments, output),
             Self::Methods(arguments) => methods::run_benchmark(&arguments, output),
             Self::Operations(arguments) => operations::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),

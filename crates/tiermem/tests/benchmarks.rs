@@ -299,6 +299,21 @@ async fn density_measures_both_sizes_a_restart_and_the_whole_wave() {
 }
 
 #[tokio::test]
+async fn restore_verifies_all_groups_after_the_loss_of_all_nodes_under_load() {
+    let options = ["restore", "--objects", "3000", "--rate", "20", "--max-age", "2s"];
+    let (report, error) =
+        run_command(&[&options, &["--window", "300ms", "--repetitions", "1"], &LOCAL_CLUSTER])
+            .await;
+    assert_eq!(error, None);
+    let loss = &report["restore"]["loss"];
+    assert!(
+        loss["lost_commit_count"].as_u64() < loss["acknowledged_commit_count"].as_u64(),
+        "{report}"
+    );
+    assert!(report["phases"][1]["uploaded_bytes"].as_u64().unwrap() > 3000 * 32, "{report}");
+}
+
+#[tokio::test]
 async fn churn_replaces_groups_and_reads_their_last_version() {
     let options = ["churn", "--size", "20MB", "--turnover-time", "2", "--duration", "2"];
     let (report, error) = run_command(&[&options, &LOCAL_CLUSTER]).await;

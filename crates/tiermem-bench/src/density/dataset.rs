@@ -20,6 +20,8 @@ pub const OBJECT_BYTES: u64 = 32;
 const GROUPS_PER_NAMESPACE: u64 = 10;
 const OBJECTS_PER_RECALL: usize = 3;
 const CONCURRENT_COMMIT_COUNT: usize = 64;
+/// A verification may wait for the archive.
+const CONCURRENT_VERIFICATION_COUNT: usize = 384;
 
 /// Three in ten groups belong to the wave.
 pub fn is_in_wave(group_index: u64) -> bool {
@@ -74,9 +76,32 @@ impl Dataset {
     /// on NVMe at every size of the data set.
     async fn recall_objects(self, group_count: u64, scheduled_time: Instant) -> Result<Duration> {
         let group_index = rand::random_range(0..group_count);
-        let objects: [_; OBJECTS_PER_RECALL] = std::array::from_fn(|_| {
-            self.describe_object(group_index, rand::rng().random_range(0..GROUP_LENGTH))
-        });
+        let indexes: [_; OBJECTS_PER_RECALL] =
+            std::array::from_fn(|_| rand::rng().random_range(0..GROUP_LENGTH));
+        self.read_objects(group_index, indexes, scheduled_time).await
+    }
+
+    /// Reads and verifies every object of the first `group_count` groups.
+    pub async fn verify_groups(&self, group_count: u64) -> Result<()> {
+        let verify_group = |group_index| {
+            let dataset = self.clone();
+            async move {
+                dataset.read_objects(group_index, 0..GROUP_LENGTH, Instant::now()).await.map(drop)
+            }
+        };
+        run_concurrently(CONCURRENT_VERIFICATION_COUNT, (0..group_count).map(verify_group)).await
+    }
+
+    /// Reads and verifies the objects `indexes` of a group, and returns the latency since `scheduled_time`.
+    async fn read_objects(
+        &self,
+        group_index: u64,
+        indexes: impl IntoIterator<Item = u64>,
+        scheduled_time: Instant,
+    ) -> Result<Duration> {
+        let objects = Vec::from_iter(
+            indexes.into_iter().map(|index| self.describe_object(group_index, index)),
+        );
         let names = objects.iter().map(|(name, ..)| name.clone());
         let snapshot = self.open_group(group_index).read().objects(names).no_touch().await?;
         let latency = scheduled_time.elapsed();
@@ -97,8 +122,19 @@ impl Dataset {
         rate: u32,
         duration: Duration,
     ) -> Result<LatencySummary> {
+        self.measure_recalls_until(group_count, rate, duration, CancellationToken::new()).await
+    }
+
+    /// As [`Self::measure_recalls`], but `end` stops it before `duration`.
+    pub async fn measure_recalls_until(
+        &self,
+        group_count: u64,
+        rate: u32,
+        duration: Duration,
+        end: CancellationToken,
+    ) -> Result<LatencySummary> {
         let dataset = self.clone();
-        let recalls = run_dispatcher(CancellationToken::new(), move |timer| {
+        let recalls = run_dispatcher(end, move |timer| {
             let start_time = Instant::now();
             let offsets = (0..).map(|index| Duration::from_secs(index) / rate);
             let times = offsets.take_while(|offset| *offset < duration).map(|at| start_time + at);

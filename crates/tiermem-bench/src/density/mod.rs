@@ -3,7 +3,7 @@
 //! The cluster has five nodes, so each holds every entry and leads a fifth of them. Everything is
 //! written through the API. The aging clock stands still, except for one step that starts the wave.
 
-mod dataset;
+pub(crate) mod dataset;
 mod report;
 
 use std::io::Write;

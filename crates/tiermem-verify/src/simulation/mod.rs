@@ -18,6 +18,7 @@ mod nemesis;
 mod network;
 mod overrides;
 mod random_run;
+mod restore;
 mod slow_machines;
 mod splits;
 
@@ -32,6 +33,7 @@ pub use copies::CopyKind;
 pub use machine::{DiskImage, Machine};
 pub use network::NetworkFaults;
 pub use random_run::{RunSummary, run_seed};
+pub use restore::Disaster;
 pub use slow_machines::Slowdown;
 use tiermem_proto::fault;
 

@@ -275,10 +275,11 @@ impl Scenario {
         holders.filter_map(|node| Some(self.cluster.find_machine(node)?.index)).collect()
     }
 
-    /// The paths of all objects in the archive.
+    /// The paths of all objects in the archive, except those of backups.
     pub fn list_stored_packs(&self) -> BTreeSet<String> {
         let objects = self.cluster.archive.list_objects();
-        objects.iter().map(|object| object.location.to_string()).collect()
+        let paths = objects.iter().map(|object| object.location.to_string());
+        paths.filter(|path| !path.contains("/backups/")).collect()
     }
 
     /// The paths of the packs with a live payload.
