@@ -173,6 +173,9 @@ pub struct PolicyConfig {
     /// more bytes that are overwritten soon.
     #[serde(with = "humantime_serde")]
     pub upload_delay: Duration,
+    /// Local copies of an uploaded payload: 1, or 2 in distinct zones. With 2, its reads stay on
+    /// NVMe while one node is down, and its rent rises by 78%. See `journal/warm-copy-count.md`.
+    pub warm_copy_count: u8,
     /// Aging seconds for each wall-clock second, for demos and benchmarks.
     pub time_scale: f64,
     /// Replaces the default by idle time for all objects of a kind.
@@ -185,6 +188,7 @@ impl Default for PolicyConfig {
             hot_window: 15 * MINUTE,
             recall_window: 62 * DAY,
             upload_delay: 6 * 60 * MINUTE,
+            warm_copy_count: 1,
             time_scale: 1.0,
             targets: KindTargets::default(),
         }

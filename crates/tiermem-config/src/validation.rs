@@ -112,6 +112,9 @@ impl Config {
         check_duration("policy.hot_window", policy.hot_window, Duration::ZERO)?;
         check_duration("policy.recall_window", policy.recall_window, Duration::ZERO)?;
         check_duration("policy.upload_delay", policy.upload_delay, Duration::ZERO)?;
+        if !(1..=2).contains(&policy.warm_copy_count) {
+            return reject("policy.warm_copy_count", policy.warm_copy_count, "1 or 2");
+        }
         check_number("policy.time_scale", policy.time_scale)?;
         check_size("scheduler.rate", scheduler.rate, ByteSize::mb(1))?;
         check_duration("scrub.metadata_interval", scrub.metadata_interval, second)?;

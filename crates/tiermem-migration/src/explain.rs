@@ -57,11 +57,7 @@ impl Leadership {
             stat: Some(describe_group(&migrator.store, group, &record, access_time)),
             reason: reason.into(),
             description: description.into(),
-            monthly_cost: Some(compute_monthly_rent(
-                view.policy.prices(),
-                record.usage,
-                dram_bytes,
-            )),
+            monthly_cost: Some(compute_monthly_rent(&view.policy, record.usage, dram_bytes)),
             moves: moves.collect(),
             parts: parts.collect(),
             upload_delay_us: explanation.upload_time.filter(precedes_expiry).map(compute_delay_us),

@@ -133,8 +133,8 @@ impl Engine {
         let packs = sparse.iter().map(|(pack, _)| *pack);
         let foreign_bytes = self.measure_shared_packs(&shard, packs, &mut state.shared).await?;
         sparse.retain(|(pack, record)| state.is_sparse(*pack, record, prices));
-        let excess_bytes =
-            count_excess_bytes(&shard, prices).saturating_sub(foreign_bytes + pending_bytes);
+        let excess_bytes = count_excess_bytes(&shard, &self.policy.lock())
+            .saturating_sub(foreign_bytes + pending_bytes);
         if excess_bytes > 0 && !sparse.is_empty() {
             return self.compact_packs(sparse, excess_bytes, state).await;
         }

@@ -73,8 +73,8 @@ impl Engine {
         for shard in self.replicas.list_data_shards() {
             let snapshot = shard.take_snapshot();
             let usage = self.member.check_index(query::get_shard(&snapshot.rows))?.usage;
-            live_bytes +=
-                count_local_bytes(usage) / snapshot.applied.membership.members.len().max(1) as u64;
+            live_bytes += count_local_bytes(usage, self.policy.lock().warm_copy_count())
+                / snapshot.applied.membership.members.len().max(1) as u64;
         }
         let capacity_bytes =
             self.store.segments.used_bytes() + self.store.segments.available_bytes();

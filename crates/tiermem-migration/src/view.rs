@@ -52,8 +52,15 @@ impl Engine {
         let damaged = self.get_damaged_files(&snapshot.rows, &shard)?;
         let warm_holder = migrator.store.find_warm_holder(&self.shard);
         let mut topology = Topology { warm_holder, damaged, ..Topology::default() };
+        let policy = self.policy.lock().clone();
+        if policy.warm_copy_count() > 1 {
+            let zones =
+                members.keys().filter_map(|id| Some((*id, map.nodes.get(id)?.info.zone.clone())));
+            topology.zones = zones.filter(|(_, zone)| !zone.is_empty()).collect();
+            topology.extra_warm_copy_count = policy.warm_copy_count() - 1;
+        }
         // A peer reports only its free space, so its used space is taken to be like the leader's.
-        let local_bytes = count_local_bytes(shard.usage);
+        let local_bytes = count_local_bytes(shard.usage, policy.warm_copy_count());
         let shard_share_bytes = local_bytes / members.len().max(1) as u64;
         let used_bytes = migrator.store.segments.used_bytes().max(shard_share_bytes).max(1) as f64;
         let mut utilizations = Vec::new();
@@ -78,7 +85,7 @@ impl Engine {
         );
         Ok(View {
             rows: snapshot.rows,
-            policy: self.policy.lock().clone(),
+            policy,
             topology,
             utilization: combine_utilizations(utilizations),
             local_bytes,

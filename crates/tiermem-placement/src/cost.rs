@@ -6,8 +6,8 @@ use tiermem_config::Prices;
 use tiermem_proto::api::explain_response::MonthlyCost;
 use tiermem_shard::{LOCAL_COPY_COUNT, NVME_LATENCY, Usage};
 
-use crate::PACK_BYTES;
 use crate::space::count_local_bytes;
+use crate::{PACK_BYTES, Policy};
 
 /// The months over which the cost of a move is spread.
 pub(crate) const HORIZON_MONTHS: f64 = 12.0;
@@ -25,7 +25,7 @@ pub enum State {
     Hot,
     /// Three local copies.
     Fresh,
-    /// One local copy and an archive copy.
+    /// One or two local copies and an archive copy.
     Warm,
     /// Only an archive copy.
     Cold,
@@ -42,6 +42,8 @@ pub struct Inputs {
     pub reads_per_month: f64,
     /// The p99 of the time to the first byte of an archive GET.
     pub archive_p99: Duration,
+    /// The local copies in [`State::Warm`].
+    pub warm_copy_count: u8,
 }
 
 /// Estimates the p99 of a read of the first MiB.
@@ -63,7 +65,7 @@ pub fn estimate_monthly_cost(state: State, prices: &Prices, inputs: &Inputs) -> 
     let fresh = gigabytes * prices.nvme * LOCAL_COPY_COUNT as f64;
     let upload = bytes / PACK_BYTES as f64 * prices.archive_put / 1e6;
     let archive = gigabytes * prices.archive + upload / HORIZON_MONTHS;
-    let warm = gigabytes * prices.nvme + archive;
+    let warm = gigabytes * prices.nvme * f64::from(inputs.warm_copy_count) + archive;
     match state {
         State::Hot => gigabytes * prices.dram + fresh.min(warm),
         State::Fresh => fresh,
@@ -73,11 +75,12 @@ pub fn estimate_monthly_cost(state: State, prices: &Prices, inputs: &Inputs) -> 
 }
 
 /// Computes the rent of the existing copies of a group, of which `dram_bytes` are in DRAM.
-pub fn compute_monthly_rent(prices: &Prices, usage: Usage, dram_bytes: u64) -> MonthlyCost {
+pub fn compute_monthly_rent(policy: &Policy, usage: Usage, dram_bytes: u64) -> MonthlyCost {
+    let prices = policy.prices();
     let compute_rent = |bytes: u64, price: f64| bytes as f64 / 1e9 * price;
     MonthlyCost {
         dram: compute_rent(dram_bytes, prices.dram),
-        nvme: compute_rent(count_local_bytes(usage), prices.nvme),
+        nvme: compute_rent(count_local_bytes(usage, policy.warm_copy_count()), prices.nvme),
         archive: compute_rent(usage.warm_bytes + usage.cold_bytes, prices.archive),
     }
 }
@@ -105,6 +108,7 @@ mod tests {
             latency_target: millis(50),
             reads_per_month: 0.0,
             archive_p99: millis(200),
+            warm_copy_count: 1,
         };
         let idle = Inputs { latency_target: millis(1000), ..recall };
         let cases = [

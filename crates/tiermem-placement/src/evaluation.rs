@@ -50,7 +50,7 @@ pub(crate) struct TierPlan {
     pub move_time: AgingTime,
 }
 
-/// The payloads of a group that still need an upload or have surplus copies.
+/// The payloads of a group that still need an upload or have another number of warm copies.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Unsettled {
     first_version: Option<u64>,
@@ -63,7 +63,9 @@ impl Unsettled {
     /// Accounts for one payload. Calls are in version order.
     pub fn observe_payload(&mut self, slot: Slot, payload: &PayloadRecord, topology: &Topology) {
         self.first_write_time.get_or_insert(payload.write_time);
-        if !topology.is_backed(payload) || payload.locations.len() > 2 {
+        let has_copy_count =
+            payload.is_cold() || payload.locations.len() == 1 + topology.get_warm_copy_count();
+        if !topology.is_backed(payload) || !has_copy_count {
             self.first_version.get_or_insert(slot.version);
             let oldest = self.oldest_write_time.get_or_insert(payload.write_time);
             *oldest = payload.write_time.min(*oldest);
@@ -86,10 +88,17 @@ impl Unsettled {
     }
 
     /// Stores in `history` what has been observed of the payloads of `job`, up to `record.version`.
-    pub fn update_history(&self, history: &mut History, job: &Job, record: &GroupRecord) {
+    pub fn update_history(
+        &self,
+        history: &mut History,
+        job: &Job,
+        record: &GroupRecord,
+        topology: &Topology,
+    ) {
         history.settled_version = self.first_version.unwrap_or(record.version + 1);
         if *job.versions.start() <= record.created_version {
             history.details.first_write_time = self.first_write_time.unwrap_or_default();
+            history.details.extra_warm_copy_count = topology.extra_warm_copy_count;
         }
     }
 
@@ -144,8 +153,11 @@ pub fn evaluate_group(
             None => None,
             Some(cutoff) => {
                 let mut job = Job::plan_upload(group, record, Purpose::Demotion, cutoff)?;
+                if has_outdated_copy_count(&history, context) {
+                    job.versions = record.created_version..=u64::MAX;
+                }
                 let rows = unsettled.observe_sample(index, &job, context.topology)?;
-                unsettled.update_history(&mut history, &job, record);
+                unsettled.update_history(&mut history, &job, record, context.topology);
                 let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
                 if is_conclusive {
                     let old = rows.iter().filter(|(_, payload)| payload.write_time <= cutoff);
@@ -162,6 +174,12 @@ pub fn evaluate_group(
             Decision::Wait(build_schedule(index, group, record, &history, &unsettled, context)?)
         }
     })
+}
+
+/// Whether the warm payloads were settled under another `policy.warm_copy_count`.
+fn has_outdated_copy_count(history: &History, context: &Context<'_>) -> bool {
+    history.details.extra_warm_copy_count != context.topology.extra_warm_copy_count
+        && context.policy.get_upload_delay().is_some()
 }
 
 /// The latest write time of the payloads that an upload includes. It includes those that are
@@ -311,6 +329,7 @@ pub(crate) fn build_schedule(
     let is_on_nvme = record.placement.tier == DurableTier::Nvme;
     let upload_time = match unsettled.first_version {
         Some(_) if !is_on_nvme => now,
+        _ if is_on_nvme && has_outdated_copy_count(history, context) => now,
         _ => unsettled.get_upload_time(policy),
     };
     let part_time = PartPlanner::new(index, group, record, history, context).find_due_time()?;

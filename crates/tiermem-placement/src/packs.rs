@@ -3,9 +3,9 @@
 use tiermem_config::Prices;
 use tiermem_shard::ShardRecord;
 
-use crate::PACK_BYTES;
 use crate::cost::HORIZON_MONTHS;
 use crate::space::count_local_bytes;
+use crate::{PACK_BYTES, Policy};
 
 /// The rent for garbage in packs may be this share of the rent for the live payloads of a shard.
 const GARBAGE_COST_SHARE: f64 = 0.05;
@@ -18,9 +18,9 @@ pub fn count_garbage_bytes(shard: &ShardRecord) -> u64 {
 }
 
 /// The garbage that compaction should remove from the packs of `shard`.
-pub fn count_excess_bytes(shard: &ShardRecord, prices: &Prices) -> u64 {
-    let usage = shard.usage;
-    let local_bytes = count_local_bytes(usage);
+pub fn count_excess_bytes(shard: &ShardRecord, policy: &Policy) -> u64 {
+    let (usage, prices) = (shard.usage, policy.prices());
+    let local_bytes = count_local_bytes(usage, policy.warm_copy_count());
     let rent = local_bytes as f64 * prices.nvme
         + (usage.warm_bytes + usage.cold_bytes) as f64 * prices.archive;
     count_garbage_bytes(shard).saturating_sub((rent * GARBAGE_COST_SHARE / prices.archive) as u64)
@@ -46,7 +46,10 @@ mod tests {
     fn compaction_needs_excess_garbage_and_saving() {
         let prices = Prices::default();
         let count_excess = |usage, pack_bytes| {
-            count_excess_bytes(&ShardRecord { usage, pack_bytes, ..Default::default() }, &prices)
+            count_excess_bytes(
+                &ShardRecord { usage, pack_bytes, ..Default::default() },
+                &Policy::new(&Default::default()),
+            )
         };
         let cold = Usage { cold_bytes: 1000, ..Usage::default() };
         assert_eq!(count_excess(cold, 1040), 0);

@@ -34,6 +34,10 @@ pub struct Topology {
     pub avoided: BTreeSet<NodeId>,
     /// The result of [`select_warm_holder`].
     pub warm_holder: Option<NodeId>,
+    /// The local copies of a warm payload beyond the first.
+    pub extra_warm_copy_count: u8,
+    /// The zone of each node that has one. Copies of one payload prefer distinct zones.
+    pub zones: BTreeMap<NodeId, String>,
     /// Files that are missing or corrupt.
     pub damaged: BTreeSet<FileId>,
 }
@@ -49,6 +53,21 @@ impl Topology {
     pub fn is_backed(&self, payload: &PayloadRecord) -> bool {
         let is_intact = |copy: &Location| !self.damaged.contains(&copy.file);
         payload.locations.iter().any(|copy| copy.pack().is_some() && is_intact(copy))
+    }
+
+    /// The local copies that a payload with an archive copy keeps while it is on NVMe.
+    pub fn get_warm_copy_count(&self) -> usize {
+        1 + usize::from(self.extra_warm_copy_count)
+    }
+
+    /// Whether `payload` has an archive copy, and some but not all of its warm copies.
+    pub fn lacks_warm_copy(&self, payload: &PayloadRecord) -> bool {
+        (2..=self.get_warm_copy_count()).contains(&payload.locations.len())
+            && self.is_backed(payload)
+    }
+
+    fn is_same_zone(&self, node: NodeId, other: NodeId) -> bool {
+        self.zones.get(&node).is_some_and(|zone| self.zones.get(&other) == Some(zone))
     }
 
     /// The warm holder, if it accepts copies from the other nodes.
@@ -97,12 +116,17 @@ pub struct Goal<'a> {
 impl Goal<'_> {
     /// Without a durable archive, a payload keeps its `current_count` of local copies until a
     /// restoration, which first checks the free space, raises that.
-    fn count_required_copies(&self, is_backed: bool, current_count: usize) -> usize {
+    fn count_required_copies(
+        &self,
+        is_backed: bool,
+        current_count: usize,
+        topology: &Topology,
+    ) -> usize {
         match (is_backed, self.tier) {
             (false, _) => LOCAL_COPY_COUNT,
             (true, _) if !self.is_archive_durable && self.restore => LOCAL_COPY_COUNT,
             (true, _) if !self.is_archive_durable => current_count.clamp(1, LOCAL_COPY_COUNT),
-            (true, DurableTier::Nvme) => 1,
+            (true, DurableTier::Nvme) => topology.get_warm_copy_count(),
             (true, DurableTier::Archive) => 0,
         }
     }
@@ -206,31 +230,49 @@ pub fn plan_additions(
     let get_condition = |node: NodeId| copies.iter().find(|c| c.1 == node).map(|copy| copy.0);
     let needs_restore = is_backed && copies.iter().all(|copy| copy.0 == Condition::Lost);
     let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();
-    let missing_count =
-        goal.count_required_copies(is_backed || upload, copies.len()).saturating_sub(intact_count);
+    let required_count = goal.count_required_copies(is_backed || upload, copies.len(), topology);
+    let mut holders =
+        Vec::from_iter(copies.iter().filter(|c| c.0 == Condition::Intact).map(|c| c.1));
+    // The fresh copies may all be in one zone, so that no two of them can remain.
+    let lacks_zone = upload
+        && !is_backed
+        && required_count > 1
+        && holders.first().is_some_and(|first| {
+            let is_elsewhere = |node: &NodeId| !topology.is_same_zone(*node, *first);
+            !holders.iter().any(is_elsewhere)
+                && topology.eligible.difference(&topology.full).any(is_elsewhere)
+        });
+    let is_relocated = goal.relocate && topology.needs_relocation(payload);
+    let missing_count = match required_count.saturating_sub(intact_count) {
+        missing_count if is_relocated => missing_count.min(1),
+        missing_count => missing_count.max(usize::from(lacks_zone)),
+    };
     // The write-back makes the local copies of an inline payload.
     if missing_count == 0 || payload.is_inline() || (needs_restore && !goal.restore) {
         return Additions { upload, ..Additions::default() };
     }
-    let mut holders: Vec<NodeId> = topology.eligible.iter().copied().collect();
-    holders.retain(|node| get_condition(*node) != Some(Condition::Intact));
-    if goal.relocate && topology.needs_relocation(payload) {
-        holders = Vec::from_iter(topology.warm_holder);
+    for _ in 0..missing_count {
+        let candidates = topology.eligible.iter().copied().filter(|node| {
+            !holders.contains(node) && (!is_relocated || topology.warm_holder == Some(*node))
+        });
+        // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
+        let best = candidates.min_by_key(|node| {
+            let is_compacted =
+                get_condition(*node) == Some(Condition::Leaving) && !topology.silent.contains(node);
+            let is_successor =
+                copies.iter().any(|copy| topology.successors.get(&copy.1) == Some(node));
+            (
+                !is_compacted,
+                topology.full.contains(node),
+                holders.iter().any(|holder| topology.is_same_zone(*node, *holder)),
+                !is_successor,
+                topology.avoided.contains(node),
+                rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
+            )
+        });
+        holders.extend(best);
     }
-    // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
-    holders.sort_by_key(|node| {
-        let is_compacted =
-            get_condition(*node) == Some(Condition::Leaving) && !topology.silent.contains(node);
-        let is_successor = copies.iter().any(|copy| topology.successors.get(&copy.1) == Some(node));
-        (
-            !is_compacted,
-            topology.full.contains(node),
-            !is_successor,
-            topology.avoided.contains(node),
-            rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
-        )
-    });
-    holders.truncate(missing_count);
+    let holders = holders.split_off(intact_count);
     Additions { upload, lacks_holders: holders.len() < missing_count, holders }
 }
 
@@ -254,9 +296,17 @@ pub fn plan_removals(
             rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
         )
     });
+    // The second copy that stays is the best intact one in another zone than the first.
+    if let [(_, first, _), others @ ..] = &mut copies[..]
+        && let Some(index) = others
+            .iter()
+            .position(|c| c.0 == Condition::Intact && !topology.is_same_zone(c.1, *first))
+    {
+        others[..=index].rotate_right(1);
+    }
     let readable_count = copies.iter().filter(|copy| copy.0 != Condition::Lost).count();
     let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();
-    let required_count = goal.count_required_copies(is_backed, intact_count);
+    let required_count = goal.count_required_copies(is_backed, intact_count, topology);
     let kept_count = if is_backed { required_count.min(readable_count) } else { required_count };
     let mut removed: Vec<Location> = copies.iter().skip(kept_count).map(|copy| copy.2).collect();
     if !(is_backed && goal.is_archive_durable) && readable_count >= LOCAL_COPY_COUNT {

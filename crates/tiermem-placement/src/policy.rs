@@ -23,6 +23,7 @@ pub struct Policy {
     hot_window: Duration,
     recall_window: Duration,
     upload_delay: Duration,
+    warm_copy_count: u8,
     prices: Prices,
     damping: DampingConfig,
     archive_p99: Duration,
@@ -44,6 +45,7 @@ impl Policy {
             hot_window: config.policy.hot_window.min(recall_window),
             recall_window,
             upload_delay: config.policy.upload_delay,
+            warm_copy_count: config.policy.warm_copy_count,
             prices: config.prices.clone(),
             damping: config.damping,
             archive_p99: Self::DEFAULT_ARCHIVE_P99,
@@ -105,6 +107,11 @@ impl Policy {
         self.recall_window
     }
 
+    /// The local copies of an uploaded payload on NVMe.
+    pub fn warm_copy_count(&self) -> u8 {
+        self.warm_copy_count
+    }
+
     /// The targets of the object kinds.
     pub fn kind_targets(&self) -> &KindTargets {
         &self.kind_targets
@@ -124,7 +131,14 @@ impl Policy {
     pub fn compute_fingerprint(&self) -> u64 {
         let windows = (self.hot_window, self.recall_window, self.upload_delay);
         let archive = (classify_latency(self.archive_p99), self.is_archive_durable);
-        let inputs = (RULES_VERSION, windows, &self.prices, archive, self.kind_targets);
+        let inputs = (
+            RULES_VERSION,
+            windows,
+            &self.prices,
+            archive,
+            self.kind_targets,
+            self.warm_copy_count,
+        );
         xxhash_rust::xxh3::xxh3_64(&codec::encode(&inputs))
     }
 
@@ -177,6 +191,7 @@ impl Policy {
             latency_target: default_target.min(self.get_override_latency()),
             reads_per_month: reads_per_second * SECONDS_PER_MONTH,
             archive_p99: self.archive_p99,
+            warm_copy_count: self.warm_copy_count,
         };
         cost::choose_state(&self.prices, &inputs)
     }
@@ -184,7 +199,10 @@ impl Policy {
     /// The age at which an unchanged payload is uploaded, unless three local copies cost less or
     /// the archive is not durable.
     pub fn get_upload_delay(&self) -> Option<Duration> {
-        let inputs = build_reference_inputs(self.archive_p99);
+        let inputs = Inputs {
+            warm_copy_count: self.warm_copy_count,
+            ..build_reference_inputs(self.archive_p99)
+        };
         let estimate_cost = |state| cost::estimate_monthly_cost(state, &self.prices, &inputs);
         let is_cheaper = estimate_cost(State::Warm) < estimate_cost(State::Fresh);
         (is_cheaper && self.is_archive_durable).then_some(self.upload_delay)
@@ -227,6 +245,7 @@ fn build_reference_inputs(archive_p99: Duration) -> Inputs {
         size_bytes: TARGET_PREFIX_BYTES,
         latency_target: IDLE_TARGET,
         reads_per_month: 0.0,
+        warm_copy_count: 1,
         archive_p99,
     }
 }

@@ -62,8 +62,8 @@ pub fn combine_utilizations(mut utilizations: Vec<f64>) -> f64 {
 }
 
 /// The bytes of the local copies that `usage` stands for.
-pub fn count_local_bytes(usage: Usage) -> u64 {
-    usage.fresh_bytes * LOCAL_COPY_COUNT as u64 + usage.warm_bytes
+pub fn count_local_bytes(usage: Usage, warm_copy_count: u8) -> u64 {
+    usage.fresh_bytes * LOCAL_COPY_COUNT as u64 + usage.warm_bytes * u64::from(warm_copy_count)
 }
 
 /// Plans jobs that free the share of the local copies of `groups` by which `utilization` exceeds
@@ -79,9 +79,11 @@ pub fn plan_relief(
     if !context.policy.is_archive_durable() {
         return Ok(Vec::new());
     }
-    groups.retain(|(_, record)| count_local_bytes(record.usage) > 0);
+    let warm_copy_count = context.policy.warm_copy_count();
+    groups.retain(|(_, record)| count_local_bytes(record.usage, warm_copy_count) > 0);
     groups.sort_by_key(|(_, record)| record.placement.last_access_time);
-    let local_bytes: u64 = groups.iter().map(|(_, record)| count_local_bytes(record.usage)).sum();
+    let local_bytes: u64 =
+        groups.iter().map(|(_, record)| count_local_bytes(record.usage, warm_copy_count)).sum();
     let count_excess_bytes =
         |target: f64| (local_bytes as f64 * (1.0 - target / utilization).max(0.0)).ceil() as u64;
     let mut excess_bytes = count_excess_bytes(TARGET_UTILIZATION);
@@ -90,7 +92,9 @@ pub fn plan_relief(
     for ((group, record), job) in groups.iter().zip(&mut jobs) {
         let fresh_bytes = record.usage.fresh_bytes;
         if can_upload && excess_bytes > 0 && fresh_bytes > 0 {
-            excess_bytes = excess_bytes.saturating_sub(fresh_bytes * (LOCAL_COPY_COUNT as u64 - 1));
+            excess_bytes = excess_bytes.saturating_sub(
+                fresh_bytes * (LOCAL_COPY_COUNT as u64 - u64::from(warm_copy_count)),
+            );
             *job = Some(Job::plan_upload(group, record, Purpose::SpaceRelief, context.now)?);
         }
     }
@@ -106,7 +110,7 @@ pub fn plan_relief(
         let ((group, record), job) = (&groups[group_index], &mut jobs[group_index]);
         let placement = &record.placement;
         let uploaded_bytes = if can_upload { record.usage.fresh_bytes } else { 0 };
-        let freed_bytes = record.usage.warm_bytes + uploaded_bytes;
+        let freed_bytes = (record.usage.warm_bytes + uploaded_bytes) * u64::from(warm_copy_count);
         let is_allowed = !is_damped
             || (context.pressure == Pressure::Critical && excess_bytes > tolerated_bytes);
         let is_allowed = is_allowed && !placement.requirement.has_local_pin;

@@ -263,3 +263,39 @@ fn archive_that_is_not_durable_replaces_no_local_copy() {
         assert_eq!(actual, expected, "case: {case_name}");
     }
 }
+
+#[test]
+fn two_warm_copies_are_in_distinct_zones() {
+    let goal = Goal {
+        tier: DurableTier::Nvme,
+        upload_until: Some(AgingTime::NEVER),
+        repack: false,
+        restore: true,
+        relocate: false,
+        is_archive_durable: true,
+        evacuated: &BTreeSet::new(),
+    };
+    let build_zones = |zones: [&str; 5]| Topology {
+        extra_warm_copy_count: 1,
+        warm_holder: Some(NodeId(1)),
+        zones: (1..).map(NodeId).zip(zones.map(str::to_owned)).collect(),
+        ..build_topology(&[1, 2, 3, 4, 5])
+    };
+    let (topology, relocate) =
+        (build_zones(["a", "a", "a", "a", "b"]), Goal { relocate: true, ..goal });
+    let cases: [(_, &[u32], _, [&[u32]; 2]); 6] = [
+        ("upload", &[1, 2, 5], goal, [&[1, 5], &[PACK]]),
+        ("upload from one zone", &[1, 2, 3], goal, [&[1], &[PACK, 5]]),
+        ("promotion", &[PACK], goal, [&[PACK], &[1, 5]]),
+        ("raised count", &[PACK, 2], goal, [&[PACK, 2], &[5]]),
+        ("lost holder", &[PACK, 1, 9], Goal { restore: false, ..goal }, [&[PACK, 1], &[5]]),
+        ("relocation", &[PACK, 2, 5], relocate, [&[PACK, 5], &[1]]),
+    ];
+    for group in ["a", "b", "c", "d", "e", "f"] {
+        for (case_name, holders, goal, expected) in cases {
+            assert_eq!(apply_plan(group, holders, &goal, &topology), expected, "case: {case_name}");
+        }
+        let [kept, added] = apply_plan(group, &[1, 2, 3], &goal, &build_zones(["a"; 5]));
+        assert_eq!((kept.len(), added), (2, vec![PACK]), "the cluster has one zone");
+    }
+}

@@ -13,6 +13,7 @@ const POLICY: PolicyConfig = PolicyConfig {
     hot_window: MINUTE.saturating_mul(2),
     upload_delay: MINUTE.saturating_mul(3),
     recall_window: MINUTE.saturating_mul(5),
+    warm_copy_count: 1,
     time_scale: 0.0,
     targets: KindTargets { state: None, vector: None, blob: None, trace: None },
 };

@@ -170,7 +170,8 @@ fn describe_led_shard(
     let mut local_bytes = 0;
     if shard.id != ShardId::CONTROL {
         let record = node.member.check_index(query::get_shard(&shard.take_snapshot().rows)).ok()?;
-        local_bytes = count_local_bytes(record.usage);
+        local_bytes =
+            count_local_bytes(record.usage, node.member.policy.get_config().policy.warm_copy_count);
         is_converged =
             is_converged && node.migrator.get_leadership(shard).ok()?.count_pending_repairs() == 0;
     }

@@ -299,6 +299,7 @@ impl Progress {
                     && step != Step::Demote;
                 self.part_update.requests_restoration |= has_lost_copy;
                 needs_evaluation |= has_lost_copy || had_pack && !has_pack;
+                needs_evaluation |= context.topology.lacks_warm_copy(&payload);
                 changes.push(change);
             }
             if updates_parts && self.job.selection.is_some() {
@@ -451,7 +452,7 @@ impl Progress {
             Some(_) if job.selection.is_some() => {}
             Some(version) => {
                 record.version = version;
-                self.unsettled.update_history(&mut history, job, &record);
+                self.unsettled.update_history(&mut history, job, &record, context.topology);
             }
         }
         record.extension.parts.apply_update(&self.part_update);

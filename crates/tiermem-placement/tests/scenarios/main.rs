@@ -294,3 +294,21 @@ fn periodic_group_crosses_at_most_twice_a_day() {
         assert_eq!(shard.uploaded_bytes, 1000);
     }
 }
+
+#[test]
+fn settled_payloads_follow_a_change_of_the_warm_copy_count() {
+    for object_count in [2, 1500] {
+        let (mut shard, group) = build_shard(object_count);
+        for extra_count in [0, 1, 0] {
+            shard.topology.extra_warm_copy_count = extra_count;
+            shard.put_objects(&group, 1, 1000);
+            shard.advance_time(DAY);
+            let counts = shard.list_payloads(&group).into_iter().map(|row| row.locations.len());
+            assert_eq!(BTreeSet::from_iter(counts), [2 + usize::from(extra_count)].into());
+        }
+        assert_eq!(
+            (shard.uploaded_bytes, shard.downloaded_bytes),
+            (1000 * (object_count as u64 + 3), 0)
+        );
+    }
+}

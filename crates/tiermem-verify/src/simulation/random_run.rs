@@ -67,6 +67,7 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
     options.config.scrub.pack_interval = Duration::from_secs(10);
     options.config.scrub.archive_requests_per_day =
         std::num::NonZero::new(1_000_000).expect("it is positive");
+    options.config.policy.warm_copy_count = if seed % 5 == 4 { 2 } else { 1 };
     if seed.is_multiple_of(3) {
         options.config.erasure.deadline = Duration::from_secs(30);
     }

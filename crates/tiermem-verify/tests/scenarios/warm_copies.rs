@@ -122,3 +122,29 @@ fn warm_copies_follow_the_leaderships_of_a_joined_node() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn second_warm_copy_serves_reads_without_the_archive_and_is_repaired() -> Result<()> {
+    let mut options = create_options(3600);
+    options.config.policy.warm_copy_count = 2;
+    run_script_with_options(options, async |scenario| {
+        scenario.commit(0, scenario.build_puts(&[(2, 100_000)])).await?;
+        let has_two_copies = async || scenario.list_holders(0).len() == 2;
+        wait_until("the group is warm", 30, has_two_copies).await?;
+        scenario
+            .cluster
+            .archive
+            .set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
+        for holder in scenario.list_holders(0) {
+            let old_locations = scenario.list_locations(0);
+            scenario.cluster.wipe(holder);
+            sleep_seconds(2).await;
+            scenario.read(0).await?;
+            scenario.cluster.power_on(holder);
+            let is_repaired = async || scenario.list_locations(0) != old_locations;
+            wait_until("the lost copy is replaced", 30, is_repaired).await?;
+            ensure!(has_two_copies().await, "locations={:?}", scenario.list_locations(0));
+        }
+        Ok(())
+    })
+}
