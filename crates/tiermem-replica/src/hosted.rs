@@ -169,7 +169,7 @@ impl HostedReplica {
         if host.member.is_stopping.load(Ordering::Relaxed) {
             self.replica.resign(desired_voters);
         }
-        if self.shard.id == ShardId::CONTROL || host.member.activity.has_demand() {
+        if host.member.activity.has_demand() {
             self.replica.wake_group();
         }
         self.replica.tick(desired_voters, &|voters| map.count_zone_excess(voters.iter().copied()));
