@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
+use tiermem_placement::reconciler::upload_batching::MIN_UPLOAD_BYTES;
 use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Command, Touch, query};
@@ -87,6 +88,7 @@ impl Engine {
             }
             if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
                 collected_groups.clear();
+                self.defer_small_uploads(&mut jobs).await?;
                 let has_backlog =
                     sum_estimated_bytes(&jobs) > PACK_BYTES && !self.upload_backoff.is_active();
                 self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
@@ -98,6 +100,29 @@ impl Engine {
             }
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Removes the uploads from `jobs` that should wait for a larger pack, and stores their due time.
+    async fn defer_small_uploads(&self, jobs: &mut Vec<Job>) -> Result<()> {
+        let list_uploads = || jobs.iter().filter(|job| job.needs_upload());
+        let upload_bytes = list_uploads().map(|job| job.estimated_bytes).sum();
+        if upload_bytes == 0 {
+            return Ok(());
+        }
+        let mut batcher = self.task_states.upload_batcher.lock().await;
+        let (view, mut uploads) = (self.take_view()?, Vec::new());
+        if upload_bytes < MIN_UPLOAD_BYTES && jobs.len() <= PAGE_LENGTH {
+            for job in list_uploads() {
+                uploads.extend(self.get_group(&view.rows, &job.group)?.map(|record| (job, record)));
+            }
+        }
+        let schedules = batcher.plan_deferrals(upload_bytes, &uploads, &view.get_context());
+        drop(view);
+        if !schedules.is_empty() {
+            jobs.retain(|job| schedules.iter().all(|schedule| schedule.group != job.group));
+            self.shard.propose(&Command::Schedule(schedules)).await?;
+        }
+        Ok(())
     }
 
     /// Stores new due times, hands promotions to their task, and adds the other jobs to `jobs`.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tiermem_holder::MAX_START_DELAY;
+use tiermem_placement::reconciler::upload_batching::UploadBatcher;
 use tiermem_placement::reconciler::{Task, TaskReport};
 use tiermem_proto::Result;
 use tokio::sync::Mutex;
@@ -26,6 +27,7 @@ pub(crate) struct TaskStates {
     pub repair: Mutex<RepairState>,
     pub rebuild: Mutex<RebuiltNodes>,
     pub relief: Mutex<Option<ReliefState>>,
+    pub upload_batcher: Mutex<UploadBatcher>,
     pub packs: Mutex<PackState>,
     pub pack_erasure: Mutex<DirectoryContents>,
     /// The cluster time of the last check of the removed packs.

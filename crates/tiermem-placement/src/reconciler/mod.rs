@@ -11,6 +11,7 @@ pub mod removal_checks;
 mod task;
 #[cfg(test)]
 mod tests;
+pub mod upload_batching;
 
 pub use observation::{HolderObservation, NodeObservation};
 pub use queue::{RESYNC_INTERVAL, TaskQueue, TaskStart};
