@@ -69,11 +69,6 @@ impl Migrator {
         self.member.tasks.spawn(run_latency_probes(self.clone()));
     }
 
-    /// The background tasks that this node has started for its led shards.
-    pub fn count_task_runs(&self) -> u64 {
-        self.reconciler.get_run_count()
-    }
-
     /// Starts the engine of `shard` for its new term. It does not block.
     pub fn start_leading(self: &Arc<Self>, shard: &Arc<Shard>) {
         let leadership = Leadership::start(self.clone(), shard.clone());

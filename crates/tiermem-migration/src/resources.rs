@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tiermem_holder::PayloadStore;
 use tiermem_proto::{Tier, api};
 use tiermem_storage::pack::ArchiveOperation;
 use tokio::sync::Semaphore;
+
+use crate::migrator::Migrator;
 
 #[derive(Default)]
 struct Totals {
@@ -22,7 +23,8 @@ pub struct Counters(Mutex<Totals>);
 
 impl Counters {
     /// Everything but `pending` and `replica_moves`.
-    pub fn get_status(&self, store: &PayloadStore) -> api::MigrationStatus {
+    pub fn get_status(&self, migrator: &Migrator) -> api::MigrationStatus {
+        let store = &migrator.store;
         let eviction = ((Tier::Dram, Tier::Nvme), store.dram.evicted_bytes());
         let totals = self.0.lock();
         let flows =
@@ -38,6 +40,7 @@ impl Counters {
             flows: flows.collect(),
             relocated_bytes: totals.relocated_bytes,
             replica_moves: 0,
+            task_runs: migrator.reconciler.get_run_count(),
             upload_error: upload_error.map(|error| error.to_string()).unwrap_or_default(),
         }
     }

@@ -84,7 +84,7 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
         ..api::NodeStatus::default()
     };
     let Some(node) = service.node.get() else { return status };
-    let mut migrations = node.migrator.counters.get_status(&node.store);
+    let mut migrations = node.migrator.counters.get_status(&node.migrator);
     for shard in node.replicas.list_shards() {
         if let Ok(leadership) = node.migrator.get_leadership(&shard) {
             migrations.pending += leadership.count_pending_migrations();

@@ -143,6 +143,7 @@ fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {
         total.completed += migrations.completed;
         total.abandoned += migrations.abandoned;
         total.replica_moves += migrations.replica_moves;
+        total.task_runs += migrations.task_runs;
         total.relocated_bytes += migrations.relocated_bytes;
         for flow in &migrations.flows {
             *flow_bytes.entry((flow.source, flow.target)).or_default() += flow.bytes;
@@ -154,8 +155,10 @@ fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {
 
 /// S3 charges a LIST like a PUT, and nothing for a DELETE.
 fn price_requests(traffic: ArchiveTraffic, prices: &Prices) -> f64 {
-    let get_count = traffic.get_requests + traffic.probe_requests;
-    let put_count = traffic.put_requests + traffic.list_requests;
+    let get_count = traffic.get_requests
+        + traffic.probe_requests
+        + traffic.claim_requests.saturating_sub(traffic.claim_write_requests);
+    let put_count = traffic.put_requests + traffic.list_requests + traffic.claim_write_requests;
     (get_count as f64 * prices.archive_get + put_count as f64 * prices.archive_put) / 1e6
 }
 
@@ -166,6 +169,8 @@ fn sum_archive_traffic(nodes: &[NodeStatus]) -> ArchiveTraffic {
         total.hedge_requests += traffic.hedge_requests;
         total.probe_requests += traffic.probe_requests;
         total.claim_requests += traffic.claim_requests;
+        total.head_requests += traffic.head_requests;
+        total.claim_write_requests += traffic.claim_write_requests;
         total.put_requests += traffic.put_requests;
         total.delete_requests += traffic.delete_requests;
         total.list_requests += traffic.list_requests;

@@ -210,12 +210,12 @@ fn describe_migrations(migrations: MigrationStatus) -> Value {
         describe_fields!(flow; bytes; "source": source, "target": target)
     };
     let flows = Value::from_iter(migrations.flows.iter().map(describe_flow));
-    describe_fields!(migrations; pending, completed, abandoned, replica_moves, relocated_bytes; "flows": flows)
+    describe_fields!(migrations; pending, completed, abandoned, replica_moves, relocated_bytes, task_runs; "flows": flows)
 }
 
 fn describe_traffic(traffic: ArchiveTraffic) -> Value {
     describe_fields!(traffic;
         get_requests, put_requests, delete_requests, list_requests, downloaded_bytes, uploaded_bytes,
-        hedge_requests, probe_requests, claim_requests
+        hedge_requests, probe_requests, claim_requests, head_requests, claim_write_requests
     )
 }

@@ -53,7 +53,10 @@ impl PackStore {
         send_request: impl Fn() -> F,
     ) -> Result<T> {
         let start_attempt = |_| {
-            self.client.traffic.lock().claim_requests += 1;
+            let mut traffic = self.client.traffic.lock();
+            traffic.claim_requests += 1;
+            traffic.claim_write_requests +=
+                u64::from(matches!(operation, ArchiveOperation::Write | ArchiveOperation::List));
             send_request().map_err(AttemptError::from)
         };
         let (overlap, progress) = (self.client.overlap_on_stall(), Progress::default());

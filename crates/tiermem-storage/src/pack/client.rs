@@ -259,10 +259,7 @@ impl ArchiveClient {
     async fn probe_liveness(&self, path: &Path, progress: &Progress) -> std::convert::Infallible {
         loop {
             sleep(PROBE_INTERVAL).await;
-            let probe = |_| async {
-                self.traffic.lock().get_requests += 1;
-                Ok(self.store.head(path).await?)
-            };
+            let probe = |_| async { Ok(self.send_head(path).await?) };
             let (overlap, probe_progress) = (self.overlap_on_stall(), Progress::default());
             let start_time = Instant::now();
             let result = run_attempts(&String::new, overlap, &probe_progress, probe).await;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use object_store::{ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path};
 use tiermem_proto::PackId;
 
 use super::client::ArchiveClient;
@@ -50,6 +50,16 @@ impl ArchiveClient {
         result
     }
 
+    /// Sends and counts one HEAD.
+    pub async fn send_head(&self, path: &Path) -> object_store::Result<ObjectMeta> {
+        {
+            let mut traffic = self.traffic.lock();
+            traffic.get_requests += 1;
+            traffic.head_requests += 1;
+        }
+        self.store.head(path).await
+    }
+
     async fn write_tombstone(&self, path: &Path, mode: PutMode) -> Result<()> {
         let options = &PutOptions::from(mode);
         let start_attempt = |_| async {
@@ -57,8 +67,7 @@ impl ArchiveClient {
                 return Ok(());
             }
             // S3 also reports a conflict with an upload that is running, and that may still fail.
-            self.traffic.lock().get_requests += 1;
-            match self.store.head(path).await.map(drop).map_err(AttemptError::from) {
+            match self.send_head(path).await.map(drop).map_err(AttemptError::from) {
                 Err(AttemptError::Final(StorageError::NotFound(reason))) => {
                     Err(AttemptError::Transient(reason))
                 }
@@ -82,10 +91,7 @@ impl PackStore {
     /// Returns the size of `pack`, which is 0 if it is absent or a tombstone.
     pub async fn fetch_size(&self, pack: PackId) -> Result<u64> {
         let (client, path) = (&self.client, format_pack_path(self.cluster_id, pack));
-        let start_attempt = |_| async {
-            client.traffic.lock().get_requests += 1;
-            Ok(client.store.head(&path).await?.size)
-        };
+        let start_attempt = |_| async { Ok(client.send_head(&path).await?.size) };
         let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
         match run_attempts(&|| format!("HEAD {path}"), overlap, &progress, start_attempt).await {
             Err(StorageError::NotFound(_)) => Ok(0),

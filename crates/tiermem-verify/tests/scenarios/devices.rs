@@ -295,9 +295,7 @@ fn files_of_failed_commits_and_moves_are_collected() -> Result<()> {
 
 #[test]
 fn pack_whose_upload_completes_after_the_sweep_is_collected() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
-    options.config.scrub.metadata_interval = std::time::Duration::from_secs(600);
-    run_script_with_options(options, async |scenario| {
+    run_script(async |scenario| {
         let objects = scenario.cluster.archive.objects();
         scenario.write_turn(0).await?;
         let breakpoint = scenario.breakpoints.set("Move.after_copy");
@@ -313,6 +311,6 @@ fn pack_whose_upload_completes_after_the_sweep_is_collected() -> Result<()> {
         sleep_seconds(15).await;
         objects.put(&path, body.into()).await?;
         ensure!(scenario.list_stored_packs() != scenario.list_referenced_packs());
-        scenario.wait_for_pack_collection(700).await
+        scenario.wait_for_pack_collection(30).await
     })
 }

@@ -27,6 +27,7 @@ mod placement;
 mod planted_bugs;
 mod policy;
 mod promotions;
+mod reconciler;
 mod scrubs;
 mod splits;
 mod stalled_streams;

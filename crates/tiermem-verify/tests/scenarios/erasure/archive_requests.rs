@@ -107,3 +107,34 @@ fn pack_that_replaces_its_tombstone_is_removed() -> Result<()> {
     }
     Ok(())
 }
+
+/// A proxy may send a PUT again after the service has answered it, and after the DELETE of its pack.
+#[test]
+fn pack_of_a_replayed_put_is_removed_without_a_listing() -> Result<()> {
+    for is_erased in [false, true] {
+        run_script(async |scenario| {
+            let archive = &scenario.cluster.archive;
+            scenario.write_turn(0).await?;
+            scenario.move_group(0, Tier::Archive).await?;
+            let path = archive.list_objects().pop().context("no pack")?.location;
+            let body = archive.objects().get(&path).await?.bytes().await?;
+            scenario.delete_group(0).await?;
+            scenario.wait_for_pack_collection(30).await?;
+            sleep_seconds(70).await;
+            scenario.cluster.power_off(scenario.find_leader()?);
+            scenario.wait_until_healthy().await?;
+            sleep_seconds(70).await;
+            let expected_count = count_listings(scenario);
+            archive.objects().put(&path, body.into()).await?;
+            match is_erased {
+                true => erase_group(scenario, 0).await?,
+                false => scenario.wait_for_pack_collection(120).await?,
+            }
+            let count = count_listings(scenario);
+            ensure!(count == expected_count, "{count} listings, expected {expected_count}");
+            Ok(())
+        })
+        .with_context(|| format!("is_erased={is_erased}"))?;
+    }
+    Ok(())
+}
