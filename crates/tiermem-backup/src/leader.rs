@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_admission::{FlowId, Resource};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BackupObjectKind, Error, ErrorKind, KeyRange, PackId, Result};
 use tiermem_shard::backup::export::is_payload_key;
@@ -98,7 +99,8 @@ impl BackupLeader {
     }
 
     async fn back_up_shard(&mut self, host: &ShardHost) -> Result<()> {
-        let member = &host.store.member;
+        let (member, admission) = (&host.store.member, host.store.packs.get_admission());
+        let _permit = admission.admit_step(Resource::Backups, FlowId::NODE, 1).await;
         let mut uploader = Uploader::begin_backup(host).await?;
         reach_failpoint(member.id, "Backup.after_begin").await;
         let result = self.write_backup(host, &mut uploader).await;

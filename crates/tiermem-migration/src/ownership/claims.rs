@@ -221,6 +221,13 @@ impl ClaimKeeper {
         let ownership = get_ownership(manager);
         let refuse = |message: String| Err(Error::invalid_argument(message).into());
         let claims = match selected {
+            _ if manager.member.get_map().is_clone() => {
+                return refuse(
+                    "this cluster is a clone, and can never own the archive; to replace the source, \
+                     run `tiermem restore` without --clone on empty nodes"
+                        .to_owned(),
+                );
+            }
             None => ownership.foreign_claims,
             Some(_) if ownership.is_copy => {
                 return refuse(
@@ -296,7 +303,8 @@ async fn sweep_foreign_shards(manager: &Arc<ClaimManager>) -> Result<(), ClaimEr
             manager.replicas.call_leader_within(ShardId(shard_id), request, SWEEP_TIMEOUT).await?;
             continue;
         }
-        let packs = manager.store.packs.list_packs(ShardId(shard_id)).await?;
+        let mut packs = manager.store.packs.list_packs(ShardId(shard_id)).await?;
+        packs.extend(manager.store.packs.list_backup_objects(ShardId(shard_id)).await?);
         // A shard that is not reserved after the listing has written none of the listed packs.
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
         if shard_id <= find_last_shard_id(&manager.member.get_map()) {

@@ -20,7 +20,7 @@ pub(super) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, 
     if ownership.is_copy {
         let mut cause = format!(
             "this cluster runs on copied, restored or moved directories, and the original may \
-             need its packs: {EFFECT}"
+             need its packs: no backup is written, {EFFECT}"
         );
         if ownership.published_claim.is_some() && ownership.foreign_claims.is_empty() {
             cause += "; the original has no claim, so if it runs with format 3, it deletes packs \
@@ -42,6 +42,13 @@ pub(super) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, 
 pub(super) async fn run_warning_updates(manager: Arc<ClaimManager>) {
     loop {
         match manager.member.get_map().extension.ownership.as_deref().and_then(describe_sharing) {
+            Some(_) if manager.member.get_map().is_clone() => {
+                manager.member.warnings.set(Warning::new(
+                    WARNING_CODE,
+                    "this cluster is a clone, whose claim holds erasure in the archive of its source",
+                    "after the drill, stop its nodes and run `tiermem archive forget` on the source",
+                ));
+            }
             Some((cause, remedy)) => {
                 manager.member.warnings.set(Warning::new(WARNING_CODE, cause, remedy))
             }

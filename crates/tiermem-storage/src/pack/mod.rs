@@ -294,6 +294,11 @@ impl PackStore {
         let _ = self.client.send_probe(&format_pack_path(self.cluster_id, pack)).await;
     }
 
+    /// The admission control through which all requests pass.
+    pub fn get_admission(&self) -> &Admission {
+        &self.client.admission
+    }
+
     /// Which kinds of requests fail.
     pub fn get_health(&self) -> &ArchiveHealth {
         &self.client.health

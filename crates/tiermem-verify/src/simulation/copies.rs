@@ -67,7 +67,7 @@ impl Cluster {
     pub(super) fn resolve_address(self: Arc<Self>, address: &str) -> Option<(Arc<Self>, usize)> {
         let index = address.rsplit_once('-')?.1.parse().ok()?;
         if self.format_address(index) == address {
-            return Some((self, index));
+            return (index < self.list_machines().len()).then_some((self, index));
         }
         self.source.as_ref()?.0.upgrade()?.resolve_address(address)
     }

@@ -115,12 +115,13 @@ impl Disaster {
         Self { archive, backup_time, time: workload.recorder.advance_time() }
     }
 
-    /// Captures the archive at a random time within `max_delay`. A backup must exist.
+    /// Captures the archive at a random time within `max_delay`. A backup must exist. There is no
+    /// result after the archive was full, because a shard may then have deleted its last backup.
     pub async fn capture_later(
         cluster: Arc<Cluster>,
         workload: Arc<Workload>,
         max_delay: Duration,
-    ) -> Self {
+    ) -> Option<Self> {
         let (delay, mut backup_time) =
             (cluster.random.lock().random_range(Duration::ZERO..max_delay), -1);
         let request_backups = async {
@@ -133,7 +134,7 @@ impl Disaster {
             }
         };
         let _ = timeout(delay, request_backups).await;
-        Self::capture(&cluster, &workload, backup_time)
+        (!cluster.archive.has_been_full()).then(|| Self::capture(&cluster, &workload, backup_time))
     }
 
     /// Reads each group of `workload` in the restored cluster `target`. Returns the answers as reads of
