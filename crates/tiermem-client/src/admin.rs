@@ -1,24 +1,17 @@
 //! The operator calls.
 
-use std::time::Duration;
-
-use futures::stream::{FuturesUnordered, StreamExt};
 use tonic::{Response, Status};
 
 use crate::api::admin_client::AdminClient;
 use crate::api::{
-    ClusterStatus, DeclareLostRequest, DeclareLostResponse, DrainRequest, DrainResponse,
-    GetPolicyRequest, GetStatusRequest, InitRequest, InitResponse, NodeStatus, Policy,
-    SetTimeScaleRequest, SetTimeScaleResponse, SplitShardRequest, SplitShardResponse,
-    UpdatePolicyRequest,
+    DeclareLostRequest, DeclareLostResponse, DrainRequest, DrainResponse, GetPolicyRequest,
+    InitRequest, InitResponse, Policy, SetTimeScaleRequest, SetTimeScaleResponse,
+    SplitShardRequest, SplitShardResponse, UpdatePolicyRequest,
 };
-use crate::channel::{Channel, ChannelFactory};
+use crate::channel::Channel;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
-use crate::{Client, ClientCredentials, Result};
-
-/// The limit for one endpoint to report whether it belongs to a cluster.
-const MEMBER_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::{Client, Result};
 
 impl Client {
     /// Runs the unary method `call` of the `Admin` service, with a copy of `request` in each attempt.
@@ -44,58 +37,6 @@ impl Client {
             Semantics::Idempotent,
             request,
             |mut stub, request| async move { stub.init(request).await },
-        )
-        .await
-    }
-
-    /// Collects the status of all nodes. The answer of a node that belongs to no cluster is
-    /// returned only if none of this client's endpoints is a responsive cluster member.
-    pub async fn get_status(&self) -> Result<ClusterStatus> {
-        let status = self.fetch_status_from_any_node().await?;
-        if status.cluster_id.is_empty()
-            && let Some(member) = self.find_member().await
-        {
-            return member.fetch_status_from_any_node().await;
-        }
-        Ok(status)
-    }
-
-    /// Returns a client for the first endpoint that reports a cluster ID.
-    async fn find_member(&self) -> Option<Client> {
-        let check_endpoint = |endpoint: String| async move {
-            let router = self.router.fork(&endpoint).ok()?.into();
-            let client = Client { router, ..self.clone() };
-            let timeout = MEMBER_PROBE_TIMEOUT.min(self.options.timeout);
-            let status = client.with_timeout(timeout).get_node_status().await.ok()?;
-            (!status.cluster_id.is_empty()).then_some(client)
-        };
-        let endpoints = self.router.list_seeds().into_iter();
-        let mut checks: FuturesUnordered<_> = endpoints.map(check_endpoint).collect();
-        while let Some(result) = checks.next().await {
-            if result.is_some() {
-                return result;
-            }
-        }
-        None
-    }
-
-    async fn fetch_status_from_any_node(&self) -> Result<ClusterStatus> {
-        self.call_admin(
-            Target::AnyNode,
-            Semantics::Read,
-            GetStatusRequest {},
-            |mut stub, request| async move { stub.get_status(request).await },
-        )
-        .await
-    }
-
-    /// Returns the status of one of this client's endpoints. It also works before [`Self::init`].
-    pub async fn get_node_status(&self) -> Result<NodeStatus> {
-        self.call_admin(
-            Target::Seed,
-            Semantics::Read,
-            GetStatusRequest {},
-            |mut stub, request| async move { stub.get_node_status(request).await },
         )
         .await
     }
@@ -168,14 +109,4 @@ impl Client {
         )
         .await
     }
-}
-
-/// Asks one node for its status, in one attempt on a new connection and without a timeout.
-pub async fn probe_node_status(
-    endpoint: &str,
-    credentials: &ClientCredentials,
-) -> Option<NodeStatus> {
-    let channels = ChannelFactory::new(credentials);
-    let channel = channels.connect_lazily(&channels.create_endpoint(endpoint).ok()?);
-    Some(AdminClient::new(channel).get_node_status(GetStatusRequest {}).await.ok()?.into_inner())
 }

@@ -42,11 +42,11 @@ mod request_id;
 mod retry;
 mod router;
 mod shard_map;
+mod status;
 mod upgrade;
 mod upload;
 mod window;
 
-pub use admin::probe_node_status;
 pub use bytes::Bytes;
 pub use client::{Client, ClientOptions};
 pub use cluster_time::ClusterTime;
@@ -57,6 +57,7 @@ pub use listing::NameStream;
 pub use placement::encode_ttl;
 pub use read::{ReadBuilder, Snapshot};
 pub use request_id::{format_request_id, parse_request_id};
+pub use status::probe_node_status;
 pub use tiermem_proto::api::{
     NameRange, Object, RangeRead, RequestId, StatResponse, Target, Trace,
 };

@@ -92,11 +92,6 @@ impl Router {
         })
     }
 
-    /// A router with the same settings for other `endpoints`.
-    pub fn fork(&self, endpoints: &str) -> Result<Self> {
-        Self::new(endpoints, self.allows_forwarding, self.channels.clone())
-    }
-
     /// The endpoints that the user named.
     pub fn list_seeds(&self) -> Vec<String> {
         let state = self.state.read();

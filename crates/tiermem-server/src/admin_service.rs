@@ -191,7 +191,7 @@ async fn collect_cluster_status(
 ) -> Result<ClusterStatus, Error> {
     let (local, prices) =
         (describe_process(service.clone()).await?, &service.get_effective_config().prices);
-    let Ok(map) = service.get_client_map() else {
+    let Ok(map) = service.fetch_client_map().await else {
         return Ok(summarize_cluster(vec![local], &BTreeMap::new(), prices));
     };
     let (local, cluster_id) = (&local, &map.cluster_id.to_string());

@@ -22,6 +22,7 @@ mod archive_durability;
 mod copies;
 mod deadlines;
 mod halts;
+mod partial_views;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use tiermem_control::{ClusterMap, NodeState};
 use tiermem_proto::Result;
+use tiermem_transport::CALL_TIMEOUT;
 
+use super::admission::Describe;
 use crate::node::Node;
 use crate::service::NodeService;
 
@@ -29,7 +32,25 @@ pub(crate) fn hide_foreign_endpoints(node: &Node, map: Arc<ClusterMap>) -> Arc<C
 
 impl NodeService {
     /// As [`NodeService::get_map`], without the endpoints of the original of a copy.
-    pub fn get_client_map(&self) -> Result<ClusterMap> {
-        Ok(Arc::unwrap_or_clone(hide_foreign_endpoints(self.get_node()?, self.get_map()?.into())))
+    /// A node whose new address the control group has not recorded yet is asked for its endpoint.
+    pub async fn fetch_client_map(&self) -> Result<ClusterMap> {
+        let node = self.get_node()?;
+        let mut map = Arc::unwrap_or_clone(hide_foreign_endpoints(node, self.get_map()?.into()));
+        let (member, mut calls) = (&node.member, Vec::new());
+        for (id, record) in &map.nodes {
+            let address = member.cluster.addresses.resolve_address(&map, *id);
+            if let Some(address) = address.filter(|address| *address != record.info.peer_address) {
+                calls.push(async move {
+                    let call =
+                        member.environment.network.call_address(&address, &Describe, CALL_TIMEOUT);
+                    let info = call.await.ok()?.identity.info;
+                    (info.name == record.info.name).then_some((*id, info))
+                });
+            }
+        }
+        for (id, info) in join_all(calls).await.into_iter().flatten() {
+            map.nodes.entry(id).and_modify(|record| record.info = info);
+        }
+        Ok(map)
     }
 }

@@ -37,7 +37,9 @@ impl Problem {
             Self::NoQuorum => (
                 "no_quorum",
                 "no quorum, so reads and commits fail".into(),
-                "restart or reconnect the unreachable nodes".into(),
+                "restart or reconnect the unreachable nodes; if they run, the answering node is cut \
+                 off and the shards may serve, so ask one of them"
+                    .into(),
             ),
             Self::HaltedQuorum => (
                 "no_quorum",

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Starts a node with `options` on other ports.
-async fn start_at_new_address(mut options: ServerOptions) -> TestNode {
+pub(super) async fn start_at_new_address(mut options: ServerOptions) -> TestNode {
     loop {
         options.listen_address.set_port(reserve_ports());
         match TestNode::start(options.clone()).await {

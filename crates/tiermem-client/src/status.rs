@@ -1,0 +1,86 @@
+//! The status of a cluster, from a node that can see it.
+
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+
+use crate::api::admin_client::AdminClient;
+use crate::api::{ClusterStatus, GetStatusRequest, NodeStatus};
+use crate::channel::{Channel, ChannelFactory};
+use crate::retry::Semantics;
+use crate::shard_map::Target;
+use crate::{Client, ClientCredentials, Result, limits};
+
+/// Exceeds the time for which a node waits for the status of the others.
+const SECOND_STATUS_TIMEOUT: Duration = Duration::from_secs(6);
+/// The limit for an endpoint to show that its node runs.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// Collects the status of all nodes. If the answering node finds the cluster unavailable, it may
+    /// be cut off or belong to no cluster. Then a cluster member that it does not reach is asked too,
+    /// and the answer that covers more nodes is returned.
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        let call =
+            |mut stub: AdminClient<_>, request| async move { stub.get_status(request).await };
+        let status =
+            self.call_admin(Target::AnyNode, Semantics::Read, GetStatusRequest {}, call).await?;
+        if status.health == "unavailable"
+            && let Some(other) = self.fetch_status_from_unreached_member(&status).await
+            && count_reached_members(&other) > count_reached_members(&status)
+        {
+            return Ok(other);
+        }
+        Ok(status)
+    }
+
+    /// Returns the status of one of this client's endpoints. It also works before [`Self::init`].
+    pub async fn get_node_status(&self) -> Result<NodeStatus> {
+        let call =
+            |mut stub: AdminClient<_>, request| async move { stub.get_node_status(request).await };
+        self.call_admin(Target::Seed, Semantics::Read, GetStatusRequest {}, call).await
+    }
+
+    async fn fetch_status_from_unreached_member(
+        &self,
+        first: &ClusterStatus,
+    ) -> Option<ClusterStatus> {
+        let mut endpoints = std::collections::BTreeSet::from_iter(self.router.list_seeds());
+        let members = || first.nodes.iter().filter(|node| node.state != "lost");
+        endpoints.extend(members().map(|node| node.endpoint.clone()));
+        for node in members().filter(|node| node.reachable) {
+            endpoints.remove(&node.endpoint);
+        }
+        let probe_endpoint = |endpoint: String| async move {
+            let mut stub = create_admin_stub(&self.router.channels, &endpoint)?;
+            let id = stub.get_node_status(GetStatusRequest {}).await.ok()?.into_inner().cluster_id;
+            (!id.is_empty() && ["", &id].contains(&&*first.cluster_id)).then_some(stub)
+        };
+        let probes: FuturesUnordered<_> = endpoints.into_iter().map(probe_endpoint).collect();
+        let mut stubs = probes.filter_map(std::future::ready);
+        let timeout = PROBE_TIMEOUT.min(self.options.timeout);
+        let mut stub = tokio::time::timeout(timeout, stubs.next()).await.ok()??;
+        let timeout = SECOND_STATUS_TIMEOUT.min(self.options.timeout);
+        let response = tokio::time::timeout(timeout, stub.get_status(GetStatusRequest {})).await;
+        Some(response.ok()?.ok()?.into_inner())
+    }
+}
+
+fn count_reached_members(status: &ClusterStatus) -> usize {
+    status.nodes.iter().filter(|node| node.reachable && !status.cluster_id.is_empty()).count()
+}
+
+/// A stub with its own connection, whose calls make one attempt.
+fn create_admin_stub(channels: &ChannelFactory, endpoint: &str) -> Option<AdminClient<Channel>> {
+    let channel = channels.connect_lazily(&channels.create_endpoint(endpoint).ok()?);
+    Some(AdminClient::new(channel).max_decoding_message_size(limits::MAX_MESSAGE_BYTES))
+}
+
+/// Asks one node for its status, in one attempt on a new connection and without a timeout.
+pub async fn probe_node_status(
+    endpoint: &str,
+    credentials: &ClientCredentials,
+) -> Option<NodeStatus> {
+    let mut stub = create_admin_stub(&ChannelFactory::new(credentials), endpoint)?;
+    Some(stub.get_node_status(GetStatusRequest {}).await.ok()?.into_inner())
+}
