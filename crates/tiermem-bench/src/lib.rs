@@ -6,6 +6,7 @@
 mod affinity;
 mod aging;
 mod cluster;
+mod convergence;
 mod counters;
 mod delay;
 mod density;
@@ -14,6 +15,7 @@ mod host;
 mod interference;
 mod kernel_events;
 mod latency;
+mod lifetime;
 mod methods;
 mod operations;
 mod oscillation;
@@ -53,6 +55,8 @@ pub enum Command {
     Churn(wave::churn::ChurnArguments),
     /// Measure first reads by tier and size, and the archive requests of cold groups
     Recall(recall::RecallArguments),
+    /// Measure the storage cost of agents that are active every day for a year
+    Lifetime(lifetime::LifetimeArguments),
     /// Count the moves of groups whose access periods straddle the placement thresholds
     Oscillation(oscillation::OscillationArguments),
     /// Measure nodes with 50 million index entries against nodes with 1 million
@@ -85,6 +89,7 @@ impl Command {
             Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
             Self::Churn(arguments) => wave::churn::run_benchmark(&arguments, output),
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
+            Self::Lifetime(arguments) => lifetime::run_benchmark(&arguments, output),
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Exec(arguments) => turn::run_program(&arguments),
             Self::Delay(arguments) => delay::run_program(&arguments),

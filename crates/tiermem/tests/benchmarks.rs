@@ -93,6 +93,17 @@ async fn recall_reads_every_tier_and_a_cold_group_in_two_gets() {
 }
 
 #[tokio::test]
+async fn lifetime_demotes_unread_objects_of_active_groups_and_keeps_the_others() {
+    let options = ["lifetime", "--agents", "2", "--days", "150", "--day", "100ms"];
+    let (report, error) = run_command(&[&options, &["--cold-objects", "30"], &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert!(report["cold_share"].as_f64().unwrap() > 0.3, "{report}");
+    assert!(report["live_cost_ratio"].as_f64().unwrap() <= 1.15, "{report}");
+    assert_eq!(report["recent_read_gets"], 0, "{report}");
+    assert!(report["extra_download_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
+}
+
+#[tokio::test]
 async fn oscillation_exceeds_the_move_budgets_only_without_damping() {
     let options = ["oscillation", "--duration", "3h", "--time-scale", "300", "--damping"];
     for damping in ["on", "off"] {

@@ -89,7 +89,12 @@ impl Agent {
     }
 
     /// Runs the turns of `day_count` days, of which each takes `day_duration` of wall-clock time.
-    pub async fn run_days(&mut self, day_count: u32, day_duration: Duration, clock: RunClock) -> Result<()> {
+    pub async fn run_days(
+        &mut self,
+        day_count: u32,
+        day_duration: Duration,
+        clock: RunClock,
+    ) -> Result<()> {
         let mut days = tokio::time::interval(day_duration);
         for _ in 0..day_count {
             days.tick().await;
@@ -104,7 +109,10 @@ impl Agent {
     fn create_item(&mut self, size: usize, time: Duration) -> (Item, Bytes) {
         self.write_count += 1;
         let write = WriteId { commit: self.write_count, index: 0 };
-        (Item { write, size, write_time: time, access_time: time }, self.codec.generate(write, size))
+        (
+            Item { write, size, write_time: time, access_time: time },
+            self.codec.generate(write, size),
+        )
     }
 
     async fn commit_turn(&mut self, time: Duration) -> Result<()> {
@@ -120,7 +128,8 @@ impl Agent {
             self.random.random_bool(FILE_PROBABILITY).then_some(size)
         };
         if let Some((item, data)) = new_size.map(|size| self.create_item(size, time)) {
-            commit = commit.put_with(format_name(self.values.len()), Put::new(data).kind(Kind::Blob));
+            commit =
+                commit.put_with(format_name(self.values.len()), Put::new(data).kind(Kind::Blob));
             self.values.push(item);
         }
         let (items, records): (Vec<_>, Vec<_>) =
@@ -134,8 +143,12 @@ impl Agent {
         let mut values = vec![STATE_INDEX, PROFILE_INDEX];
         if value_count > FIRST_FILE_INDEX && self.random.random_bool(FILE_PROBABILITY) {
             let candidates = match self.random.random_range(0..100) {
-                0..80 => value_count.saturating_sub(RECENT_FILE_COUNT).max(FIRST_FILE_INDEX)..value_count,
-                80..95 => FIRST_FILE_INDEX..value_count.min(FIRST_FILE_INDEX + REFERENCE_FILE_COUNT),
+                0..80 => {
+                    value_count.saturating_sub(RECENT_FILE_COUNT).max(FIRST_FILE_INDEX)..value_count
+                }
+                80..95 => {
+                    FIRST_FILE_INDEX..value_count.min(FIRST_FILE_INDEX + REFERENCE_FILE_COUNT)
+                }
                 _ => FIRST_FILE_INDEX..value_count,
             };
             values.push(self.random.random_range(candidates));
@@ -158,11 +171,16 @@ impl Agent {
         self.read_selection(selection, false).await
     }
 
-    async fn read_selection(&self, Selection { values, records }: Selection, is_touch: bool) -> Result<()> {
+    async fn read_selection(
+        &self,
+        Selection { values, records }: Selection,
+        is_touch: bool,
+    ) -> Result<()> {
         let read = self.group.read().objects(values.iter().copied().map(format_name));
         let read = read.trace_from("trace", records.start as u64, Some(records.len() as u64));
         let snapshot: Snapshot = if is_touch { read } else { read.no_touch() }.await?;
-        let expected = values.iter().map(|index| &self.values[*index]).chain(&self.records[records.clone()]);
+        let expected =
+            values.iter().map(|index| &self.values[*index]).chain(&self.records[records.clone()]);
         let expected = expected.map(|item| (item.size, Some(item.write)));
         let actual = values.iter().filter_map(|index| snapshot.data(&format_name(*index)));
         let actual = actual.chain(snapshot.records("trace"));

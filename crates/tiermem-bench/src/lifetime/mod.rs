@@ -59,7 +59,11 @@ pub fn run_benchmark(arguments: &LifetimeArguments, output: &mut dyn Write) -> R
     crate::write_report(output, &report, arguments.run.json)
 }
 
-async fn measure_lifetime(arguments: &LifetimeArguments, config: &Config, cluster: &Cluster) -> Result<LifetimeReport> {
+async fn measure_lifetime(
+    arguments: &LifetimeArguments,
+    config: &Config,
+    cluster: &Cluster,
+) -> Result<LifetimeReport> {
     let (seed, client) = (arguments.run.resolve_seed(), &cluster.client);
     eprintln!("running {} agents for {} days; seed {seed}", arguments.agents, arguments.days);
     let mut agents: Vec<_> =
@@ -67,7 +71,8 @@ async fn measure_lifetime(arguments: &LifetimeArguments, config: &Config, cluste
     let time_scale = DAY.div_duration_f64(arguments.day);
     set_time_scale(client, time_scale).await?;
     let clock = RunClock { start_time: Instant::now(), time_scale };
-    let runs = agents.iter_mut().map(|agent| agent.run_days(arguments.days.get(), arguments.day, clock));
+    let runs =
+        agents.iter_mut().map(|agent| agent.run_days(arguments.days.get(), arguments.day, clock));
     try_join_all(runs).await?;
     set_time_scale(client, 0.0).await?;
     let end_time = clock.get_time();
@@ -75,7 +80,8 @@ async fn measure_lifetime(arguments: &LifetimeArguments, config: &Config, cluste
     eprintln!("waiting for the last migrations and for the reclamation of segments");
     wait_for_quiet_archive(client).await?;
     let status = wait_for_stable_segments(client, |_| false).await?;
-    let cost: f64 = [status.nvme, status.archive].iter().flatten().map(|tier| tier.monthly_cost).sum();
+    let cost: f64 =
+        [status.nvme, status.archive].iter().flatten().map(|tier| tier.monthly_cost).sum();
     let placement = Placement {
         fresh_bytes: status.fresh_bytes,
         warm_bytes: status.warm_bytes,
@@ -131,12 +137,18 @@ fn compute_ideal_placement(agents: &[Agent], now: Duration, policy: &PolicyConfi
 
 /// Imports a cold group in one commit, so that all its objects are siblings, and reads one of them.
 /// Returns the bytes that the read and its promotion download in addition to that object.
-async fn measure_extra_download(client: &Client, seed: u64, object_count: u64, policy: &PolicyConfig) -> Result<u64> {
+async fn measure_extra_download(
+    client: &Client,
+    seed: u64,
+    object_count: u64,
+    policy: &PolicyConfig,
+) -> Result<u64> {
     let (group, codec) = (client.group("large", "files"), PayloadCodec::new(seed, "large"));
     let generate_object = |index| codec.generate(WriteId { commit: 0, index }, OBJECT_BYTES);
     let mut commit = group.commit().idle_time(2 * policy.recall_window);
     for index in 0..object_count {
-        commit = commit.put_with(index.to_string(), Put::new(generate_object(index)).kind(Kind::Blob));
+        commit =
+            commit.put_with(index.to_string(), Put::new(generate_object(index)).kind(Kind::Blob));
     }
     commit.await?;
     let start = wait_for_quiet_archive(client).await?;

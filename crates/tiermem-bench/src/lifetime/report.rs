@@ -22,7 +22,8 @@ impl Placement {
         let warm_copy_count = u64::from(config.policy.warm_copy_count);
         let nvme_bytes = 3 * self.fresh_bytes + warm_copy_count * self.warm_bytes;
         let archive_bytes = self.warm_bytes + self.cold_bytes;
-        (nvme_bytes as f64 * config.prices.nvme + archive_bytes as f64 * config.prices.archive) / 1e9
+        (nvme_bytes as f64 * config.prices.nvme + archive_bytes as f64 * config.prices.archive)
+            / 1e9
     }
 
     pub fn compute_cold_share(&self) -> f64 {
@@ -32,7 +33,8 @@ impl Placement {
 
 impl fmt::Display for Placement {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [fresh, warm, cold] = [self.fresh_bytes, self.warm_bytes, self.cold_bytes].map(ByteSize);
+        let [fresh, warm, cold] =
+            [self.fresh_bytes, self.warm_bytes, self.cold_bytes].map(ByteSize);
         let cold_percent = self.compute_cold_share() * 100.0;
         write!(f, "{fresh} fresh, {warm} warm, {cold} cold ({cold_percent:.1}%)")
     }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tiermem_client::{Client, Group, Kind, Put, Tier};
 
 use super::report::ColdGroupRow;
-use super::{count_gets, wait_for_quiet_archive};
+use crate::convergence::{count_gets, wait_for_quiet_archive};
 use crate::payload::{PayloadCodec, WriteId};
 
 const OBJECT_COUNT: usize = 1000;

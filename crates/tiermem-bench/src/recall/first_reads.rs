@@ -7,7 +7,7 @@ use tiermem_client::{Client, Group, Kind, Put, Tier};
 use tokio_util::sync::CancellationToken;
 
 use super::report::FirstReadRow;
-use super::{count_gets, wait_for_quiet_archive};
+use crate::convergence::{count_gets, wait_for_quiet_archive};
 use crate::latency::LatencyHistogram;
 use crate::payload::{PayloadCodec, WriteId};
 use crate::schedule::run_dispatcher;

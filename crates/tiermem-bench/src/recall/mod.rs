@@ -9,16 +9,17 @@ mod report;
 
 use std::io::Write;
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use tiermem_client::{Client, Tier};
 use tiermem_config::PolicyConfig;
-use tiermem_proto::api::{ArchiveTraffic, ClusterStatus};
+use tiermem_proto::api::ClusterStatus;
 
 use crate::aging::{DAY, set_time_scale};
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
+use crate::convergence::{wait_for_stable_segments, wait_until};
 use crate::latency::LatencyHistogram;
 use crate::run_arguments::RunArguments;
 use cold_groups::ColdGroups;
@@ -27,10 +28,6 @@ use report::RecallReport;
 
 const SIZES: [usize; 6] = [1 << 10, 16 << 10, 128 << 10, 1 << 20, 8 << 20, 64 << 20];
 const MAX_MONTH_OLD_BYTES: usize = 1 << 20;
-const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(600);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Background work has ended when the archive has had no request for this long.
-const QUIET_DURATION: Duration = Duration::from_millis(1500);
 
 /// The options of `recall`.
 #[derive(Debug, clap::Args)]
@@ -133,56 +130,10 @@ async fn set_day_duration(client: &Client, duration: Option<Duration>) -> Result
     set_time_scale(client, time_scale).await
 }
 
-async fn wait_until(
-    client: &Client,
-    condition: &str,
-    mut is_complete: impl FnMut(&ClusterStatus) -> bool,
-) -> Result<ClusterStatus> {
-    let start_time = Instant::now();
-    loop {
-        let status = client.get_status().await?;
-        if is_complete(&status) {
-            return Ok(status);
-        }
-        ensure!(
-            start_time.elapsed() < PLACEMENT_TIMEOUT,
-            "timeout after {PLACEMENT_TIMEOUT:?} while waiting for {condition}"
-        );
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
 /// Waits for the compaction that follows an upload, which would disturb the reads.
 async fn wait_for_reclamation(client: &Client) -> Result<()> {
-    const STABLE_DURATION: Duration = Duration::from_secs(12);
-    let (mut previous_bytes, mut change_time) = (0, Instant::now());
     let is_reclaimed = |status: &ClusterStatus| {
-        let physical_bytes = status.nvme.map_or(0, |tier| tier.physical_bytes);
-        if std::mem::replace(&mut previous_bytes, physical_bytes) != physical_bytes {
-            change_time = Instant::now();
-        }
-        physical_bytes <= status.warm_bytes / 4 * 5 || change_time.elapsed() > STABLE_DURATION
+        status.nvme.map_or(0, |tier| tier.physical_bytes) <= status.warm_bytes / 4 * 5
     };
-    wait_until(client, "the reclamation of segments", is_reclaimed).await.map(drop)
-}
-
-/// Returns the archive traffic once no migration is pending and it has stopped changing.
-async fn wait_for_quiet_archive(client: &Client) -> Result<ArchiveTraffic> {
-    let (mut previous, mut change_time) = (None, Instant::now());
-    let is_quiet = |status: &ClusterStatus| {
-        let traffic = status.archive_traffic.map(|t| (t.get_requests, t.put_requests));
-        let has_pending = status.migrations.as_ref().is_some_and(|counts| counts.pending > 0);
-        if std::mem::replace(&mut previous, traffic) != traffic || has_pending {
-            change_time = Instant::now();
-        }
-        change_time.elapsed() >= QUIET_DURATION
-    };
-    let status = wait_until(client, "the end of archive requests", is_quiet).await?;
-    Ok(status.archive_traffic.unwrap_or_default())
-}
-
-/// The GETs between two samples, without hedges.
-fn count_gets(before: ArchiveTraffic, after: ArchiveTraffic) -> u64 {
-    let count = |traffic: ArchiveTraffic| traffic.get_requests - traffic.hedge_requests;
-    count(after).saturating_sub(count(before))
+    wait_for_stable_segments(client, is_reclaimed).await.map(drop)
 }
