@@ -72,6 +72,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         sum(|summary| summary.duration.as_secs()),
         summaries.iter().fold(0, |hash, summary| hash ^ summary.history_hash),
     );
+    println!(
+        "{} partly cold groups and {} whole reads of trimmed traces",
+        sum(|summary| summary.partly_cold_group_count),
+        sum(|summary| summary.trimmed_read_count),
+    );
     println!("{} passed, {failure_count} failed", summaries.len());
     ensure!(failure_count == 0, "replay a seed with RUST_LOG=info and --seed to see its events");
     Ok(())

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use tiermem_proto::{BootId, FileId, GroupKey, Location, ShardId, codec};
 use tiermem_replica::{ShardSnapshot, load_replica_snapshots};
-use tiermem_shard::{PayloadRecord, list_live_payloads, verify_invariants};
+use tiermem_shard::{PayloadRecord, list_live_payloads, query, verify_invariants};
 use tiermem_storage::index::{Direction, Index, IndexRead};
 use tiermem_storage::pack::format_pack_path;
 
@@ -32,6 +32,8 @@ pub(super) struct Auditor {
     /// The original of a copy may have deleted the packs that these boots wrote.
     excused_pack_boots: BTreeSet<BootId>,
     missing_counts: BTreeMap<ShardId, usize>,
+    /// The groups that have been seen on NVMe with parts that were demoted on purpose.
+    pub partly_cold_groups: BTreeSet<GroupKey>,
     deletion_count: u64,
     is_invalid: bool,
     /// Faults exceed the guarantees, so a payload may have lost all its copies.
@@ -91,6 +93,9 @@ impl Auditor {
                     let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
                     self.newest.insert(shard, (applied.index, payloads));
                     advanced.insert(shard);
+                    let mut groups = query::list_group_records(&rows, None, usize::MAX)?;
+                    groups.retain(|(_, row)| row.usage.cold_bytes > 0 && !row.lacks_local_copies());
+                    self.partly_cold_groups.extend(groups.into_iter().map(|(group, _)| group));
                 }
             }
         }

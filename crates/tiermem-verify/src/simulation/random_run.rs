@@ -17,7 +17,7 @@ use super::copies::RestoreDrill;
 use super::nemesis::Nemesis;
 use super::overrides::run_override_client;
 use super::{Cluster, ClusterOptions, SimulatedClient, run_scenario};
-use crate::history::check_history;
+use crate::history::{Call, Event, check_history};
 use crate::workload::{Workload, WorkloadOptions};
 
 const MIN_COMMIT_COUNT: u64 = 200;
@@ -36,6 +36,10 @@ pub struct RunSummary {
     pub read_count: u64,
     /// Completed explicit moves.
     pub move_count: u64,
+    /// Groups that stayed on NVMe while parts of them were only in the archive.
+    pub partly_cold_group_count: u64,
+    /// Reads of a whole trace that began above offset 0.
+    pub trimmed_read_count: u64,
     /// Injected faults.
     pub fault_count: u64,
     /// Completed splits.
@@ -139,7 +143,11 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     format!("{events:?}").hash(&mut hasher);
     let statuses = cluster.collect_statuses();
     let has_joined = |node: &&api::NodeStatus| node.node_id as usize > cluster.options.node_count;
+    let is_trimmed = |event: &&Event| matches!(&event.call, Call::Read { tail: None, snapshot } if snapshot.first_offset > 0);
+    let partly_cold_group_count = cluster.auditor.lock().partly_cold_groups.len() as u64;
     Ok(RunSummary {
+        partly_cold_group_count,
+        trimmed_read_count: events.iter().filter(is_trimmed).count() as u64,
         join_count: statuses.iter().filter(has_joined).count() as u64,
         drain_count: statuses.iter().filter(|node| node.state == "drained").count() as u64,
         control_failure_count: nemesis.control_failure_count,
