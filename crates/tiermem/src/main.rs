@@ -86,6 +86,8 @@ enum Command {
     Append(data::AppendArguments),
     /// Print the newest records of a trace
     Tail(data::TailArguments),
+    /// Remove the oldest records of a trace, and keep the offsets of the others
+    Trim(data::TrimArguments),
     /// List namespaces, the groups of a namespace or the objects of a group
     Ls(data::ListArguments),
     /// Delete an object, a group or a namespace
@@ -160,6 +162,7 @@ impl Command {
             Self::Get(arguments) => arguments.run().await,
             Self::Append(arguments) => arguments.run().await,
             Self::Tail(arguments) => arguments.run().await,
+            Self::Trim(arguments) => arguments.run().await,
             Self::Ls(arguments) => arguments.run().await,
             Self::Rm(arguments) => arguments.run().await,
             Self::Erase(arguments) => arguments.run().await,

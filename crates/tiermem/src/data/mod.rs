@@ -12,4 +12,4 @@ pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments, de
 pub use object::{GetArguments, PutArguments};
 pub use overrides::OverrideArguments;
 pub use prefetch::PrefetchArguments;
-pub use trace::{AppendArguments, TailArguments};
+pub use trace::{AppendArguments, TailArguments, TrimArguments};

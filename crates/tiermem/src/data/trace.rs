@@ -1,6 +1,7 @@
-//! `append` and `tail`.
+//! `append`, `tail` and `trim`.
 
 use std::io::{self, IsTerminal};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,7 @@ use tokio_util::io::StreamReader;
 
 use crate::address::Address;
 use crate::connection::Connection;
-use crate::output::{escape_text, print_line, write_stdout};
+use crate::output::{escape_text, print_diagnostic, print_line, write_stdout};
 
 /// Lines of standard input are committed once they reach this size.
 const BATCH_BYTES: usize = 1 << 20;
@@ -105,6 +106,15 @@ async fn read_batch(input: &mut BufReader<tokio::io::Stdin>) -> Result<Vec<Vec<u
     Ok(lines)
 }
 
+/// Reads the offsets of the records that the trace `name` has.
+async fn get_offsets(address: &Address, group: &Group, name: &str) -> Result<Range<u64>> {
+    let selection = ObjectRead { name: name.into(), metadata_only: true, ..Default::default() };
+    let snapshot = group.read().object_with(selection).no_touch().await?;
+    let object = snapshot.objects.get(name).ok_or_else(|| address.report_absent())?;
+    ensure!(object.kind() == Kind::Trace, "'{address}' is not a trace; use `tiermem get`");
+    Ok(object.trace_start_offset..object.trace_length)
+}
+
 /// The arguments of `tail`.
 #[derive(Args)]
 pub struct TailArguments {
@@ -132,42 +142,40 @@ impl TailArguments {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.create_client()?;
         let (group, name) = self.address.resolve_object(&client)?;
-        let length = self.get_length(&group, name).await?;
-        let mut offset = self.from.unwrap_or(length.saturating_sub(self.count));
-        let mut end_offset = length;
+        let Range { start: start_offset, end: mut end_offset } =
+            get_offsets(&self.address, &group, name).await?;
+        let mut offset = match self.from {
+            None => end_offset.saturating_sub(self.count).max(start_offset),
+            Some(0) => start_offset,
+            Some(offset) => offset,
+        };
         loop {
             while offset < end_offset {
                 let limit = PAGE_RECORD_COUNT.min(end_offset - offset);
-                let (start, name) = (Some(Start::Offset(offset)), name.to_owned());
-                self.print_page(&client, &group, TraceRead { name, start, limit: Some(limit) })
-                    .await?;
-                offset += limit;
+                offset = self.print_page(&client, &group, name, offset..offset + limit).await?;
             }
             if !self.follow {
                 return Ok(());
             }
             tokio::time::sleep(FOLLOW_INTERVAL).await;
-            let length = self.get_length(&group, name).await?;
+            let length = get_offsets(&self.address, &group, name).await?.end;
             ensure!(length >= end_offset, "the trace '{}' was replaced", self.address);
             end_offset = length;
         }
     }
 
-    async fn get_length(&self, group: &Group, name: &str) -> Result<u64> {
-        let selection = ObjectRead { name: name.into(), metadata_only: true, ..Default::default() };
-        let snapshot = group.read().object_with(selection).no_touch().await?;
-        let object = snapshot.objects.get(name).ok_or_else(|| self.address.report_absent())?;
-        ensure!(
-            object.kind() == Kind::Trace,
-            "'{}' is not a trace; use `tiermem get`",
-            self.address
-        );
-        Ok(object.trace_length)
-    }
-
-    /// Holds at most one streamed record and the output buffer in memory.
-    async fn print_page(&self, client: &Client, group: &Group, page: TraceRead) -> Result<()> {
-        let expected_count = page.limit;
+    /// Prints the records at `offsets`, and returns the next offset. It holds at most one streamed
+    /// record and the output buffer in memory.
+    async fn print_page(
+        &self,
+        client: &Client,
+        group: &Group,
+        name: &str,
+        offsets: Range<u64>,
+    ) -> Result<u64> {
+        let (start, limit) =
+            (Some(Start::Offset(offsets.start)), Some(offsets.end - offsets.start));
+        let page = TraceRead { name: name.to_owned(), start, limit };
         let request = ReadRequest {
             namespace: group.namespace().to_owned(),
             group: group.name().to_owned(),
@@ -177,8 +185,14 @@ impl TailArguments {
         };
         let (mut header, data) = client.read_stream(request).await?;
         let trace = header.traces.pop().ok_or_else(|| self.address.report_absent())?;
-        let is_complete = Some(trace.record_sizes.len() as u64) == expected_count;
-        ensure!(is_complete, "the trace '{}' was replaced", self.address);
+        ensure!(trace.length >= offsets.end, "the trace '{}' was replaced", self.address);
+        if trace.first_offset > offsets.start {
+            let (first, last) = (offsets.start, trace.first_offset - 1);
+            print_diagnostic(format_args!(
+                "warning: the records {first} to {last} have been trimmed"
+            ));
+        }
+        let next_offset = trace.first_offset + trace.record_sizes.len() as u64;
         let inline_data = stream::iter(trace.records).map(Ok);
         let mut data = StreamReader::new(inline_data.chain(data).map_err(io::Error::other));
         let (mut output, is_terminal) = (Vec::new(), io::stdout().is_terminal());
@@ -195,6 +209,36 @@ impl TailArguments {
                 output.clear();
             }
         }
-        write_stdout(&output)
+        write_stdout(&output).map(|()| next_offset)
+    }
+}
+
+/// The arguments of `trim`.
+#[derive(Args)]
+pub struct TrimArguments {
+    /// Trace to trim
+    #[arg(value_name = "NAMESPACE/GROUP/TRACE")]
+    address: Address,
+    /// Remove the records below this offset
+    #[arg(long, value_name = "OFFSET", required_unless_present = "keep", conflicts_with = "keep")]
+    before: Option<u64>,
+    /// Remove all but this many of the newest records
+    #[arg(long, value_name = "COUNT")]
+    keep: Option<u64>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl TrimArguments {
+    /// Trims the trace and prints the offset at which it now starts.
+    pub async fn run(self) -> Result<()> {
+        let (group, name) = self.address.resolve_object(&self.connection.create_client()?)?;
+        // A commit would accept a mistyped name, and change the version of the group.
+        get_offsets(&self.address, &group, name).await?;
+        match self.keep {
+            Some(record_count) => group.commit().trim_to_last(name, record_count).await?,
+            None => group.commit().trim_before(name, self.before.unwrap_or(0)).await?,
+        };
+        print_line(get_offsets(&self.address, &group, name).await?.start)
     }
 }

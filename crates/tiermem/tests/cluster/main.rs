@@ -21,4 +21,5 @@ mod servers;
 mod splits;
 mod support;
 mod transfer;
+mod trims;
 mod up;
