@@ -1,11 +1,14 @@
 //! Fetches payloads from their fastest durable copies, hedging slow ones.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
+use tiermem_control::LatencySignal;
 use tiermem_proto::{FileId, GroupKey, Location, NodeId, PackId, SegmentId, codec};
 use tiermem_shard::{Command, PayloadRecord};
 use tiermem_storage::scheduler::Priority;
@@ -13,10 +16,10 @@ use tiermem_storage::{Extent, Result, StorageError};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
+use crate::hedging::{HEDGE_RETRY_INTERVAL, Transfer};
 use crate::store::PayloadStore;
 use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
 
-const FOREGROUND_HEDGE_DELAY: Duration = Duration::from_millis(40);
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A responsive holder almost always answers before the archive would, so a read from it is hedged
 /// to the archive only after this time; see `journal/recall.md`.
@@ -42,15 +45,17 @@ impl PeerCall for ReadPayloads {
     }
 }
 
-pub(crate) fn register_calls(store: &PayloadStore) {
-    store.member.calls.register(
-        &store.segments,
-        |segments, ReadPayloads { reads, priority }| async move {
-            let reads =
-                reads.iter().map(|(segment, extents)| segments.read(*segment, extents, priority));
-            Ok(futures::future::join_all(reads).await)
-        },
-    );
+pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+    store.member.calls.register(store, |store, call: ReadPayloads| async move {
+        let (priority, bytes) = (call.priority, call.estimate_reply_bytes() as u64);
+        let _timer = (priority == Priority::Foreground)
+            .then(|| store.member.slowness.start_timer(LatencySignal::SegmentRead, None, bytes));
+        let reads = call
+            .reads
+            .iter()
+            .map(|(segment, extents)| store.segments.read(*segment, extents, priority));
+        Ok(futures::future::join_all(reads).await)
+    });
 }
 
 /// Where one request goes.
@@ -94,7 +99,7 @@ impl PayloadStore {
             .collect();
         let total_bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
         let mut hedge_delay = match priority {
-            Priority::Foreground => compute_hedge_delay(FOREGROUND_HEDGE_DELAY, total_bytes),
+            Priority::Foreground => self.hedging.get_delay(Transfer::Read, total_bytes),
             _ => compute_hedge_delay(BACKGROUND_HEDGE_DELAY, total_bytes),
         };
         let archive_hedge_time =
@@ -128,12 +133,11 @@ impl PayloadStore {
                 Ok(None) => break,
                 Err(_) => {
                     let is_stalled = Instant::now() >= archive_hedge_time;
-                    let is_hedged =
-                        |index: &usize| is_stalled || !self.prefers_holder(&progress[*index]);
-                    to_request.extend((0..payloads.len()).filter(is_hedged));
-                    if to_request.iter().any(|index| progress[*index].result.is_err()) {
-                        hedge_delay *= 2;
-                    }
+                    to_request = self.select_hedged_reads(&progress, is_stalled);
+                    hedge_delay = match to_request.is_empty() {
+                        true => hedge_delay.max(HEDGE_RETRY_INTERVAL),
+                        false => hedge_delay * 2,
+                    };
                     continue;
                 }
             };
@@ -162,22 +166,33 @@ impl PayloadStore {
         progress.into_iter().map(|progress| progress.result).collect()
     }
 
-    /// Whether the next copy is in the archive, and the holder that has the request is responsive.
-    fn prefers_holder(&self, progress: &Progress) -> bool {
-        progress.untried.last().is_some_and(|location| location.pack().is_some())
-            && progress
-                .holder
-                .is_some_and(|holder| self.member.get_peer_health(holder).is_responsive)
+    /// Returns the indexes of the late payloads whose next copy is requested now. Only a hedge past a
+    /// fast holder needs the budget, unless the read `is_stalled`. It never goes to the archive.
+    fn select_hedged_reads(&self, progress: &[Progress], is_stalled: bool) -> Vec<usize> {
+        let has_budget = LazyCell::new(|| self.hedging.try_spend_hedge());
+        let is_hedged = |index: &usize| {
+            let Progress { untried, holder, result } = &progress[*index];
+            let Some(next) = untried.last().filter(|_| result.is_err()) else { return false };
+            let is_fast =
+                holder.is_some_and(|holder| self.member.get_peer_health(holder).is_fast());
+            is_stalled || !is_fast || (next.pack().is_none() && *has_budget)
+        };
+        (0..progress.len()).filter(is_hedged).collect()
     }
 
-    /// Lower is faster.
+    /// Lower is faster. A slow holder often still answers before the archive, but background reads
+    /// leave its bandwidth to those of clients.
     fn rank_location(&self, location: &Location, priority: Priority) -> u8 {
-        match location.holder() {
-            Some(holder) if holder == self.member.id => 0,
-            Some(holder) if self.member.get_peer_health(holder).is_responsive => 1,
-            Some(holder) if priority == Priority::Repair && self.is_successor_of(holder) => 1,
-            None => 2,
-            Some(_) => 3,
+        let Some(holder) = location.holder() else { return 3 };
+        if holder == self.member.id {
+            return 0;
+        }
+        let health = self.member.get_peer_health(holder);
+        match priority {
+            _ if health.is_fast() => 1,
+            Priority::Repair if !health.is_slow && self.is_successor_of(holder) => 1,
+            Priority::Foreground if health.is_responsive => 2,
+            _ => 4,
         }
     }
 

@@ -8,6 +8,7 @@ mod devices;
 mod dropped;
 mod erasure;
 mod fetch;
+mod hedging;
 mod inline;
 mod payloads;
 mod pins;

@@ -1,12 +1,15 @@
 //! Writes durable local copies of payloads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tiermem_control::NodeState;
-use tiermem_placement::planner::{rank_holder, select_warm_holder};
+use tiermem_control::{LatencySignal, NodeState};
+use tiermem_member::PeerHealth;
+use tiermem_placement::holder_space::{HolderSpace, find_overfilled_holders, select_warm_holder};
+use tiermem_placement::planner::rank_holder;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
 use tiermem_replica::Shard;
@@ -15,11 +18,12 @@ use tiermem_storage::Payload;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_transport::{Lane, PeerCall};
+use tokio::time::Instant;
 
+use crate::hedging::{HEDGE_RETRY_INTERVAL, Transfer};
 use crate::store::PayloadStore;
-use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
+use crate::timeouts::compute_transfer_timeout;
 
-const WRITE_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Smaller writes do not use `Lifetime::UntilUpload`, because a further open segment would cost a
 /// turn more in fsyncs than it saves in compaction.
 const MIN_SEPARATED_BYTES: usize = 32 << 10;
@@ -88,11 +92,18 @@ impl PayloadStore {
     /// The node that should keep the only local copy of the uploaded payloads of `shard`.
     pub fn find_warm_holder(&self, shard: &Shard) -> Option<NodeId> {
         let preferred_leader = *self.member.get_map().shards.get(&shard.id)?.replicas.first()?;
-        let available_bytes = self.list_holders(shard).into_iter().filter_map(|holder| {
-            let health = self.member.get_peer_health(holder);
-            health.is_responsive.then_some((holder, health.available_bytes))
-        });
-        select_warm_holder(preferred_leader, &available_bytes.collect())
+        select_warm_holder(preferred_leader, &self.measure_spaces(&self.list_holders(shard)))
+            .filter(|holder| !self.member.get_peer_health(*holder).is_slow)
+    }
+
+    /// The NVMe tiers of those `holders` that are responsive.
+    pub fn measure_spaces(&self, holders: &[NodeId]) -> BTreeMap<NodeId, HolderSpace> {
+        let measure_space = |holder: &NodeId| {
+            let PeerHealth { is_responsive, used_bytes, available_bytes, .. } =
+                self.member.get_peer_health(*holder);
+            is_responsive.then_some((*holder, HolderSpace { used_bytes, available_bytes }))
+        };
+        holders.iter().filter_map(measure_space).collect()
     }
 
     /// Makes `holder` fetch `payloads` from their copies and write them to its own segments.
@@ -143,11 +154,19 @@ impl PayloadStore {
     /// Orders `holders` by preference for new copies of `bytes`.
     pub fn sort_holders(&self, mut holders: Vec<NodeId>, bytes: u64) -> Vec<NodeId> {
         self.member.rank_holders(&mut holders);
+        let overfilled_holders = find_overfilled_holders(&self.measure_spaces(&holders));
         // The leader keeps a copy for its reads.
         holders.sort_by_cached_key(|holder| {
             let health = self.member.get_peer_health(*holder);
             let is_full = health.available_bytes < bytes;
-            (!health.is_responsive, is_full, *holder != self.member.id)
+            let is_remote = *holder != self.member.id;
+            (
+                !health.is_responsive,
+                is_full,
+                is_remote && health.is_slow,
+                overfilled_holders.contains(holder),
+                is_remote,
+            )
         });
         holders
     }
@@ -183,6 +202,9 @@ impl PayloadStore {
             (bytes >= MIN_SEPARATED_BYTES as u64).then(|| self.find_warm_holder(shard)).flatten();
         let write_copy = |holder| async move {
             let writes = assign_lifetimes(writes, holder, first_holders, warm_holder);
+            let _timer = (holder != self.member.id).then(|| {
+                self.member.slowness.start_timer(LatencySignal::Copy, Some(holder), bytes)
+            });
             let locations = self.write_payloads(holder, writes, Priority::Foreground).await?;
             let membership = shard.get_membership();
             let mut segments = locations.iter().filter_map(Location::segment);
@@ -191,27 +213,49 @@ impl PayloadStore {
                 false => Err(Error::unavailable(format!("node {holder} has not rejoined yet"))),
             }
         };
+        let start_copy = |holder| write_copy(holder).map(move |result| (holder, result));
+        let mut pending_holders: Vec<_> = holders.by_ref().take(copy_count).collect();
         let mut requests: FuturesUnordered<_> =
-            holders.by_ref().take(copy_count).map(write_copy).collect();
+            pending_holders.iter().copied().map(start_copy).collect();
         let mut locations = vec![Vec::with_capacity(copy_count); writes.len()];
         let (mut written_count, mut errors) = (0, Vec::new());
-        let hedge_delay = compute_hedge_delay(WRITE_HEDGE_DELAY, bytes);
+        let (start_time, mut hedge_delay) =
+            (Instant::now(), self.hedging.get_delay(Transfer::Write, bytes));
         while written_count < copy_count {
             if written_count + requests.len() < copy_count {
                 return Err(summarize_errors(shard, errors));
             }
-            match tokio::time::timeout(hedge_delay, requests.next()).await {
-                Ok(Some(Ok(copies))) => {
-                    written_count += 1;
-                    locations.iter_mut().zip(copies).for_each(|(all, copy)| all.push(copy));
-                    continue;
+            if let Ok(Some((holder, result))) =
+                tokio::time::timeout(hedge_delay, requests.next()).await
+            {
+                pending_holders.retain(|other| *other != holder);
+                match result {
+                    Ok(copies) => {
+                        written_count += 1;
+                        locations.iter_mut().zip(copies).for_each(|(all, copy)| all.push(copy));
+                        continue;
+                    }
+                    Err(error) => errors.push(error),
                 }
-                Ok(Some(Err(error))) => errors.push(error),
-                Ok(None) | Err(_) => {}
+            } else if holders.len() == 0
+                || !self.may_hedge_write(&pending_holders, copy_count - written_count)
+            {
+                hedge_delay = hedge_delay.max(HEDGE_RETRY_INTERVAL);
+                continue;
             }
-            requests.extend(holders.next().map(write_copy));
+            let next_holder = holders.next();
+            pending_holders.extend(next_holder);
+            requests.extend(next_holder.map(start_copy));
         }
+        self.hedging.record_latency(Transfer::Write, bytes, start_time.elapsed());
         Ok(locations)
+    }
+
+    /// A write that replaces one to an unresponsive holder needs no budget, because it adds no copy.
+    fn may_hedge_write(&self, pending_holders: &[NodeId], missing_count: usize) -> bool {
+        let is_responsive = |holder: &&NodeId| self.member.get_peer_health(**holder).is_responsive;
+        pending_holders.iter().filter(is_responsive).count() < missing_count
+            || self.hedging.try_spend_hedge()
     }
 }
 

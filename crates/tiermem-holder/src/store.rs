@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use crate::copy_batch::CopyBatches;
 use crate::dropped::DroppedPayloads;
 use crate::erasure::ErasureState;
+use crate::hedging::Hedging;
 use crate::inline::InlinePayloads;
 use crate::pins::PackPins;
 use crate::scrub::ScrubState;
@@ -44,6 +45,7 @@ pub struct PayloadStore {
     pub erasure: ErasureState,
     pub(crate) inline: InlinePayloads,
     pub(crate) copy_batches: CopyBatches,
+    pub(crate) hedging: Hedging,
     pub(crate) space_waiters: SpaceWaiters,
     /// The counters and the archive budget of the scrubs.
     pub scrub: ScrubState,
@@ -74,6 +76,7 @@ impl PayloadStore {
             erasure: ErasureState::default(),
             inline: InlinePayloads::default(),
             copy_batches: CopyBatches::default(),
+            hedging: Hedging::default(),
             space_waiters: SpaceWaiters::default(),
             scrub: ScrubState::default(),
             check_request: Notify::new(),

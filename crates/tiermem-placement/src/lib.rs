@@ -24,6 +24,7 @@ mod explanation;
 #[cfg(test)]
 mod fuzzing;
 mod history;
+pub mod holder_space;
 mod job;
 pub mod packs;
 pub mod parts;
