@@ -22,7 +22,7 @@ pub(super) fn is_in_table(key: &[u8], table: Table) -> bool {
 }
 
 /// The pack in the location of a payload of which the backup has no copy. It never exists.
-pub(super) fn get_absent_pack() -> PackId {
+pub fn get_absent_pack() -> PackId {
     let (shard, boot) = Default::default();
     PackId::for_backup(shard, 0, boot, BackupObjectKind::Payloads, 0)
 }

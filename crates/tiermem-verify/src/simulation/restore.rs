@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use tiermem_proto::{ErrorKind, api};
+use tiermem_proto::{ErrorKind, FileId, api};
+use tiermem_shard::backup::export::get_absent_pack;
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, ClusterOptions, CopyKind, SimulatedArchive, SimulatedClient};
@@ -35,6 +36,11 @@ impl Cluster {
             target.add_machine().boot_ids.lock().insert(0, self.get_cluster_id());
         }
         target
+    }
+
+    /// Lets the audit pass for the restored payloads of which the source had no readable copy.
+    pub fn excuse_absent_packs(&self) {
+        self.auditor.lock().excuse_file(FileId::Pack(get_absent_pack()));
     }
 
     /// As `tiermem backup`, through any running node, and with retries of all errors.

@@ -8,6 +8,7 @@
 
 mod admission;
 mod archive_durability;
+mod backups;
 mod breakpoint;
 mod clocks;
 mod cluster_copies;

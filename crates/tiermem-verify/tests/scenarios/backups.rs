@@ -1,0 +1,96 @@
+//! Backups, restores and clones.
+
+mod costs;
+mod erasure;
+mod restores;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tiermem_proto::api;
+use tiermem_verify::history::Snapshot;
+use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
+use tiermem_verify::workload::Workload;
+
+use crate::fixture::Scenario;
+
+/// The groups that `Scenario::write_turns` writes.
+const WRITTEN_GROUP_COUNT: usize = 4;
+const CLONE: api::RestoreRequest = api::RestoreRequest {
+    endpoints: Vec::new(),
+    cluster_id: String::new(),
+    is_clone: true,
+    max_time_us: 0,
+    accept_data_loss: false,
+    restore_id: 0,
+};
+
+fn create_options(max_age_seconds: u64, retention_seconds: u64) -> ClusterOptions {
+    let mut options = ClusterOptions::new(0);
+    options.config.backup.max_age = Duration::from_secs(max_age_seconds);
+    options.config.backup.retention = Duration::from_secs(retention_seconds);
+    options
+}
+
+/// Reads the written groups from `cluster`, outside the history of `scenario`.
+async fn read_groups(scenario: &Scenario, cluster: &Arc<Cluster>) -> Result<Vec<Snapshot>> {
+    let (reader, mut snapshots) = (Workload::new(scenario.workload.options.clone()), Vec::new());
+    let client = SimulatedClient::new(cluster.clone());
+    for group in 0..WRITTEN_GROUP_COUNT {
+        snapshots.push(reader.read(&client, group, None, false).await?);
+    }
+    Ok(snapshots)
+}
+
+async fn check_groups(
+    scenario: &Scenario,
+    cluster: &Arc<Cluster>,
+    expected: &[Snapshot],
+) -> Result<()> {
+    let actual = read_groups(scenario, cluster).await?;
+    ensure!(actual == expected, "actual={actual:?}, expected={expected:?}");
+    cluster.audit_replicas()?;
+    cluster.audit_copy()
+}
+
+/// Starts five empty nodes on a copy of the archive, so that they cannot affect the scenario.
+fn create_isolated_nodes(scenario: &Scenario) -> Arc<Cluster> {
+    scenario.cluster.create_empty_nodes(5, scenario.cluster.archive.fork(0))
+}
+
+/// Checks that a clone from the present archive has the groups `expected`.
+async fn check_backup(scenario: &Scenario, expected: &[Snapshot]) -> Result<()> {
+    let clone = create_isolated_nodes(scenario);
+    clone.restore(CLONE).await?;
+    check_groups(scenario, &clone, expected).await?;
+    clone.power_off_all();
+    Ok(())
+}
+
+async fn expect_refusal(
+    cluster: &Cluster,
+    request: api::RestoreRequest,
+    expected: &str,
+) -> Result<()> {
+    let result = cluster.restore(request).await;
+    ensure!(
+        result.as_ref().is_err_and(|error| error.to_string().contains(expected)),
+        "result={result:?}"
+    );
+    Ok(())
+}
+
+/// Splits the shard of `group` after that group.
+async fn split_after_group(scenario: &Scenario, group: usize) -> Result<()> {
+    let (namespace, group) = scenario.workload.name_group(group);
+    let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+    Ok(scenario.get_service(0)?.split_shard(&request).await.map(drop)?)
+}
+
+/// The paths and sizes of the objects of the backups of data shards.
+fn list_backup_objects(cluster: &Cluster) -> Vec<(String, u64)> {
+    let objects = cluster.archive.list_objects().into_iter();
+    let objects = objects.map(|object| (object.location.to_string(), object.size));
+    objects.filter(|(path, _)| path.contains("/backups/") && !path.contains("/shard-0/")).collect()
+}
