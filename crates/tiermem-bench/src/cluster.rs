@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tiermem_client::api::CreateTokenRequest;
 use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_config::Config;
 use tiermem_launcher::{ClusterOptions, LocalCluster};
@@ -50,6 +51,16 @@ pub struct ClientFactory {
 impl ClientFactory {
     pub fn create_client(&self) -> Result<Client> {
         Ok(Client::new(&self.endpoints, self.options.clone())?)
+    }
+
+    /// Returns a factory whose clients have a new token of `tenant`.
+    pub async fn create_tenant_factory(&self, tenant: &str) -> Result<Self> {
+        let request = CreateTokenRequest { tenant: tenant.to_owned(), ..Default::default() };
+        let token = Some(self.create_client()?.create_token(request).await?);
+        let mut factory = self.clone();
+        factory.options.credentials =
+            Some(ClientCredentials { token, ..self.get_credentials().clone() });
+        Ok(factory)
     }
 
     pub fn get_credentials(&self) -> &ClientCredentials {

@@ -102,7 +102,7 @@ impl Run<'_> {
         self.print_progress("loading the data of the neighbor");
         let Self { arguments, neighbor_tenant, seed, .. } = self;
         let context =
-            NeighborContext::new(arguments, cluster, neighbor_tenant, client_count, !seed);
+            NeighborContext::new(arguments, cluster, neighbor_tenant, client_count, !seed).await;
         Ok(Some(Neighbor::load(self.case, context?, self.neighbor_runtime.handle()).await?))
     }
 

@@ -47,15 +47,17 @@ struct CallCounts {
 }
 
 impl NeighborContext {
-    pub fn new(
+    pub async fn new(
         arguments: &InterferenceArguments,
         cluster: &Cluster,
         tenant: &str,
         client_count: usize,
         seed: u64,
     ) -> Result<Self> {
+        // An admin that selects a tenant cannot use the pipeline, so it is not a typical client.
+        let client_factory = cluster.client_factory.create_tenant_factory(tenant).await?;
         let create_client = |_| {
-            let client = cluster.client_factory.create_client()?.with_tenant(tenant)?;
+            let client = client_factory.create_client()?;
             Ok(client.with_timeout(arguments.run.timeout))
         };
         let clients = (0..client_count.min(MAX_CONNECTION_SET_COUNT)).map(create_client);
@@ -64,7 +66,7 @@ impl NeighborContext {
             cluster.local.as_ref().map_or_else(Config::default, |local| local.config().clone());
         Ok(Self {
             admin_client: cluster.client.with_tenant(tenant)?,
-            client_factory: cluster.client_factory.clone(),
+            client_factory: client_factory.clone(),
             tenant: tenant.to_owned(),
             client_count,
             seed,
