@@ -21,5 +21,7 @@ chosen option is a download and a later upload if an operator forgets `archive.d
 ## What I missed
 
 - The default first depended on `--archive`. An independent test named the same service through `archive.url`, and lost
-  12 of 24 groups. A node now recognizes the service by its key; one with other credentials still counts as durable.
+  12 of 24 groups. A node now recognizes the service by its key, which works while it is down. With other credentials it still
+  counted as durable, so the service now adds a metadata entry to each claim that it returns. The control leader records that in the
+  map, and the default of each node follows. A probe at the start of a node would fail open while the service is down.
 - The rebuild of warm copies restored three copies up to 80%, not 70%. A review found it.

@@ -118,12 +118,7 @@ address only from an earlier history.
 
 ## What remains
 
-- The map has fingerprints only for control replicas. After a drill at the paths and addresses of the original, another
-  node of the original cannot tell a leftover node from a cluster whose control replicas were restored, and follows it.
-- A drill that is killed before its nodes have stored the new history ID is not recognized.
-- The original does not know of a copy that has never run, and deletes packs that such a copy needs.
-- A block-level snapshot with the paths and addresses of its original is indistinguishable from it if the original is
-  stopped and has not replaced its claim since the snapshot. Whichever of the two starts first is the owner.
+- Copies that have not run, identical snapshots and drills that are killed early: see `cluster-copies.md`.
 - A snapshot of running processes repeats their boot IDs, which no part of the system tolerates.
 
 ## A held erasure and health

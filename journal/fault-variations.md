@@ -91,7 +91,8 @@ lost data of the original or returned a wrong answer. One new variation of legit
 | One of six nodes is down while the other five move to new disks and take ownership. They move again, and the sixth starts with them. | In 2 of 2 runs, **all five exited**, also after a restart, and their errors advised an empty directory. Starting the sixth node last recovered the cluster. If only one node moved again, it exited once. The case passed without the second move, and on the build before history IDs. | An unchanged directory of an earlier history counts as the original of each changed one, and one message from it causes the exit. |
 
 A node now exits only after three unchanged peers have contradicted it. The author of that fix repeated this case and two
-restores from a drill, which pass; it has had no independent retest, and the case has no test in the repository.
+restores from a drill, which pass; it has had no independent retest. The case is now
+`node_that_was_down_during_two_moves_stops_no_other_node`.
 
 These cases passed, once each:
 
