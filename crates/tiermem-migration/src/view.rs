@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::Hash;
 
 use tiermem_control::{ClusterMap, NodeState, ReplicaMove};
+use tiermem_placement::holder_space::find_overfilled_holders;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::reconciler::{TaskReport, compute_fingerprint};
 use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
@@ -59,15 +60,16 @@ impl Engine {
             topology.zones = zones.filter(|(_, zone)| !zone.is_empty()).collect();
             topology.extra_warm_copy_count = policy.warm_copy_count() - 1;
         }
-        // A peer reports only its free space, so its used space is taken to be like the leader's.
         let local_bytes = count_local_bytes(shard.usage, policy.warm_copy_count());
-        let shard_share_bytes = local_bytes / members.len().max(1) as u64;
-        let used_bytes = migrator.store.segments.used_bytes().max(shard_share_bytes).max(1) as f64;
+        let spaces = migrator.store.measure_spaces(&holders);
+        topology.avoided = find_overfilled_holders(&spaces);
+        topology
+            .avoided
+            .extend(holders.iter().filter(|id| self.member.get_peer_health(**id).is_slow));
         let mut utilizations = Vec::new();
-        for id in nodes.members.difference(&nodes.lost).filter(|id| holders.contains(id)) {
-            let health = migrator.member.get_peer_health(*id);
-            if health.is_responsive && !shard.excluded_holders.contains(id) {
-                let utilization = used_bytes / (used_bytes + health.available_bytes as f64);
+        for id in nodes.members.difference(&nodes.lost) {
+            if let Some(space) = spaces.get(id).filter(|_| !shard.excluded_holders.contains(id)) {
+                let utilization = space.compute_utilization();
                 utilizations.push(utilization);
                 topology.eligible.insert(*id);
                 if Pressure::classify(utilization) >= Pressure::High {
@@ -77,7 +79,7 @@ impl Engine {
         }
         let moves = map.shards.get(&self.shard.id).map_or(&[][..], |shard| &shard.moves);
         nodes.classify_holders(&mut topology, &holders, moves);
-        let is_unresponsive = |id: &_| !migrator.member.get_peer_health(*id).is_responsive;
+        let is_unresponsive = |id: &_| !migrator.member.get_peer_health(*id).is_fast();
         let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
         topology.silent = self.silence_times.update_nodes(
             unresponsive,

@@ -18,6 +18,7 @@ use crate::hosted::HostedReplica;
 use crate::input::Input;
 use crate::layout::{self, KeyspaceId, ReplicaRow};
 use crate::log_writer::{LogBatch, run_index_flusher, run_log_writer};
+use crate::succession::Succession;
 use crate::{snapshot, split};
 
 const MAX_INPUTS_PER_ROUND: usize = 1024;
@@ -42,6 +43,7 @@ pub(crate) struct EventLoop {
     /// When the requests of each replica that waits for a quorum are late.
     hedge_times: BTreeMap<ShardId, Instant>,
     outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
+    succession: Succession,
     log_batch: LogBatch,
     log_writer: UnboundedSender<LogBatch>,
 }
@@ -72,6 +74,7 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
         changed: BTreeSet::new(),
         hedge_times: BTreeMap::new(),
         outgoing: BTreeMap::new(),
+        succession: Succession::default(),
         log_batch: LogBatch::default(),
         log_writer,
     };
@@ -185,6 +188,7 @@ impl EventLoop {
         if is_new_map {
             self.map_change = (map.version, self.tick_count);
         }
+        self.succession.run_round(&self.host.member, &map, &mut self.replicas);
         let ticks_all = is_slow_tick || is_new_map || self.host.member.activity.has_demand();
         let strays = self.replicas.extract_if(.., |_, hosted| hosted.is_stray(&self.host, &map));
         for (id, hosted) in strays {

@@ -24,6 +24,7 @@ use crate::layers::Layers;
 use crate::layout::{MAP_KEY, ReplicaRow};
 use crate::shard::{Shard, ShardSnapshot, ShardView};
 use crate::split::CommittedSplit;
+use crate::succession::order_desired_voters;
 use crate::waiters::{Reply, Waiters};
 
 /// One more than a read needs, so that it does not wait for the slower of two.
@@ -172,7 +173,11 @@ impl HostedReplica {
         if host.member.activity.has_demand() {
             self.replica.wake_group();
         }
-        self.replica.tick(desired_voters, &|voters| map.count_zone_excess(voters.iter().copied()));
+        let desired_voters = match self.replica.is_leader() {
+            true => order_desired_voters(&host.member, desired_voters),
+            false => desired_voters.into(),
+        };
+        self.replica.tick(&desired_voters, &|voters| map.count_zone_excess(voters.iter().copied()));
         self.claim_inherited_leadership(host);
         self.proposals.remove_expired(self.tick_count);
         self.reads.remove_expired(self.tick_count);

@@ -23,6 +23,7 @@ mod owner_calls;
 mod shard;
 mod snapshot;
 mod split;
+mod succession;
 mod waiters;
 
 pub use control::{require_control_majority, submit, submit_and_broadcast};

@@ -28,7 +28,8 @@ fn observe_node(migrator: &Migrator, mut policy: Policy) -> NodeObservation {
     let times_us = [member.clock.get_confirmed_time_us(), member.clock.get_stable_time_us()];
     let observe_holder = |holder| {
         let health = member.get_peer_health(holder);
-        let (is_responsive, available_bytes) = (health.is_responsive, health.available_bytes);
+        // The warm copies of a slow holder are rebuilt like those of an unresponsive one.
+        let (is_responsive, available_bytes) = (health.is_fast(), health.available_bytes);
         (holder, HolderObservation { is_responsive, available_bytes })
     };
     let monotonic_time_us = migrator.reconciler.origin.elapsed().as_micros() as u64;
