@@ -67,6 +67,7 @@ pub use split::{Half, Lineage, can_split, is_trimming};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
 pub use trace_trimming::TrimBound;
+pub use verify::rebuild::{list_damaged_groups, rebuild_derived_rows};
 pub use verify::{Audit, list_live_payloads, verify_invariants};
 
 use crate::keys::{Key, Table};

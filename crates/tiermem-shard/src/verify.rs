@@ -1,5 +1,7 @@
 //! Checks of a whole shard, for tests and simulations. They read every row.
 
+pub(crate) mod rebuild;
+
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
 

@@ -76,7 +76,8 @@ impl Shard {
         outcome
     }
 
-    /// Asserts that a replica which applies all commands in batches has the same outcomes and rows.
+    /// Asserts that a replica which applies all commands in batches has the same outcomes and rows,
+    /// and that a repair leaves those rows unchanged.
     pub fn verify_batched_replay(&self) {
         let replica = Self::new();
         for batch in self.history.chunk_by(|left, right| left.0 == right.0) {
@@ -88,6 +89,7 @@ impl Shard {
             replica.index.write(transaction.into_batch());
         }
         assert_eq!(replica.list_rows(), self.list_rows());
+        crate::rebuild::verify_repair(self, Transaction::new(&*replica.snapshot()));
     }
 
     /// Applies `command` and verifies the invariants.

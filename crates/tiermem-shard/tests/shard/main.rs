@@ -13,6 +13,7 @@ mod overrides;
 mod payload_targets;
 mod random_commands;
 mod range_deletions;
+mod rebuild;
 mod recording_index;
 mod splits;
 mod tags;
