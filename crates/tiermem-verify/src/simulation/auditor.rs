@@ -9,7 +9,9 @@ use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use tiermem_proto::{BootId, FileId, GroupKey, Location, ShardId, codec};
 use tiermem_replica::{ShardSnapshot, load_replica_snapshots};
-use tiermem_shard::{PayloadRecord, list_live_payloads, query, verify_invariants};
+use tiermem_shard::{
+    PayloadRecord, Slot, get_inline_payload, list_live_payloads, query, verify_invariants,
+};
 use tiermem_storage::index::{Direction, Index, IndexRead};
 use tiermem_storage::pack::format_pack_path;
 
@@ -89,7 +91,9 @@ impl Auditor {
                 );
                 let newest_index = self.newest.get(&shard).map_or(0, |(index, _)| *index);
                 if shard != ShardId::CONTROL && applied.index > newest_index {
-                    let payloads = list_live_payloads(&rows)?.into_iter();
+                    let payloads = list_live_payloads(&rows)?;
+                    check_inline_payloads(&rows, &payloads)?;
+                    let payloads = payloads.into_iter();
                     let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
                     self.newest.insert(shard, (applied.index, payloads));
                     advanced.insert(shard);
@@ -115,7 +119,7 @@ impl Auditor {
         }
         for shard in shards {
             let mut missing_count = 0;
-            for (group, payload) in &self.newest[&shard].1 {
+            for (group, payload) in self.newest[&shard].1.iter().filter(|(_, p)| !p.is_inline()) {
                 let describe = || format!("{payload:?} of {group:?}");
                 let mut intact_count = 0;
                 for location in &payload.locations {
@@ -147,6 +151,19 @@ impl Auditor {
         }
         Ok(())
     }
+}
+
+/// The copies of an inline payload are the replicas, so each state must have its bytes.
+fn check_inline_payloads(
+    rows: &dyn IndexRead,
+    payloads: &[(GroupKey, Slot, PayloadRecord)],
+) -> Result<()> {
+    for (group, slot, payload) in payloads.iter().filter(|(.., payload)| payload.is_inline()) {
+        let checksum =
+            get_inline_payload(rows, *slot)?.map(|row| codec::compute_checksum(&row.data));
+        ensure!(checksum == Some(payload.checksum), "no copy is left: {payload:?} of {group:?}");
+    }
+    Ok(())
 }
 
 fn is_intact(
