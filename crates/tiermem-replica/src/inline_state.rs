@@ -1,10 +1,10 @@
 //! What the event loop, the commits and the write-back of one replica share about inline payloads.
 
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
-/// It is used only while the replica leads, and no guarantee depends on it.
+/// No guarantee depends on it.
 #[derive(Default)]
 pub struct InlineState {
     /// The inline bytes of the commits that wait for their outcome.
@@ -12,7 +12,7 @@ pub struct InlineState {
     /// The size of the entries that the slowest member lacked at the last tick.
     pub lag_bytes: AtomicU64,
     /// Notified when the replica has applied entries.
-    pub apply_signal: Notify,
-    /// Set by a task that waits for the next write-back.
-    pub has_waiter: AtomicBool,
+    pub apply_signal: watch::Sender<()>,
+    /// Notified by a task that waits for the next write-back.
+    pub write_back_request: Notify,
 }

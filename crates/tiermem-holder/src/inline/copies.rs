@@ -4,18 +4,24 @@
 //! bring back a payload that this node has deleted and erased.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Location, PayloadId, Result, ShardId};
+use tiermem_replica::Shard;
 use tiermem_shard::{InlinePayload, Slot, get_inline_payload, query};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_storage::{Payload, StorageError};
 use tiermem_transport::{Lane, PeerCall};
+use tokio::time::{Instant, timeout_at};
 
 use crate::payloads::select_lifetime;
 use crate::store::PayloadStore;
+
+/// A follower learns of a commit with the next heartbeat, and applies it within a further tick.
+const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Yields the fsynced location of each payload, or `None` if the payload is no longer inline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,8 +57,10 @@ pub(super) fn create_write(
 }
 
 async fn write_copies(store: &PayloadStore, call: WriteBack) -> Result<Vec<Option<Location>>> {
+    let version = call.payloads.last().map_or(0, |(slot, ..)| slot.version);
+    let shard = wait_for_version(store, call.shard, version).await?;
     let _guard = store.inline.copy_lock.read().await;
-    let writes = load_writes(store, call)?;
+    let writes = load_writes(store, &shard, call)?;
     let write_with =
         |priority| store.segments.write(writes.iter().flatten().cloned().collect(), priority);
     let locations = match write_with(Priority::Foreground).await {
@@ -65,21 +73,32 @@ async fn write_copies(store: &PayloadStore, call: WriteBack) -> Result<Vec<Optio
     Ok(writes.iter().map(|write| write.as_ref().and_then(|_| locations.next())).collect())
 }
 
-fn load_writes(store: &PayloadStore, call: WriteBack) -> Result<Vec<Option<SegmentWrite>>> {
-    let (member, WriteBack { shard, payloads }) = (&store.member, call);
-    let version = payloads.last().map_or(0, |(slot, ..)| slot.version);
-    let create_lag_error = || {
-        let node = member.id;
-        Error::unavailable(format!(
-            "node {node} has not applied version={version} of shard {shard}"
-        ))
-    };
-    let snapshot = store.replicas.get_shard(shard).map(|shard| shard.take_snapshot());
-    let rows = snapshot.filter(|s| s.applied.index > 0).ok_or_else(create_lag_error)?.rows;
-    if member.check_index(query::get_shard(&rows))?.counter < version {
-        return Err(create_lag_error());
+/// Returns the local replica of `id` once it has applied `version`.
+async fn wait_for_version(store: &PayloadStore, id: ShardId, version: u64) -> Result<Arc<Shard>> {
+    let (member, deadline) = (&store.member, Instant::now() + APPLY_TIMEOUT);
+    while let Some(shard) = store.replicas.get_shard(id) {
+        let mut applies = shard.inline.apply_signal.subscribe();
+        if shard.get_view().applied.index == 0 {
+            break;
+        }
+        if member.check_index(query::get_shard(&shard.take_snapshot().rows))?.counter >= version {
+            return Ok(shard);
+        }
+        if timeout_at(deadline, applies.changed()).await.is_err() {
+            break;
+        }
     }
-    let writes = payloads.into_iter().map(|(slot, id, lifetime)| {
+    let node = member.id;
+    Err(Error::unavailable(format!("node {node} has not applied version={version} of shard {id}")))
+}
+
+fn load_writes(
+    store: &PayloadStore,
+    shard: &Shard,
+    call: WriteBack,
+) -> Result<Vec<Option<SegmentWrite>>> {
+    let (member, rows) = (&store.member, shard.take_snapshot().rows);
+    let writes = call.payloads.into_iter().map(|(slot, id, lifetime)| {
         let payload = member.check_index(get_inline_payload(&rows, slot))?;
         let payload = payload.filter(|payload| payload.record.id == id);
         Ok(payload.map(|payload| SegmentWrite { lifetime, ..create_write(payload) }))

@@ -2,50 +2,29 @@
 //!
 //! One write-back costs about as much as a payload-first commit, so it covers many commits. But a
 //! payload that is still inline when the index is flushed is written to five index files.
-//!
-//! The holders read the bytes from their own replicas. A write-back therefore covers only the
-//! commits that the leader had applied one poll earlier, which the followers have applied by now.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// Exceeds a heartbeat interval, the delay of a lazy voter and that of a follower's apply together.
+/// The leader checks its inline bytes this often while it has any, instead of after each commit.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A write-back starts once this many bytes are inline.
 const TARGET_BYTES: u64 = 256 << 10;
-/// With fewer bytes it starts after this many polls, which is before the shard becomes idle.
-const MAX_POLL_COUNT: u32 = 6;
-
-/// What the leader has applied at one poll.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Observation {
-    /// The latest version of the shard.
-    pub version: u64,
-    /// The total size of its inline payloads.
-    pub inline_bytes: u64,
-}
+/// With fewer bytes it starts after this time, which is before the shard becomes idle.
+const MAX_DELAY: Duration = Duration::from_millis(1500);
 
 /// The state between the polls of one shard.
 #[derive(Debug, Default)]
 pub struct WriteBackSchedule {
-    previous: Observation,
-    /// The polls that have found inline payloads since the last write-back.
-    poll_count: u32,
+    deadline: Option<Instant>,
 }
 
 impl WriteBackSchedule {
-    /// Returns the version through which payloads are written back now, if any. `has_waiter` tells
-    /// that a migration waits for an inline payload.
-    pub fn handle_poll(&mut self, current: Observation, has_waiter: bool) -> Option<u64> {
-        let previous = std::mem::replace(&mut self.previous, current);
-        self.poll_count = if current.inline_bytes == 0 { 0 } else { self.poll_count + 1 };
-        let ready_bytes = previous.inline_bytes.min(current.inline_bytes);
-        let is_due = has_waiter || ready_bytes >= TARGET_BYTES || self.poll_count > MAX_POLL_COUNT;
-        (is_due && ready_bytes > 0).then(|| {
-            // After a failure, the next poll finds the same bytes again.
-            self.previous.inline_bytes -= ready_bytes;
-            self.poll_count = 0;
-            previous.version
-        })
+    /// Returns whether a write-back starts now. `is_requested` tells that a migration waits for it.
+    pub fn handle_poll(&mut self, inline_bytes: u64, is_requested: bool, now: Instant) -> bool {
+        let deadline = *self.deadline.get_or_insert(now + MAX_DELAY);
+        let is_due = is_requested || inline_bytes >= TARGET_BYTES || now >= deadline;
+        self.deadline.take_if(|_| is_due || inline_bytes == 0);
+        is_due && inline_bytes > 0
     }
 }
 
@@ -53,28 +32,27 @@ impl WriteBackSchedule {
 mod tests {
     use super::*;
 
-    /// Polls once for each size in KiB, with the versions 1, 2, ..., and lists the write-backs.
-    fn list_write_backs(inline_kib: &[u64], has_waiter: bool) -> Vec<u64> {
-        let mut schedule = WriteBackSchedule::default();
-        let polls = (1..).zip(inline_kib).filter_map(|(version, size_kib)| {
-            schedule.handle_poll(Observation { version, inline_bytes: size_kib << 10 }, has_waiter)
-        });
-        polls.collect()
-    }
-
     #[test]
-    fn write_back_covers_the_previous_poll_once_it_is_due() {
-        let cases: [(_, &[u64], _, &[u64]); 7] = [
+    fn write_back_starts_by_size_by_age_or_on_request() {
+        // The inline KiB at each poll, and the indexes of the polls that start a write-back.
+        let cases: [(_, &[u64], _, &[u32]); 6] = [
             ("nothing is inline", &[0; 10], true, &[]),
-            ("one small commit", &[1, 1, 1, 1, 1, 1, 1, 0], false, &[6]),
+            ("few commits", &[1; 14], false, &[6, 13]),
             ("deleted before it is due", &[1, 1, 1, 1, 0, 1, 1, 1], false, &[]),
-            ("steady commits", &[100, 200, 300, 400, 200, 300, 400], false, &[3, 6]),
-            ("high rate", &[500, 1000, 1000, 1000], false, &[1, 2, 3]),
-            ("failures", &[500, 500, 500, 500], false, &[1, 3]),
-            ("a migration waits", &[1, 1, 0], true, &[1]),
+            ("steady commits", &[100, 200, 300, 100, 200, 300], false, &[2, 5]),
+            ("high rate", &[500, 500], false, &[0, 1]),
+            ("a migration waits", &[1, 0], true, &[0]),
         ];
-        for (case_name, inline_kib, has_waiter, expected) in cases {
-            assert_eq!(list_write_backs(inline_kib, has_waiter), expected, "case: {case_name}");
+        for (case_name, inline_kib, is_requested, expected) in cases {
+            let (mut schedule, start) = (WriteBackSchedule::default(), Instant::now());
+            let polls = (0..).zip(inline_kib).filter(|&(index, size_kib)| {
+                schedule.handle_poll(size_kib << 10, is_requested, start + POLL_INTERVAL * index)
+            });
+            assert_eq!(
+                Vec::from_iter(polls.map(|(index, _)| index)),
+                expected,
+                "case: {case_name}"
+            );
         }
     }
 }

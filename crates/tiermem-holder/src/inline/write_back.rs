@@ -4,7 +4,7 @@
 //! failed write-back are unreferenced, and are reclaimed like those of a failed commit.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tiermem_proto::fault::reach_failpoint;
@@ -13,9 +13,10 @@ use tiermem_replica::Shard;
 use tiermem_shard::{Command, PayloadLocations, Slot, query, scan_inline_payloads};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::SegmentWrite;
+use tokio::time::{Instant, timeout_at};
 
 use super::copies::{WriteBack, create_write};
-use super::schedule::{Observation, POLL_INTERVAL, WriteBackSchedule};
+use super::schedule::{POLL_INTERVAL, WriteBackSchedule};
 use crate::replicate::{assign_lifetimes, get_copy_count, measure_writes, summarize_errors};
 use crate::store::PayloadStore;
 use crate::timeouts::compute_transfer_timeout;
@@ -23,32 +24,39 @@ use crate::timeouts::compute_transfer_timeout;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Bounds the time for which applying the locations blocks the event loop.
 const MAX_BATCH_LENGTH: usize = 512;
+/// A failed write-back may leave unreferenced copies, so it is not repeated at once.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Runs until the leadership ends.
 pub async fn run_write_backs(store: Arc<PayloadStore>, shard: Arc<Shard>) {
     let mut writer = Writer { store: &store, shard: &shard, first_slot: Slot::default() };
     let mut schedule = WriteBackSchedule::default();
+    let mut applies = shard.inline.apply_signal.subscribe();
+    let mut is_requested = false;
     loop {
-        let next_poll = tokio::time::sleep(POLL_INTERVAL);
-        let observation = writer.observe_shard().unwrap_or_default();
-        let has_waiter = shard.inline.has_waiter.swap(false, Ordering::Relaxed);
-        if let Some(version) = schedule.handle_poll(observation, has_waiter)
+        let next_poll = Instant::now() + POLL_INTERVAL;
+        applies.mark_unchanged();
+        let (version, inline_bytes) = writer.observe_shard().unwrap_or_default();
+        if schedule.handle_poll(inline_bytes, is_requested, Instant::now().into_std())
             && let Err(error) = writer.write_back_through(version).await
         {
             tracing::debug!(shard = %shard.id, %error, "cannot write the inline payloads back");
+            tokio::time::sleep(RETRY_DELAY).await;
         }
-        next_poll.await;
-        if observation.inline_bytes == 0 {
-            shard.inline.apply_signal.notified().await;
+        if inline_bytes == 0 {
+            let _ = applies.changed().await;
         }
+        is_requested =
+            timeout_at(next_poll, shard.inline.write_back_request.notified()).await.is_ok();
     }
 }
 
-/// Asks for a write-back of the led `shard` without the usual delay, and waits briefly. The
-/// caller repeats it while its payloads are inline.
+/// Asks for a write-back of the led `shard` without the usual delay, and waits until the shard has
+/// applied any entry. The caller repeats it while its payloads are inline.
 pub async fn request_write_back(shard: &Shard) {
-    shard.inline.has_waiter.store(true, Ordering::Relaxed);
-    tokio::time::sleep(POLL_INTERVAL / 4).await;
+    let mut applies = shard.inline.apply_signal.subscribe();
+    shard.inline.write_back_request.notify_one();
+    let _ = tokio::time::timeout(POLL_INTERVAL, applies.changed()).await;
 }
 
 struct Writer<'a> {
@@ -59,12 +67,11 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    fn observe_shard(&self) -> Result<Observation> {
+    /// Returns the latest version of the shard, and the total size of its inline payloads.
+    fn observe_shard(&self) -> Result<(u64, u64)> {
         let (member, rows) = (&self.store.member, self.shard.take_snapshot().rows);
-        Ok(Observation {
-            version: member.check_index(query::get_shard(&rows))?.counter,
-            inline_bytes: member.check_index(query::get_shard_extension(&rows))?.inline_bytes,
-        })
+        let version = member.check_index(query::get_shard(&rows))?.counter;
+        Ok((version, member.check_index(query::get_shard_extension(&rows))?.inline_bytes))
     }
 
     async fn write_back_through(&mut self, version: u64) -> Result<()> {
