@@ -15,6 +15,8 @@ use crate::controller::Controller;
 use crate::queue::{Grant, Request};
 use crate::{CallKind, FlowId, QueueStatus, Rejection, RejectionReason, Resource, get_deadline};
 
+/// Work that takes longer waits for a leader, a peer, free space or the archive, not for its resource.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(250);
 const MAX_BUFFERING_DELAY: Duration = Duration::from_millis(50);
 
 /// The admission control of one node. Clones share it.
@@ -223,6 +225,17 @@ impl Permit {
         }
         drop(controller);
         Err(self.admission.reject(self.resource, RejectionReason::Full))
+    }
+
+    /// Runs `work`, and releases the permit early if it stalls. One unavailable shard or peer would
+    /// otherwise block the work for all others.
+    pub async fn run_work<T>(self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        if let Ok(output) = tokio::time::timeout(MAX_HOLD_DURATION, &mut work).await {
+            return output;
+        }
+        drop(self);
+        work.await
     }
 
     /// Ends a small call that has succeeded. Its latency steers the throttles.

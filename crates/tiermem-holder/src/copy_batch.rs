@@ -41,6 +41,7 @@ impl PayloadStore {
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         writes: &[SegmentWrite],
+        before_space_wait: impl FnOnce(),
     ) -> Result<Copies> {
         let can_free_space = || {
             let is_working = |operation| self.packs.get_health().get_failure(operation).is_none();
@@ -56,7 +57,9 @@ impl PayloadStore {
             usable.count() >= get_copy_count()
         };
         let write = || self.try_write_copies(shard, writes);
-        self.space_waiters.retry_while_full(write, can_free_space, has_space).await
+        self.space_waiters
+            .retry_while_full(write, can_free_space, has_space, before_space_wait)
+            .await
     }
 
     async fn try_write_copies(

@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Holders report their free space with each heartbeat. If they refuse writes for this long although
 /// they report space, their devices have a limit that relief does not see.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(300);
-/// A waiting commit keeps its admission slot, and half of the slots are left to reads and deletions.
+/// A waiting commit has returned its admission slots, so this limit bounds the memory of all of them.
 const MAX_WAITER_COUNT: usize = 256;
 
 /// The commits of one node that wait for space.
@@ -48,6 +48,7 @@ impl SpaceWaiters {
         write: impl Fn() -> F,
         can_free_space: impl Fn() -> bool,
         has_space: impl Fn() -> bool,
+        before_wait: impl FnOnce(),
     ) -> Result<T> {
         let mut result = write().await;
         if is_full(&result) && !self.has_timed_out.load(Relaxed) && can_free_space() {
@@ -56,6 +57,7 @@ impl SpaceWaiters {
                     "{MAX_WAITER_COUNT} commits already wait for NVMe space"
                 ))
             })?;
+            before_wait();
             let start_time = Instant::now();
             // The refusal must reach the client before its deadline, or the outcome is unknown to it.
             let remaining_time = tiermem_admission::get_deadline().map(|time| time - start_time);
@@ -97,7 +99,7 @@ mod tests {
         let has_space = || start_time.elapsed().as_secs() >= full_seconds;
         let write =
             || async { has_space().then_some(()).ok_or(Error::new(ErrorKind::TierFull, "full")) };
-        let result = waiters.retry_while_full(write, || can_free_space, has_space).await;
+        let result = waiters.retry_while_full(write, || can_free_space, has_space, || ()).await;
         (result.is_ok(), start_time.elapsed())
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use tiermem_admission::{Admission, FlowId, Permit, Resource};
 use tiermem_member::Member;
 use tiermem_proto::boundary::compute_namespace_end;
 use tiermem_proto::{KeyRange, PayloadId, Result, SegmentId};
@@ -12,7 +13,7 @@ use tiermem_shard::{FileRecord, query};
 use tiermem_storage::dram::DramTier;
 use tiermem_storage::pack::PackStore;
 use tiermem_storage::segment::SegmentStore;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::Notify;
 
 use crate::copy_batch::CopyBatches;
 use crate::dropped::DroppedPayloads;
@@ -23,14 +24,14 @@ use crate::pins::PackPins;
 use crate::scrub::ScrubState;
 use crate::space_wait::SpaceWaiters;
 
-const REPAIR_BYTES: u64 = 16 << 20;
-
 /// The tiers of one node, and the way to the copies on the other nodes.
 pub struct PayloadStore {
     /// The node.
     pub member: Arc<Member>,
     /// The replicas, whose rows refer to the copies.
     pub replicas: Arc<ReplicaHost>,
+    /// Decides when work may use the CPU, the disk, memory or the archive.
+    pub admission: Admission,
     /// The DRAM tier.
     pub dram: Arc<DramTier>,
     /// The NVMe tier.
@@ -50,9 +51,6 @@ pub struct PayloadStore {
     /// The counters and the archive budget of the scrubs.
     pub scrub: ScrubState,
     pub(crate) check_request: Notify,
-    /// Each permit is one byte of the copies that this node receives for repairs. A call keeps
-    /// running after its caller has given up and retried, so only the recipient can bound them.
-    repair_bytes: Semaphore,
     next_payload_sequence: AtomicU64,
 }
 
@@ -64,8 +62,9 @@ impl PayloadStore {
         segments: Arc<SegmentStore>,
     ) -> Arc<Self> {
         let member = replicas.member.clone();
+        let (archive, admission) = (member.environment.archive.clone(), Admission::default());
         Arc::new(Self {
-            packs: PackStore::new(member.environment.archive.clone(), member.cluster.cluster_id)
+            packs: PackStore::with_admission(archive, member.cluster.cluster_id, admission.clone())
                 .with_scheduler(segments.scheduler().clone()),
             member,
             replicas,
@@ -80,7 +79,7 @@ impl PayloadStore {
             space_waiters: SpaceWaiters::default(),
             scrub: ScrubState::default(),
             check_request: Notify::new(),
-            repair_bytes: Semaphore::new(REPAIR_BYTES as usize),
+            admission,
             next_payload_sequence: AtomicU64::new(0),
         })
     }
@@ -103,9 +102,8 @@ impl PayloadStore {
     }
 
     /// Waits until this node may fetch `bytes` for a repair.
-    pub(crate) async fn reserve_repair_bytes(&self, bytes: u64) -> SemaphorePermit<'_> {
-        let permit = self.repair_bytes.acquire_many(bytes.min(REPAIR_BYTES) as u32).await;
-        permit.expect("the pool is never closed")
+    pub(crate) async fn reserve_repair_bytes(&self, bytes: u64) -> Permit {
+        self.admission.admit_step(Resource::RepairMemory, FlowId::NODE, bytes).await
     }
 }
 

@@ -13,7 +13,7 @@ use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::{SegmentOptions, SegmentStore};
 
 use crate::cluster::{FailureDetector, PolicyVotes};
-use crate::data::LoadLimiter;
+use crate::data::ArchiveFetches;
 use crate::quota::TenantUsage;
 
 /// The subsystems of a node that belongs to a cluster. Each one uses only those before it.
@@ -30,7 +30,7 @@ pub struct Node {
     pub backups: Arc<BackupService>,
     /// The stored bytes of each tenant.
     pub tenant_usage: TenantUsage,
-    pub(crate) load_limiter: LoadLimiter,
+    pub(crate) archive_fetches: ArchiveFetches,
     pub(crate) failure_detector: FailureDetector,
     pub(crate) policy_votes: PolicyVotes,
 }
@@ -62,7 +62,7 @@ impl Node {
             migrator,
             store,
             tenant_usage: TenantUsage::default(),
-            load_limiter: LoadLimiter::default(),
+            archive_fetches: ArchiveFetches::default(),
             failure_detector: FailureDetector::default(),
             policy_votes: PolicyVotes::default(),
         }))

@@ -83,7 +83,7 @@ impl NodeService {
 
     /// The admission control of this node.
     pub fn get_admission(&self) -> Result<&tiermem_admission::Admission> {
-        Ok(&self.get_node()?.load_limiter.admission)
+        Ok(&self.get_node()?.store.admission)
     }
 
     /// Serves `Memory.Commit`.

@@ -157,3 +157,15 @@ fn permit_grows_up_to_the_hard_limit() {
     drop(permit);
     assert_eq!(admission.get_status(resource).used_cost, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalled_work_returns_its_permit() {
+    let (admission, start_time) = (Admission::default(), Instant::now());
+    let run_step = async |duration| {
+        let permit = admission.admit_step(Resource::Bulk, FlowId::NODE, 1 << 30).await;
+        permit.run_work(sleep(duration)).await;
+        start_time.elapsed()
+    };
+    let end_times = tokio::join!(biased; run_step(5 * SECOND), run_step(Duration::ZERO));
+    assert_eq!(end_times, (5 * SECOND, MAX_HOLD_DURATION));
+}

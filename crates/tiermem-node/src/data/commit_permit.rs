@@ -52,6 +52,11 @@ impl CommitPermit {
         Ok(())
     }
 
+    /// Returns the slots of a commit that waits for space, so that reads and deletions get them.
+    pub fn release_call(&mut self) {
+        self.call = None;
+    }
+
     pub fn is_bulk_work(&self) -> bool {
         self.memory.is_some()
     }

@@ -19,7 +19,7 @@ async fn admit_query(node: &Node, tenant: &str, row_count: usize) -> Result<Perm
         bytes @ ..=BULK_STEP_BYTES => (Resource::Calls, compute_call_cost(bytes)),
         bytes => (Resource::Bulk, bytes),
     };
-    Ok(node.load_limiter.admission.admit(resource, FlowId::of_tenant(tenant), cost).await?)
+    Ok(node.store.admission.admit(resource, FlowId::of_tenant(tenant), cost).await?)
 }
 
 fn resolve_group(tenant: &str, namespace: &str, group: &str) -> Result<GroupKey> {

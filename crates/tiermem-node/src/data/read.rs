@@ -114,7 +114,7 @@ async fn read(
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
     let shard = node.replicas.find_led_shard(&group)?;
     let flow = FlowId::of_tenant(tenant);
-    let mut permits = ReadPermits::admit(&node.load_limiter.admission, flow).await?;
+    let mut permits = ReadPermits::admit(&node.store.admission, flow).await?;
     let start_time = Instant::now();
     let touch_time = (!request.no_touch).then(|| node.member.get_aging_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time, flow };
@@ -154,7 +154,7 @@ async fn read(
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             response.streamed = true;
             let reader = Reader { flow: flow.to_stream_flow(), ..reader };
-            node.load_limiter.admission.check_delay(Resource::Bulk, reader.flow)?;
+            node.store.admission.check_delay(Resource::Bulk, reader.flow)?;
             let data = reader.stream(slices, source, permits.into_memory_permit());
             return Ok((response, Some(spawn_relay(&node.member.tasks, data))));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource};
+use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource, get_deadline, run_with_deadline};
 use tiermem_holder::{Pin, is_cacheable};
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::reach_failpoint;
@@ -72,13 +72,15 @@ pub struct CommitUpload {
     received: VecDeque<(usize, Bytes)>,
     received_bytes: usize,
     batch: Batch,
-    /// A batch that started beside another one has a buffer.
+    /// The running writes, with their buffers.
     in_flight: VecDeque<(Subtask<WrittenBatch>, Option<Permit>)>,
     cached: Vec<Payload>,
     cached_bytes: usize,
     pin: Option<Arc<Pin>>,
     quota: Option<CommitQuota>,
     permit: CommitPermit,
+    /// The failure of a write, which ends the commit unless an earlier attempt has a result.
+    deferred_error: Option<Error>,
 }
 
 impl CommitUpload {
@@ -111,6 +113,7 @@ impl CommitUpload {
             cached: Vec::new(),
             cached_bytes: 0,
             pin: None,
+            deferred_error: None,
         };
         for index in 0..request.puts.len() {
             let data = std::mem::take(&mut upload.header.puts[index].data);
@@ -127,12 +130,12 @@ impl CommitUpload {
 
     /// Admits a commit whose whole request has arrived.
     pub(crate) async fn admit_call(&mut self) -> Result<()> {
-        self.permit.admit_call(&self.node.load_limiter.admission, self.operation_count).await
+        self.permit.admit_call(&self.node.store.admission, self.operation_count).await
     }
 
     /// Admits a commit whose data follows in a stream.
     pub(crate) fn admit_stream(mut self) -> Result<Self> {
-        self.permit.admit_stream(&self.node.load_limiter.admission).map(|()| self)
+        self.permit.admit_stream(&self.node.store.admission).map(|()| self)
     }
 
     fn add_value(&mut self, kind: ObjectKind) {
@@ -166,8 +169,7 @@ impl CommitUpload {
         let put = get_operation(&self.header.puts, "put_index", index)?;
         limits::validate_object_size(&put.name, self.values[index].size + data.len() as u64)?;
         self.receive(index, data);
-        self.check_quota_early()?;
-        self.cut_payloads(MAX_PAYLOAD_BYTES).await
+        self.write_received_data().await
     }
 
     /// Handles a `CommitPart.AppendRecords`.
@@ -182,8 +184,7 @@ impl CommitUpload {
         self.operation_count += records.len().saturating_sub(counted) as u64;
         limits::validate_operation_count(self.operation_count)?;
         self.receive_records(index, records);
-        self.check_quota_early()?;
-        self.cut_payloads(MAX_PAYLOAD_BYTES).await
+        self.write_received_data().await
     }
 
     /// Makes the remaining payloads durable, and commits.
@@ -237,25 +238,33 @@ impl CommitUpload {
         quota.check_space(&self.node, self.measure_commit()?)
     }
 
-    /// Ends a stream that exceeds the quota, unless its request ID has a result. Only the digest of
-    /// the whole stream tells whether that result is the answer.
-    fn check_quota_early(&mut self) -> Result<()> {
-        let Err(error) = self.check_quota() else { return Ok(()) };
+    /// A failure ends the stream, unless its request ID has a result. Only the digest of the whole
+    /// stream tells whether that result is the answer, so the remaining data is then only hashed.
+    async fn write_received_data(&mut self) -> Result<()> {
+        if self.deferred_error.is_some() {
+            self.received.clear();
+            return Ok(());
+        }
+        let result = match self.check_quota() {
+            Ok(()) => self.cut_payloads(MAX_PAYLOAD_BYTES).await,
+            refusal => refusal,
+        };
+        let Err(error) = result else { return Ok(()) };
+        self.deferred_error = Some(error.clone());
         let key = self.scope.convert_request_id(self.request_id, self.group.as_bytes());
         let result = query::get_request_result(&self.shard.take_snapshot().rows, key, None);
-        self.node.member.check_index(result)?.ok_or(error)?;
-        self.quota = None;
-        Ok(())
+        self.node.member.check_index(result)?.map(drop).ok_or(error)
     }
 
     async fn write_remaining_payloads(&mut self) -> Result<()> {
+        self.deferred_error.take().map_or(Ok(()), Err)?;
         self.check_quota()?;
         self.cut_payloads(1).await?;
         if self.permit.is_bulk_work() && self.batch.size > 0 {
             self.start_batch().await?;
         }
         let last = std::mem::take(&mut self.batch);
-        let last = write_batch(&self.node, &self.shard, last).await;
+        let last = write_batch(&self.node, &self.shard, last, || self.permit.release_call()).await;
         while !self.in_flight.is_empty() {
             self.complete_oldest_batch().await?;
         }
@@ -265,9 +274,6 @@ impl CommitUpload {
     /// Cuts payloads while at least `min_received_bytes` are waiting.
     async fn cut_payloads(&mut self, min_received_bytes: usize) -> Result<()> {
         while self.received_bytes >= min_received_bytes {
-            if self.batch.size >= BATCH_BYTES {
-                self.start_batch().await?;
-            }
             self.payload_count += 1;
             limits::check_limit(
                 "the payload count of the commit",
@@ -285,6 +291,9 @@ impl CommitUpload {
             self.batch.owners.push(owner);
             let payload = Payload { id, checksum, data };
             self.batch.writes.push(SegmentWrite { group: self.group.clone(), lifetime, payload });
+            if self.batch.size >= BATCH_BYTES {
+                self.start_batch().await?;
+            }
         }
         Ok(())
     }
@@ -310,28 +319,28 @@ impl CommitUpload {
         (owner, data)
     }
 
+    /// Without a buffer it waits for the write, so that the commit receives no further data meanwhile.
     async fn start_batch(&mut self) -> Result<()> {
         let (flow, cost) = (self.permit.flow, self.batch.size as u64);
-        let mut buffer = None;
-        while buffer.is_none() && !self.in_flight.is_empty() {
-            if self.in_flight.len() < MAX_BATCHES_IN_FLIGHT {
-                buffer = self.node.load_limiter.admission.try_admit_buffer(flow, cost);
-            }
-            if buffer.is_none() {
-                self.complete_oldest_batch().await?;
-            }
-        }
+        let buffer = self.node.store.admission.try_admit_buffer(flow, cost);
+        let max_in_flight_count = if buffer.is_some() { MAX_BATCHES_IN_FLIGHT } else { 0 };
         let pin = self.pin.get_or_insert_with(|| Arc::new(Pin::new(&self.node.store, []))).clone();
         pin.expire_after(IDLE_TIMEOUT);
         let (node, shard) = (self.node.clone(), self.shard.clone());
         let batch = std::mem::take(&mut self.batch);
-        let write = Subtask::spawn(&self.node.member.tasks, async move {
-            let _permit = node.load_limiter.admission.admit_step(Resource::Bulk, flow, cost).await;
-            let written = write_batch(&node, &shard, batch).await;
-            pin.add(written.1.iter().flatten().flatten());
-            written
-        });
+        let write = Subtask::spawn(
+            &self.node.member.tasks,
+            run_with_deadline(get_deadline(), async move {
+                let permit = node.store.admission.admit_step(Resource::Bulk, flow, cost).await;
+                let written = permit.run_work(write_batch(&node, &shard, batch, || ())).await;
+                pin.add(written.1.iter().flatten().flatten());
+                written
+            }),
+        );
         self.in_flight.push_back((write, buffer));
+        while self.in_flight.len() > max_in_flight_count {
+            self.complete_oldest_batch().await?;
+        }
         Ok(())
     }
 
@@ -356,10 +365,15 @@ impl CommitUpload {
     }
 }
 
-async fn write_batch(node: &Arc<Node>, shard: &Arc<Shard>, batch: Batch) -> WrittenBatch {
+async fn write_batch(
+    node: &Arc<Node>,
+    shard: &Arc<Shard>,
+    batch: Batch,
+    before_space_wait: impl FnOnce(),
+) -> WrittenBatch {
     let locations = match batch.writes.is_empty() {
         true => Ok(Vec::new()),
-        false => node.store.write_copies(shard, &batch.writes).await,
+        false => node.store.write_copies(shard, &batch.writes, before_space_wait).await,
     };
     (batch, locations)
 }

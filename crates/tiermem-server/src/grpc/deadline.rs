@@ -7,10 +7,6 @@ use tiermem_proto::{Result, TIMEOUT_METADATA_KEY};
 use tokio::time::Instant;
 use tonic::metadata::MetadataMap;
 
-/// A forwarded call that takes longer waits for a leader or for the archive, and not for a CPU. It
-/// returns its slot, so that one unavailable shard does not block the calls to the others.
-const MAX_FORWARD_SLOT_DURATION: Duration = Duration::from_millis(250);
-
 /// The time at which the client stops waiting. A malformed timeout is ignored, as tonic does.
 pub(crate) fn parse_deadline(metadata: &MetadataMap) -> Option<Instant> {
     let value = metadata.get("grpc-timeout").or_else(|| metadata.get(TIMEOUT_METADATA_KEY))?;
@@ -38,12 +34,7 @@ pub(crate) async fn run_forwarded_call<T>(
     call: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let permit = admission.admit(Resource::Forwards, FlowId::of_tenant(tenant), 1).await?;
-    let mut call = std::pin::pin!(call);
-    if let Ok(result) = tokio::time::timeout(MAX_FORWARD_SLOT_DURATION, &mut call).await {
-        return result;
-    }
-    drop(permit);
-    call.await
+    permit.run_work(call).await
 }
 
 #[cfg(test)]

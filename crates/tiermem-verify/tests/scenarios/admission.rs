@@ -9,9 +9,10 @@ use futures::future::{join, join_all, try_join_all};
 use tiermem_admission::{FlowId, Resource, run_with_deadline};
 use tiermem_node::NodeService;
 use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
+use tiermem_verify::simulation::ClusterOptions;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::fixture::{run_script, sleep_seconds, wait_until};
+use crate::fixture::{run_script, run_script_with_options, sleep_seconds, wait_until};
 
 const NAMESPACE: &str = "admission";
 
@@ -177,7 +178,9 @@ fn small_calls_pass_streams_that_wait() -> Result<()> {
 
 #[test]
 fn stalled_streams_hold_no_step_of_bulk_work() -> Result<()> {
-    run_script(async |scenario| {
+    let mut options = ClusterOptions::new(0);
+    options.config.nvme.capacity.0 = 64 << 20;
+    run_script_with_options(options, async |scenario| {
         let (service, data) =
             (scenario.get_service(scenario.find_leader()?)?, create_value(9 << 20));
         service.commit(DEFAULT_TENANT, &build_commit(0, "value", data.clone())).await?;
@@ -194,4 +197,80 @@ fn stalled_streams_hold_no_step_of_bulk_work() -> Result<()> {
         drop((downloads, export, upload));
         wait_for_release(&service).await
     })
+}
+
+#[test]
+fn retried_stream_gets_its_result_from_a_full_tier() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let issue_time_us = service.get_routing()?.cluster_time_us;
+        let send_stream = async |nonce_low| {
+            let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low });
+            let header =
+                api::CommitRequest { request_id, ..build_commit(0, "value", Bytes::new()) };
+            let mut upload = service.begin_commit(DEFAULT_TENANT, &header)?;
+            for _ in 0..2 {
+                upload.add_put_data(0, create_value(1 << 20)).await?;
+            }
+            upload.finish().await
+        };
+        // Without a buffer, the write of the first part fails before the second part arrives.
+        let _buffers =
+            service.get_admission()?.admit_now(Resource::StreamBuffers, FlowId::NODE, 1 << 30)?;
+        let expected = send_stream(1).await?;
+        scenario
+            .cluster
+            .list_machines()
+            .iter()
+            .for_each(|machine| machine.get_storage().set_full(true));
+        ensure!(send_stream(1).await? == expected);
+        let error = send_stream(2).await.err().context("the full tier took a new commit")?;
+        ensure!(error.kind() == ErrorKind::TierFull, "{error:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn commit_that_waits_for_space_holds_no_slot() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        scenario
+            .cluster
+            .list_machines()
+            .iter()
+            .for_each(|machine| machine.get_storage().set_full(true));
+        let commit = build_commit(0, "value", create_value(200_000));
+        let mut commit = std::pin::pin!(service.commit(DEFAULT_TENANT, &commit));
+        ensure!(
+            timeout(Duration::from_millis(200), &mut commit).await.is_err(),
+            "the commit did not wait"
+        );
+        ensure!(service.get_admission()?.get_status(Resource::Calls).used_cost == 0);
+        Ok(())
+    })
+}
+
+#[test]
+fn large_commits_and_reads_survive_a_crash_between_their_steps() -> Result<()> {
+    for is_leader in [true, false] {
+        run_script(async |scenario| {
+            scenario.commit(0, scenario.build_puts(&[(0, 1_200_000)])).await?;
+            scenario.move_group(0, Tier::Archive).await?;
+            scenario.commit(0, scenario.build_puts(&[(1, 1_200_000)])).await?;
+            let leader = scenario.find_leader()?;
+            let victim = if is_leader { leader } else { scenario.list_followers()?[0] };
+            let breakpoint = scenario.breakpoints.set("Holder.after_write");
+            scenario.spawn_commit(0, scenario.build_puts(&[(1, 2_200_000), (2, 500)]));
+            let hit = breakpoint.wait_for_hit().await?;
+            scenario.spawn_client(|workload, client| async move {
+                workload.read(&client, 0, None, true).await.expect("the read is retried");
+            });
+            sleep(Duration::from_millis(20)).await;
+            scenario.cluster.power_off(victim);
+            drop(hit);
+            scenario.join_tasks().await
+        })
+        .with_context(|| format!("is_leader={is_leader}"))?;
+    }
+    Ok(())
 }

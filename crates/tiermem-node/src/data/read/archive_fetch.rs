@@ -82,7 +82,7 @@ impl Reader {
                 .run_fetch(slices, missing_bytes, record.clone(), source.stale_slots.clone(), guard)
                 .boxed()
         };
-        self.node.load_limiter.archive_fetches.join_or_start(key, start).await
+        self.node.archive_fetches.join_or_start(key, start).await
     }
 
     async fn run_fetch(
@@ -95,7 +95,7 @@ impl Reader {
     ) -> Result<Parts> {
         let cost = missing_bytes.max(MIN_FETCH_COST);
         let _permit =
-            self.node.load_limiter.admission.admit(Resource::ArchiveReads, self.flow, cost).await?;
+            self.node.store.admission.admit(Resource::ArchiveReads, self.flow, cost).await?;
         if let (Some(_), Some(fetch)) = (self.touch_time, guard.get_fetch()) {
             self.node.member.tasks.spawn(fetch.map(drop));
         }

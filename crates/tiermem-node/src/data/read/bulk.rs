@@ -51,7 +51,7 @@ fn compute_cost(slices: &[Slice]) -> u64 {
 impl Reader {
     /// Waits until this read may run one step of bulk work.
     pub(super) async fn admit_step(&self, cost: u64) -> Permit {
-        self.node.load_limiter.admission.admit_step(Resource::Bulk, self.flow, cost).await
+        self.node.store.admission.admit_step(Resource::Bulk, self.flow, cost).await
     }
 
     /// Fetches the data of a response that is sent as one message.
@@ -128,10 +128,10 @@ impl Reader {
     ) -> Result<Parts> {
         let mut parts = Vec::with_capacity(slices.len());
         let run_step = |slices: Vec<Slice>| async move {
-            let _permit = self.admit_step(compute_cost(&slices)).await;
+            let permit = self.admit_step(compute_cost(&slices)).await;
             // A step that finds its payloads in DRAM would otherwise not let another task run.
             tokio::task::yield_now().await;
-            self.fetch(slices, &source.inline_source).await
+            permit.run_work(self.fetch(slices, &source.inline_source)).await
         };
         let steps = stream::iter(split_by_size(slices, BULK_STEP_BYTES, compute_slice_cost));
         let mut results = steps.map(run_step).buffered(STEPS_IN_FLIGHT);
@@ -198,7 +198,7 @@ impl WindowReader {
     fn start_window(&mut self) -> Option<()> {
         let (Reader { node, flow, .. }, _) = &*self.source;
         let cost = compute_cost(self.pending.front()?);
-        let buffer = node.load_limiter.admission.try_admit_buffer(*flow, cost);
+        let buffer = node.store.admission.try_admit_buffer(*flow, cost);
         let mut window =
             self.pending.pop_front_if(|_| buffer.is_some() || self.running.is_empty())?;
         if buffer.is_none() {

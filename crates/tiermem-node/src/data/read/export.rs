@@ -68,9 +68,9 @@ pub(crate) async fn export_group(
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
     let shard = node.replicas.find_led_shard(&group)?;
     let flow = FlowId::of_tenant(tenant).to_stream_flow();
-    node.load_limiter.admission.check_delay(Resource::Bulk, flow)?;
+    node.store.admission.check_delay(Resource::Bulk, flow)?;
     let mut permit =
-        node.load_limiter.admission.admit(Resource::CallMemory, flow, BULK_STEP_BYTES).await?;
+        node.store.admission.admit(Resource::CallMemory, flow, BULK_STEP_BYTES).await?;
     let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
     let record = node.member.check_index(query::get_group(&snapshot.rows, &group))?;
     let record = record.ok_or_else(|| create_absent_group_error(&group))?;
