@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use futures::future::OptionFuture;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -16,7 +17,7 @@ use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults};
 use super::copies::RestoreDrill;
 use super::nemesis::Nemesis;
 use super::overrides::run_override_client;
-use super::{Cluster, ClusterOptions, SimulatedClient, run_scenario};
+use super::{Cluster, ClusterOptions, Disaster, SimulatedClient, run_scenario};
 use crate::history::{Call, Event, check_history};
 use crate::workload::{Workload, WorkloadOptions};
 
@@ -50,10 +51,17 @@ pub struct RunSummary {
     pub drain_count: u64,
     /// Power losses that were aimed at the control leader.
     pub control_failure_count: u64,
+    /// Restores on empty nodes.
+    pub restore_count: u64,
     /// The simulated duration.
     pub duration: Duration,
     /// A hash of the history, which is equal whenever the seed is.
     pub history_hash: u64,
+}
+
+/// Whether the run also restores the archive as it was at one moment among the faults.
+fn has_disaster(seed: u64) -> bool {
+    matches!(seed % 7, 5 | 6)
 }
 
 /// Runs `seed`, with at least 200 commits, a migration and a fault, and checks every guarantee.
@@ -75,6 +83,10 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
     if seed.is_multiple_of(3) {
         options.config.erasure.deadline = Duration::from_secs(30);
     }
+    if has_disaster(seed) {
+        options.config.backup.max_age = Duration::from_secs(choose(&[2, 6]));
+        options.config.backup.retention = Duration::from_secs(choose(&[0, 0, 3]));
+    }
     let workload = Arc::new(Workload::new(WorkloadOptions {
         prefix: format!("s{}", random.random::<u16>()),
         group_count: random.random_range(2..12),
@@ -92,6 +104,13 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
 }
 
 async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<RunSummary> {
+    let mut disaster = None;
+    if has_disaster(cluster.options.seed) {
+        cluster.create_backup().await?;
+        let capture =
+            Disaster::capture_later(cluster.clone(), workload.clone(), FAULT_DURATION * 3 / 2);
+        disaster = Some(tokio::spawn(capture));
+    }
     let sets_overrides = cluster.options.seed % 2 == 1;
     let clients: Vec<_> = (0..CLIENT_COUNT + 2 + usize::from(sets_overrides))
         .map(|index| {
@@ -130,13 +149,14 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     let has_copy = nemesis.drill.take().map(RestoreDrill::finish).transpose()?.is_some();
     // A copy that has stopped while it replaced its claim leaves more than one.
     cluster.forget_copies(if has_copy { usize::MAX } else { 0 }).await?;
+    let disaster = OptionFuture::from(disaster).await.transpose()?.flatten();
     workload.stop();
     clock_audit.await?;
     for client in clients {
         client.await?;
     }
     workload.read_all_groups(&client).await?;
-    let events = workload.recorder.take_events();
+    let mut events = workload.recorder.take_events();
     check_history(&events)?;
     cluster.audit_replicas()?;
     let mut hasher = DefaultHasher::new();
@@ -145,7 +165,8 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     let has_joined = |node: &&api::NodeStatus| node.node_id as usize > cluster.options.node_count;
     let is_trimmed = |event: &&Event| matches!(&event.call, Call::Read { tail: None, snapshot } if snapshot.first_offset > 0);
     let partly_cold_group_count = cluster.auditor.lock().partly_cold_groups.len() as u64;
-    Ok(RunSummary {
+    let summary = RunSummary {
+        restore_count: disaster.is_some().into(),
         partly_cold_group_count,
         trimmed_read_count: events.iter().filter(is_trimmed).count() as u64,
         join_count: statuses.iter().filter(has_joined).count() as u64,
@@ -160,7 +181,13 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
             - u64::from(cluster.options.shard_count),
         duration: cluster.get_elapsed_time(),
         history_hash: hasher.finish(),
-    })
+    };
+    if let Some(disaster) = disaster {
+        let node_count = cluster.random.lock().random_range(5..8);
+        disaster.restore_and_record(&cluster, node_count, &workload, &mut events).await?;
+        check_history(&events).context("the restored groups are not in the history")?;
+    }
+    Ok(summary)
 }
 
 impl Cluster {
