@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use tiermem_client::Client;
-use tiermem_proto::api::{NodeStatus, RestoreRequest, UpdatePolicyRequest};
+use tiermem_client::{Client, ClientOptions, probe_node_status};
+use tiermem_proto::api::{RestoreRequest, UpdatePolicyRequest};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -21,12 +21,14 @@ use crate::density::dataset::{Dataset, GROUP_LENGTH};
 use crate::run_arguments::RunArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// With this `backup.max_age`, only the benchmark starts backups.
 const MANUAL_MAX_AGE: Duration = Duration::from_secs(86_400);
 
 /// The options of `restore`.
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("timeout", |timeout| timeout.default_value("5m")))]
+#[command(mut_arg("endpoints", |endpoints| endpoints.requires("restore_endpoints")))]
 pub struct RestoreArguments {
     /// The number of small objects that are imported first
     #[arg(long, value_name = "COUNT", default_value = "10000000")]
@@ -43,6 +45,9 @@ pub struct RestoreArguments {
     /// The backup.max_age at the loss of the nodes
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_positive_duration)]
     max_age: Duration,
+    /// With --endpoints: the empty nodes on which the cluster is restored, once you have destroyed it
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "endpoints")]
+    restore_endpoints: Vec<String>,
     #[command(flatten)]
     run: RunArguments,
     #[command(flatten)]
@@ -97,11 +102,15 @@ async fn measure_backups_and_restore(
     phases.push(measure("scheduled backups", Action::Wait(arguments.max_age)).await?);
     let backup_bytes = client.get_status().await?.backups.unwrap_or_default().stored_bytes;
 
-    replace_nodes(cluster, &endpoints).await?;
+    destroy_nodes(cluster, &endpoints).await?;
     let agents = agents.stop().await?;
     eprintln!("restoring");
-    let (client, start_time) = (cluster.client_factory.create_client()?, Instant::now());
-    let client = client.with_timeout(arguments.run.timeout);
+    let endpoints =
+        if cluster.local.is_some() { endpoints } else { arguments.restore_endpoints.clone() };
+    let credentials = Some(cluster.client_factory.get_credentials().clone());
+    let options =
+        ClientOptions { timeout: arguments.run.timeout, credentials, ..Default::default() };
+    let (client, start_time) = (Client::new(&endpoints.join(","), options)?, Instant::now());
     client
         .restore(
             RestoreRequest { endpoints, cluster_id: status.cluster_id, ..Default::default() },
@@ -182,26 +191,23 @@ async fn measure_phase(
     Ok(phase)
 }
 
-/// Returns once all `endpoints` are nodes without a cluster. A local cluster is emptied here.
-async fn replace_nodes(cluster: &mut Cluster, endpoints: &[String]) -> Result<()> {
+/// Empties and restarts the nodes of a local cluster. Otherwise it waits until none of `endpoints` answers.
+async fn destroy_nodes(cluster: &mut Cluster, endpoints: &[String]) -> Result<()> {
     if let Some(local) = &mut cluster.local {
         (0..endpoints.len()).try_for_each(|index| local.node_mut(index).pause())?;
         (0..endpoints.len()).try_for_each(|index| local.node_mut(index).erase())?;
         return Ok(local.launch().await?);
     }
-    eprintln!("destroy all nodes now, and start empty ones at the same endpoints");
+    eprintln!("destroy all nodes of --endpoints now");
     let credentials = cluster.client_factory.get_credentials();
-    let probe = |endpoint| tiermem_client::probe_node_status(endpoint, credentials);
-    let is_empty =
-        |status: Option<NodeStatus>| status.is_some_and(|status| status.cluster_id.is_empty());
-    loop {
-        let statuses = tokio::time::timeout(
-            20 * POLL_INTERVAL,
-            join_all(endpoints.iter().map(String::as_str).map(probe)),
-        );
-        if statuses.await.is_ok_and(|statuses| statuses.into_iter().all(is_empty)) {
-            return Ok(());
-        }
+    let probe =
+        |endpoint| tokio::time::timeout(PROBE_TIMEOUT, probe_node_status(endpoint, credentials));
+    while join_all(endpoints.iter().map(String::as_str).map(probe))
+        .await
+        .iter()
+        .any(|status| matches!(status, Ok(Some(_))))
+    {
         sleep(POLL_INTERVAL).await;
     }
+    Ok(())
 }
