@@ -112,7 +112,7 @@ async fn follow_policy(node: &Node) {
             update_warnings(&node.member.warnings, &file.values, &policy);
         }
         adopted = Some(policy);
-        tokio::time::sleep(compute_heartbeat_interval(node)).await;
+        node.member.activity.sleep_until_change(compute_heartbeat_interval(node)).await;
     }
 }
 
@@ -127,7 +127,7 @@ async fn send_votes(node: &Arc<Node>) {
         if let Err(error) = count_votes(node).await {
             tracing::debug!(%error, "cannot change the cluster policy");
         }
-        tokio::time::sleep(compute_heartbeat_interval(node)).await;
+        node.member.activity.sleep_until_tick(compute_heartbeat_interval(node)).await;
     }
 }
 
