@@ -67,7 +67,9 @@ impl Engine {
             false => self.process_packs(&mut *self.task_states.packs.lock().await).await,
         };
         if self.fence_abandoned_uploads().await.and(result)? {
-            return Ok(TaskReport::DONE);
+            // The garbage of other shards in a shared pack causes no event here.
+            let delay = self.task_states.packs.lock().await.shared.find_expiry_delay();
+            return Ok(TaskReport::DONE.run_after(delay));
         }
         // An open attempt or a pin keeps a pack. The pause limits the scans of the rows until it ends.
         tokio::time::sleep(RETRY_DELAY).await;

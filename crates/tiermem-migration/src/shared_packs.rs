@@ -35,11 +35,16 @@ impl SharedPacks {
         self.foreign_bytes.remove(&pack);
     }
 
+    /// The time until the figures are old, if there are any.
+    pub fn find_expiry_delay(&self) -> Option<Duration> {
+        let lifetime = MIN_LIFETIME + LIFETIME_PER_PACK * self.foreign_bytes.len() as u32;
+        self.origin.as_ref().map(|(_, time)| lifetime.saturating_sub(time.elapsed()))
+    }
+
     /// Forgets all figures if they are old, or if `shard` has split since. Returns whether it has.
     pub fn expire_figures(&mut self, shard: &ShardRecord) -> bool {
-        let lifetime = MIN_LIFETIME + LIFETIME_PER_PACK * self.foreign_bytes.len() as u32;
-        let is_expired = (self.origin.as_ref())
-            .is_some_and(|(range, time)| *range != shard.range || time.elapsed() >= lifetime);
+        let is_expired = self.find_expiry_delay() == Some(Duration::ZERO)
+            || self.origin.as_ref().is_some_and(|(range, _)| *range != shard.range);
         if is_expired {
             *self = Self::default();
         }
