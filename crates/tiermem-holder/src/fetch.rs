@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tiermem_control::LatencySignal;
+use tiermem_control::{NodeState, ReplicaMove};
 use tiermem_proto::{FileId, GroupKey, Location, NodeId, PackId, SegmentId, codec};
 use tiermem_shard::{Command, PayloadRecord};
 use tiermem_storage::scheduler::Priority;
@@ -57,6 +58,8 @@ pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
         Ok(futures::future::join_all(reads).await)
     });
 }
+/// This many consecutive payload IDs are repaired from the same copy.
+const REPAIR_STRIPE_LENGTH: u64 = 16;
 
 /// Where one request goes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,8 +90,12 @@ impl PayloadStore {
         let mut progress: Vec<Progress> = (payloads.iter())
             .map(|(_, payload)| {
                 let mut untried = payload.locations.clone();
+                let source = self.select_repair_source(payload, priority);
                 untried.sort_by_key(|location| {
-                    std::cmp::Reverse(self.rank_location(location, priority))
+                    (
+                        Some(*location) == source,
+                        std::cmp::Reverse(self.rank_location(location, priority)),
+                    )
                 });
                 Progress {
                     untried,
@@ -180,6 +187,34 @@ impl PayloadStore {
         (0..progress.len()).filter(is_hedged).collect()
     }
 
+    /// Spreads the reads that replace a copy on a lost node over the surviving copies. A new member
+    /// hears only from the leader of its shard, which would otherwise serve them all.
+    fn select_repair_source(
+        &self,
+        payload: &PayloadRecord,
+        priority: Priority,
+    ) -> Option<Location> {
+        if priority != Priority::Repair {
+            return None;
+        }
+        let (map, lost_nodes) = (self.member.get_map(), self.member.cluster.get_lost_nodes());
+        let (mut has_lost_copy, mut sources) = (false, Vec::new());
+        for (holder, copy) in
+            payload.locations.iter().filter_map(|copy| Some((copy.holder()?, *copy)))
+        {
+            let is_down = map.nodes.get(&holder).is_some_and(|node| node.state == NodeState::Down);
+            if is_down || lost_nodes.contains_key(&holder) {
+                has_lost_copy = true;
+            } else if map.is_up(holder) && !self.member.get_peer_health(holder).is_slow {
+                sources.push(copy);
+            }
+        }
+        // Payloads that were written together have the same source, so that they share a disk read.
+        let index =
+            ((payload.id.sequence / REPAIR_STRIPE_LENGTH) as usize).checked_rem(sources.len())?;
+        has_lost_copy.then_some(sources[index])
+    }
+
     /// Lower is faster. A slow holder often still answers before the archive, but background reads
     /// leave its bandwidth to those of clients.
     fn rank_location(&self, location: &Location, priority: Priority) -> u8 {
@@ -199,7 +234,6 @@ impl PayloadStore {
     /// Whether this node replaces `holder` in a shard, and `holder` is running. Followers do not
     /// hear from each other, so its copies would otherwise be read from the archive.
     fn is_successor_of(&self, holder: NodeId) -> bool {
-        use tiermem_control::{NodeState, ReplicaMove};
         let (map, change) =
             (self.member.get_map(), ReplicaMove { source: holder, target: self.member.id });
         let state = map.nodes.get(&holder).map(|node| node.state);

@@ -2,8 +2,10 @@
 
 use tiermem_placement::{Job, PACK_BYTES};
 
-/// The concurrent attempts of each loop that repairs, compacts or frees space.
+/// The concurrent attempts of each task that repairs, compacts or frees space.
 pub(crate) const MAINTENANCE_CONCURRENCY: usize = 3;
+/// The same while the copies of a silent or lost node are replaced.
+pub(crate) const LOSS_CONCURRENCY: usize = 6;
 
 /// A scan runs the jobs that it has collected when they reach one of these limits.
 pub(crate) struct JobLimits {
@@ -13,7 +15,7 @@ pub(crate) struct JobLimits {
 
 impl JobLimits {
     /// The limits of the scans that replace copies.
-    pub const REPAIR: Self = Self { bytes: 6 * PACK_BYTES, job_count: 2048 };
+    pub const REPAIR: Self = Self { bytes: 24 * PACK_BYTES, job_count: 8192 };
 
     pub fn are_reached(&self, jobs: &[Job]) -> bool {
         jobs.len() >= self.job_count || sum_estimated_bytes(jobs) >= self.bytes

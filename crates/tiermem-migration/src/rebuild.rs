@@ -18,7 +18,7 @@ use tiermem_storage::index::IndexRead;
 use tokio::time::Instant;
 
 use crate::engine::{Engine, RETRY_DELAY};
-use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
+use crate::job_limits::{JobLimits, LOSS_CONCURRENCY};
 use crate::view::View;
 
 /// `cluster.failure_timeout` over the silence after which the rebuild starts.
@@ -59,15 +59,10 @@ impl Engine {
             .take_view()
             .map(|view| (self.report_remaining_work(&view, ()), view.topology.silent))?;
         rebuilt_nodes.retain(|node| silent.contains(node));
-        let may_continue = |view: &View| {
-            // Without a durable archive, nothing can free the space of the new copies.
-            let limit =
-                if view.policy.is_archive_durable() { Pressure::High } else { Pressure::Elevated };
-            !view.topology.silent.is_empty() && view.get_pressure() < limit
-        };
+        let may_continue = |view: &View| !view.topology.silent.is_empty();
         let is_blocked = blocked_fingerprint.map(TaskReport::blocked) == Some(report);
         if silent == *rebuilt_nodes
-            || !is_blocked && self.replace_warm_copies(may_continue, Job::plan_rebuild).await?
+            || !is_blocked && self.rebuild_from_archive(may_continue).await?
         {
             (*rebuilt_nodes, report) = (silent.clone(), TaskReport::DONE);
         }
@@ -76,11 +71,27 @@ impl Engine {
         Ok(report.run_after(has_new_silence.then_some(RETRY_DELAY / 2)))
     }
 
+    /// Rebuilds the warm copies of silent and lost nodes while `may_continue` and space allows.
+    /// Returns whether all jobs have completed.
+    pub(crate) async fn rebuild_from_archive(
+        &self,
+        may_continue: impl Fn(&View) -> bool,
+    ) -> Result<bool> {
+        let may_continue = |view: &View| {
+            // Without a durable archive, nothing can free the space of the new copies.
+            let limit =
+                if view.policy.is_archive_durable() { Pressure::High } else { Pressure::Elevated };
+            may_continue(view) && view.get_pressure() < limit
+        };
+        self.replace_warm_copies(may_continue, Job::plan_rebuild, LOSS_CONCURRENCY).await
+    }
+
     /// Scans the groups, as a repair does, while `may_continue`. Returns whether all jobs have completed.
     pub(crate) async fn replace_warm_copies(
         &self,
         may_continue: impl Fn(&View) -> bool,
         plan_job: PlanJob,
+        concurrency: usize,
     ) -> Result<bool> {
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
         loop {
@@ -94,10 +105,8 @@ impl Engine {
             }
             drop(view);
             if cursor.is_none() || JobLimits::REPAIR.are_reached(&jobs) {
-                is_complete &= self
-                    .run_jobs(std::mem::take(&mut jobs), MAINTENANCE_CONCURRENCY)
-                    .await
-                    .is_empty();
+                is_complete &=
+                    self.run_jobs(std::mem::take(&mut jobs), concurrency).await.is_empty();
             }
             if cursor.is_none() {
                 return Ok(is_complete);

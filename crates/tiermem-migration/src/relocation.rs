@@ -7,6 +7,7 @@ use tiermem_placement::space::Pressure;
 use tiermem_proto::{NodeId, Result};
 
 use crate::engine::{Engine, RETRY_DELAY};
+use crate::job_limits::MAINTENANCE_CONCURRENCY;
 use crate::repair::get_last_segment;
 use crate::view::View;
 
@@ -43,6 +44,8 @@ impl Engine {
         }
         drop(view);
         let may_continue = |view: &View| self.accepts_warm_copies(view);
-        self.replace_warm_copies(may_continue, Job::plan_relocation).await.map(drop)
+        self.replace_warm_copies(may_continue, Job::plan_relocation, MAINTENANCE_CONCURRENCY)
+            .await
+            .map(drop)
     }
 }

@@ -1,6 +1,10 @@
 //! Repair and drain: replaces the copies in damaged files and on nodes that have failed or left.
+//!
+//! After the loss of a node, the groups with fresh payloads go first, because those have lost
+//! redundancy. The members then rebuild the warm copies from the archive, which only restores latency.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
@@ -10,7 +14,7 @@ use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, GroupRecord, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
-use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
+use crate::job_limits::{JobLimits, LOSS_CONCURRENCY, MAINTENANCE_CONCURRENCY};
 use crate::view::View;
 
 /// The result of the last scan. A damaged file takes no new reference, so a retry needs no further
@@ -20,6 +24,13 @@ pub(crate) struct RepairState {
     damaged_files: BTreeSet<FileId>,
     /// They include every group with a copy in `damaged_files`.
     groups: Vec<GroupKey>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ScanMode {
+    AllCopies,
+    /// Skips the groups that have lost only warm copies.
+    RedundancyOnly,
 }
 
 /// Jobs that have been planned and not started.
@@ -111,7 +122,15 @@ impl Engine {
         } else {
             let damaged = files.iter().filter(|(_, record)| record.is_damaged);
             let damaged_files = BTreeSet::from_iter(damaged.map(|(file, _)| *file));
-            *state = RepairState { groups: self.repair_all_groups(&scope).await?, damaged_files };
+            self.replace_lost_copies(&scope, &files).await?;
+            let (remaining_files, _) = self.assess_files()?;
+            if remaining_files.is_empty()
+                || remaining_files.keys().any(|file| !files.contains_key(file))
+            {
+                return Ok(TaskReport::DONE.run_after(Duration::ZERO));
+            }
+            let groups = self.repair_all_groups(&scope, ScanMode::AllCopies).await?;
+            *state = RepairState { groups, damaged_files };
         }
         Ok(self.assess_files()?.1)
     }
@@ -127,24 +146,75 @@ impl Engine {
         Ok((files, self.report_remaining_work(&view, work)))
     }
 
+    /// Replaces the copies in those of `files` that are on lost nodes, unless the holders change meanwhile.
+    async fn replace_lost_copies(
+        &self,
+        scope: &Scope,
+        files: &BTreeMap<FileId, FileRecord>,
+    ) -> Result<()> {
+        let initial = self.take_view()?.topology;
+        if !files
+            .keys()
+            .filter_map(|file| file.segment())
+            .any(|segment| initial.is_lost(segment.node))
+        {
+            return Ok(());
+        }
+        self.repair_all_groups(scope, ScanMode::RedundancyOnly).await?;
+        // A further failure ends the rebuild, so that it does not delay the repair of that failure.
+        let may_continue = |view: &View| {
+            view.topology.retained.is_superset(&initial.retained)
+                && view.topology.damaged.is_subset(&initial.damaged)
+                && !self.store.packs.get_health().has_failure()
+        };
+        if self.get_shard_record()?.usage.warm_bytes > 0 {
+            self.rebuild_from_archive(may_continue).await?;
+        }
+        Ok(())
+    }
+
     /// Scans the groups for copies that need repair. Returns the groups that had one.
-    async fn repair_all_groups(&self, scope: &Scope) -> Result<Vec<GroupKey>> {
+    async fn repair_all_groups(&self, scope: &Scope, mode: ScanMode) -> Result<Vec<GroupKey>> {
         reach_failpoint(self.member.id, "Repair.before_scan").await;
+        let concurrency = if mode == ScanMode::RedundancyOnly {
+            LOSS_CONCURRENCY
+        } else {
+            MAINTENANCE_CONCURRENCY
+        };
         let (mut cursor, mut batch, mut groups) = (None, RepairBatch::default(), Vec::new());
         loop {
             let view = self.take_view()?;
             for (group, record) in self.read_group_page(&view, &mut cursor)? {
-                self.plan_repair(&view, scope, &group, &record, &mut batch)?;
+                if mode == ScanMode::AllCopies || self.lacks_redundancy(&view, &group, &record)? {
+                    self.plan_repair(&view, scope, &group, &record, &mut batch)?;
+                }
             }
             drop(view);
             if cursor.is_none() || JobLimits::REPAIR.are_reached(&batch.jobs) {
-                groups.extend(self.run_repair_batch(std::mem::take(&mut batch)).await);
+                groups.extend(self.run_repair_batch(std::mem::take(&mut batch), concurrency).await);
             }
             if cursor.is_none() {
                 return Ok(groups);
             }
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Whether `group` has fresh payloads, or a copy in a damaged file.
+    fn lacks_redundancy(
+        &self,
+        view: &View,
+        group: &GroupKey,
+        record: &GroupRecord,
+    ) -> Result<bool> {
+        if record.usage.fresh_bytes > 0 || view.topology.damaged.is_empty() {
+            return Ok(record.usage.fresh_bytes > 0);
+        }
+        // Unlike a repair, a compaction covers exactly the files of its scope.
+        let scope = Scope { files: view.topology.damaged.clone(), versions: 0..=u64::MAX };
+        let (rows, purpose) = (&view.rows, Purpose::SegmentCompaction);
+        let job = Job::plan_maintenance(rows, group, record, purpose, scope, &view.topology);
+        Ok(self.member.check_index(job)?.is_some())
     }
 
     /// Repairs `groups`, and returns those that had a copy to repair.
@@ -162,7 +232,7 @@ impl Engine {
                 }
             }
             drop(view);
-            remaining.extend(self.run_repair_batch(batch).await);
+            remaining.extend(self.run_repair_batch(batch, MAINTENANCE_CONCURRENCY).await);
             tokio::task::yield_now().await;
         }
         Ok(remaining)
@@ -189,10 +259,11 @@ impl Engine {
     async fn run_repair_batch(
         &self,
         RepairBatch { jobs, warm_groups }: RepairBatch,
+        concurrency: usize,
     ) -> Vec<GroupKey> {
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
         self.repaired_groups.lock().extend(warm_groups.iter().cloned());
-        self.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await;
+        self.run_jobs(jobs, concurrency).await;
         warm_groups.into_iter().for_each(|group| self.restorations.push(group));
         groups
     }

@@ -49,6 +49,11 @@ impl Topology {
             || matches!(file, FileId::Segment(segment) if !self.retained.contains(&segment.node))
     }
 
+    /// Whether the copies on `node` cannot be read any more.
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        !self.retained.contains(&node) && !self.draining.contains(&node)
+    }
+
     /// Whether `payload` has an intact archive copy.
     pub fn is_backed(&self, payload: &PayloadRecord) -> bool {
         let is_intact = |copy: &Location| !self.damaged.contains(&copy.file);
@@ -85,11 +90,11 @@ impl Topology {
     }
 
     /// Whether reads of `payload` go to the archive, because its only local copies are on silent
-    /// nodes.
+    /// or lost nodes.
     pub fn needs_rebuild(&self, payload: &PayloadRecord) -> bool {
         let mut holders = payload.locations.iter().filter_map(Location::holder).peekable();
         holders.peek().is_some()
-            && holders.all(|node| self.silent.contains(&node))
+            && holders.all(|node| self.silent.contains(&node) || self.is_lost(node))
             && self.is_backed(payload)
     }
 }
@@ -255,6 +260,9 @@ pub fn plan_additions(
         let candidates = topology.eligible.iter().copied().filter(|node| {
             !holders.contains(node) && (!is_relocated || topology.warm_holder == Some(*node))
         });
+        // All members share the rebuild of a lost node's warm copies. They move to the warm holder later.
+        let is_spread = needs_restore && copies.iter().any(|copy| topology.is_lost(copy.1));
+        let warm_holder = topology.warm_holder.filter(|_| !is_spread);
         // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
         let best = candidates.min_by_key(|node| {
             let is_compacted =
@@ -265,9 +273,9 @@ pub fn plan_additions(
                 !is_compacted,
                 topology.full.contains(node),
                 holders.iter().any(|holder| topology.is_same_zone(*node, *holder)),
-                !is_successor,
+                !is_successor || is_spread,
                 topology.avoided.contains(node),
-                rank_holder(group, payload.id, payload.size, *node, topology.warm_holder),
+                rank_holder(group, payload.id, payload.size, *node, warm_holder),
             )
         });
         holders.extend(best);

@@ -31,6 +31,9 @@ pub const PACK_BYTES: u64 = 16 << 20;
 /// The changes at which an entry takes no further group. Every replica applies an entry in one
 /// step, during which it confirms no read; see `journal/wave.md`.
 const ENTRY_CHANGE_COUNT: usize = 12;
+/// The same while copies on a lost node are replaced. An attempt commits one entry at a time, so this
+/// count bounds the repair of small payloads; see `journal/parallel-repair.md`.
+const LOSS_ENTRY_CHANGE_COUNT: usize = 96;
 /// The most changes of one group in an entry.
 const GROUP_CHANGE_COUNT: usize = 1024;
 /// The groups whose copies one step plans.
@@ -123,7 +126,7 @@ impl Attempt {
     /// Decides the next step. `index` includes all earlier entries of the attempt.
     pub fn plan_step(&mut self, index: &dyn IndexRead, context: &Context<'_>) -> Result<Action> {
         if self.phase == Phase::Staging {
-            let staged = self.collect_entry(|progress| Ok(progress.stage_copies()))?;
+            let staged = self.collect_entry(context, |progress| Ok(progress.stage_copies()))?;
             if !staged.is_empty() {
                 return Ok(self.build_entry(staged));
             }
@@ -153,8 +156,9 @@ impl Attempt {
             self.phase = Phase::CuttingOver;
         }
         let mut budget = Budget::default();
-        let groups = self
-            .collect_entry(|progress| progress.plan_cutover(index, epoch, context, &mut budget))?;
+        let groups = self.collect_entry(context, |progress| {
+            progress.plan_cutover(index, epoch, context, &mut budget)
+        })?;
         Ok(match () {
             () if !groups.is_empty() => self.build_entry(groups),
             () if self.groups.values().any(|progress| progress.outcome.is_none()) => Action::Yield,
@@ -200,15 +204,21 @@ impl Attempt {
 
     fn collect_entry(
         &mut self,
+        context: &Context<'_>,
         mut plan: impl FnMut(&mut Progress) -> Result<Option<GroupRelocation>>,
     ) -> Result<Vec<GroupRelocation>> {
-        let (mut groups, mut change_count) = (Vec::new(), 0);
+        let (mut groups, mut change_count, mut max_change_count) =
+            (Vec::new(), 0, ENTRY_CHANGE_COUNT);
         for progress in self.groups.values_mut().filter(|progress| progress.outcome.is_none()) {
-            if change_count >= ENTRY_CHANGE_COUNT {
+            if change_count >= max_change_count {
                 break;
             }
             if let Some(relocation) = plan(progress)? {
                 change_count += relocation.changes.len() + 1;
+                let removed = relocation.changes.iter().flat_map(|change| &change.removed);
+                if removed.filter_map(Location::holder).any(|node| context.topology.is_lost(node)) {
+                    max_change_count = LOSS_ENTRY_CHANGE_COUNT;
+                }
                 groups.push(relocation);
             }
         }
