@@ -41,6 +41,7 @@ mod read;
 mod request_id;
 mod retry;
 mod router;
+mod row_repair;
 mod shard_map;
 mod status;
 mod upgrade;

@@ -77,6 +77,8 @@ pub enum Command {
     Ownership(crate::OwnershipCommand),
     /// Replaces the list of the retained backups of the map.
     RecordBackups(Vec<crate::ControlBackup>),
+    /// Lets the halted replicas of a shard repair their rows.
+    RepairRows(crate::RowRepair),
 }
 
 impl ClusterMap {
@@ -97,6 +99,7 @@ impl ClusterMap {
                 self.extension.ownership.get_or_insert_default().apply(command);
             }
             Command::RecordBackups(backups) => self.extension.backups = backups,
+            Command::RepairRows(repair) => drop(self.extension.row_repairs.insert(repair)),
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {
                 for (shard, change) in changes {

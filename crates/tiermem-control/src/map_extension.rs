@@ -26,6 +26,9 @@ pub struct MapExtension {
     /// Present if a restore created the cluster.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore_origin: Option<Box<crate::RestoreOrigin>>,
+    /// The repairs of shards that operators have authorized.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub row_repairs: std::collections::BTreeSet<crate::RowRepair>,
     /// The newest version that the control log has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,

@@ -25,9 +25,8 @@ use crate::view::{ClusterRecord, ClusterView};
 use crate::warnings::{Warning, Warnings};
 
 /// What an operator does about a violated invariant.
-pub const VIOLATION_REMEDY: &str = "no file was discarded; report this error and restart the node with a fixed \
-    build, or, if no other node reports it, rebuild the node's replicas as described under \"Violated \
-    invariants\" in docs/operations.md";
+pub const VIOLATION_REMEDY: &str = "no file was discarded; report this error, and see \"Violated \
+    invariants\" in docs/operations.md for a fixed build, `tiermem shard repair` or the rebuild of one node";
 
 /// One boot of a node that belongs to a cluster.
 pub struct Member {

@@ -113,6 +113,7 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
     spawn_essential(host, run_log_writer(host.clone(), batches));
     spawn_essential(host, run_index_flusher(host.clone()));
     spawn_essential(host, split::run_layer_merges(host.clone()));
+    crate::row_repair::start(host);
     spawn_essential(host, event_loop.run(inputs));
     Ok(())
 }
@@ -299,6 +300,7 @@ impl EventLoop {
                 self.discard_layers(&unused);
                 self.process_replica(id)?;
             }
+            Input::Repaired(id, index, changes) => self.resume_replica(id, index, &changes),
             Input::MergeLayers(id, reply) => {
                 self.merge_layers(id)?;
                 let _ = reply.send(());

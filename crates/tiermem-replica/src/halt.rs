@@ -3,10 +3,11 @@
 //! All replicas of a shard run the same code on the same entries, so a violation is likely to occur
 //! on all of them, and none may discard anything. A halted replica acts like one behind a network
 //! partition: it sends and accepts no message, and keeps its log and its last applied state. The
-//! next start applies the remaining entries again.
+//! next start applies the remaining entries again, and so does a repair of its rows.
 
 use tiermem_member::{VIOLATION_REMEDY, Warning};
 use tiermem_proto::{ShardId, fault};
+use tiermem_storage::index::Changes;
 use tiermem_storage::{Result, StorageError};
 
 use crate::event_loop::EventLoop;
@@ -32,5 +33,14 @@ impl EventLoop {
         self.host.member.warnings.set(warning.with_subject(id).mark_unhealthy());
         hosted.halt(&self.host, cause);
         Ok(None)
+    }
+
+    /// Resumes the halted replica `id` with the `changes` of a repair before the log entry `index`.
+    pub(crate) fn resume_replica(&mut self, id: ShardId, index: u64, changes: &Changes) {
+        if let Some(hosted) = self.replicas.get_mut(&id) {
+            tracing::warn!(shard = %id, index, "resuming the replica with repaired rows");
+            hosted.resume(&self.host, index, changes);
+            self.host.member.warnings.clear_subject("replica_halted", id);
+        }
     }
 }

@@ -13,7 +13,7 @@ use tiermem_control::ClusterMap;
 use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::{Error, NodeId, ShardId, codec};
 use tiermem_shard::{Command, Outcome, query};
-use tiermem_storage::index::{IndexRead, Transaction};
+use tiermem_storage::index::{Changes, IndexRead, Transaction};
 use tiermem_storage::log::StoredLog;
 use tiermem_storage::{Result, StorageError, catch_violation};
 use tokio::time::Instant;
@@ -87,7 +87,7 @@ impl HostedReplica {
             final_snapshot: OnceLock::new(),
             confirming_voters: RwLock::default(),
             inline: Default::default(),
-            halt_cause: OnceLock::new(),
+            halt: Default::default(),
             key_log: Default::default(),
         });
         host.shards.write().insert(id, shard.clone());
@@ -293,13 +293,27 @@ impl HostedReplica {
 
     /// Releases all callers, and publishes that the replica takes no more part in its group.
     pub fn halt(&mut self, host: &ReplicaHost, cause: String) {
-        let _ = self.shard.halt_cause.set(cause);
+        self.shard.halt.lock().cause = Some(cause);
         self.queued_proposals.clear();
         self.deferred_commands.clear();
         self.replies.clear();
         self.stop_leading(host);
         let mut view = self.shard.view.write();
         (view.leader, view.standing, view.active_voter_count) = (None, Standing::Recovering, 0);
+    }
+
+    /// Stores `changes`, which apply the commands of the halted replica through `index`, and lets it
+    /// continue like a process that was paused.
+    pub fn resume(&mut self, host: &ReplicaHost, index: u64, changes: &Changes) {
+        let mut commands = std::mem::take(&mut self.shard.halt.lock().commands);
+        self.deferred_commands = commands.split_off(commands.partition_point(|c| c.index <= index));
+        self.row.applied =
+            locate_command(commands.last().expect("the repair has applied a command"));
+        let row = self.row.to_row(self.shard.id);
+        self.shard.write_with_key_log(changes, || {
+            self.row.layers.write_changes(&*host.member.environment.index, changes, row);
+        });
+        self.shard.halt.lock().cause = None;
     }
 
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
@@ -331,7 +345,8 @@ impl HostedReplica {
             let mut transaction = Transaction::new(&rows);
             let (outcomes, split) = catch_violation(|| {
                 apply_commands(host, &*self.observer, self.shard.id, &mut transaction, &commands)
-            })?;
+            })
+            .inspect_err(|_| self.shard.halt.lock().commands = commands.clone())?;
             self.deferred_commands = commands.split_off(outcomes.len());
             for (command, outcome) in commands.iter().zip(outcomes) {
                 if self.led_term == Some(command.term)

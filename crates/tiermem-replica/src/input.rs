@@ -25,6 +25,8 @@ pub(crate) enum Input {
     /// The index files hold these applied indexes.
     Flushed(Vec<(ShardId, u64)>),
     Downloaded(ShardId, KeyspaceId, Result<AppliedState, Error>),
+    /// The changes repair a halted replica, and apply its commands through this log index.
+    Repaired(ShardId, u64, Box<tiermem_storage::index::Changes>),
     /// One step of the merge of the rows that a replica has inherited in a split.
     MergeLayers(ShardId, tokio::sync::oneshot::Sender<()>),
 }

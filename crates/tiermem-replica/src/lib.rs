@@ -20,6 +20,7 @@ mod leader_calls;
 mod load;
 mod log_writer;
 mod owner_calls;
+mod row_repair;
 mod shard;
 mod snapshot;
 mod split;

@@ -64,7 +64,7 @@ pub struct Shard {
     pub confirming_voters: RwLock<Vec<NodeId>>,
     /// The limits and signals of its inline payloads.
     pub inline: crate::InlineState,
-    pub(crate) halt_cause: OnceLock<String>,
+    pub(crate) halt: parking_lot::Mutex<crate::row_repair::HaltState>,
     /// Present from the first backup of a leader until the end of its term, unless it overflows.
     pub(crate) key_log: parking_lot::Mutex<Option<crate::KeyLog>>,
 }
@@ -91,8 +91,8 @@ impl Shard {
     }
 
     /// The violated invariant because of which the replica has halted, if it has.
-    pub fn get_halt_cause(&self) -> Option<&str> {
-        self.halt_cause.get().map(String::as_str)
+    pub fn get_halt_cause(&self) -> Option<String> {
+        self.halt.lock().cause.clone()
     }
 
     /// Whether this node has ever been removed from the members of the shard.

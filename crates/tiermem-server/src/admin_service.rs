@@ -113,6 +113,15 @@ impl Admin for Gateway {
         Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
     }
 
+    async fn repair_shard(
+        &self,
+        request: Request<api::RepairShardRequest>,
+    ) -> Reply<api::RepairShardResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let call = service.get_node()?.replicas.repair_shard(request.into_inner());
+        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+    }
+
     async fn erase(&self, request: Request<api::EraseRequest>) -> Reply<api::EraseResponse> {
         let service = self.confirm_admin(&request).await?;
         let poll = service.erase(request.get_ref().token);

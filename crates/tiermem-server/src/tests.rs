@@ -23,6 +23,7 @@ mod copies;
 mod deadlines;
 mod halts;
 mod partial_views;
+mod row_repair;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -1,4 +1,4 @@
-//! `shard list` and `shard split`.
+//! `shard list`, `shard split` and `shard repair`.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,21 @@ pub enum ShardCommand {
     List(ReportArguments),
     /// Split a shard in two, and print the ID of the upper half
     Split(SplitArguments),
+    /// Resume a shard whose replicas have halted because of a wrong stored row
+    Repair(RepairArguments),
+}
+
+/// The arguments of `shard repair`.
+#[derive(Args)]
+pub struct RepairArguments {
+    /// ID of the shard, as `tiermem status` names it
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    shard: u32,
+    /// Delete the groups with damaged rows, if the shard cannot resume otherwise
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    connection: Connection,
 }
 
 /// The arguments of `shard split`.
@@ -41,6 +56,10 @@ impl ShardCommand {
         match self {
             Self::List(arguments) => list_shards(arguments).await,
             Self::Split(arguments) => split_shard(arguments).await,
+            Self::Repair(RepairArguments { shard, accept_data_loss, connection }) => {
+                connection.create_client()?.repair_shard(shard, accept_data_loss).await?;
+                print_line(format_args!("shard {shard} has resumed"))
+            }
         }
     }
 }

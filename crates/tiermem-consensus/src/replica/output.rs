@@ -47,7 +47,7 @@ pub struct LogUpdate {
 }
 
 /// A command to apply.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct CommittedCommand {
     /// Its log index.
     pub index: u64,

@@ -1,0 +1,187 @@
+//! Repairs the rows of a halted replica, once an operator has authorized that in the cluster map.
+//!
+//! Invariant: every replica repairs its rows directly before the same log entry, and stores the result
+//! only if that entry then succeeds. So the replicas stay equal, and a failed repair changes nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::CommittedCommand;
+use tiermem_control::RowRepair;
+use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
+use tiermem_proto::{Error, GroupKey, ShardId, codec};
+use tiermem_shard::{list_damaged_groups, rebuild_derived_rows};
+use tiermem_storage::index::{Changes, IndexRead, Transaction};
+use tiermem_storage::{Result, StorageError, catch_violation};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+
+use crate::input::Input;
+use crate::{ReplicaHost, Shard};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// More damaged groups suggest that the build misreads intact rows.
+const MAX_DELETED_GROUP_COUNT: usize = 100;
+
+/// Why a replica has halted, and what a repair needs to resume it.
+#[derive(Default)]
+pub(crate) struct HaltState {
+    /// `None` while the replica runs.
+    pub cause: Option<String>,
+    /// The committed commands that the replica has not applied, if one of them has failed.
+    pub commands: Vec<CommittedCommand>,
+    /// The finished attempts at a repair, each with its error.
+    attempts: BTreeMap<RowRepair, Option<String>>,
+}
+
+/// Asks a replica where it has halted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct DescribeHalt(ShardId);
+
+impl PeerCall for DescribeHalt {
+    const NAME: &str = "DescribeHalt";
+    type Reply = HaltReport;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct HaltReport {
+    applied_index: u64,
+    failed_index: Option<u64>,
+    attempts: BTreeMap<RowRepair, Option<String>>,
+}
+
+pub(crate) fn start(host: &Arc<ReplicaHost>) {
+    host.member.calls.register(host, |host, DescribeHalt(id)| async move {
+        let shard = host.get_shard(id).ok_or_else(|| Error::not_leader(None))?;
+        let failed_index =
+            list_commands_through_failure(&shard).last().map(|command| command.index);
+        let attempts = shard.halt.lock().attempts.clone();
+        Ok(HaltReport { applied_index: shard.get_view().applied.index, failed_index, attempts })
+    });
+    host.member.tasks.spawn_background(run_repairs(host.clone()));
+}
+
+impl ReplicaHost {
+    /// Serves `Admin.RepairShard`.
+    pub async fn repair_shard(
+        self: &Arc<Self>,
+        request: RepairShardRequest,
+    ) -> Result<RepairShardResponse, Error> {
+        let (map, shard) = (self.member.get_map(), ShardId(request.shard_id));
+        let Some(assignment) = map.shards.get(&shard).filter(|_| shard != ShardId::CONTROL) else {
+            return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
+        };
+        let lost = self.member.cluster.get_lost_nodes();
+        let members =
+            Vec::from_iter(assignment.replicas.iter().filter(|id| !lost.contains_key(id)));
+        let calls =
+            members.iter().map(|id| self.member.call(**id, DescribeHalt(shard), CALL_TIMEOUT));
+        let reports = Vec::from_iter(join_all(Vec::from_iter(calls)).await.into_iter().flatten());
+        let index = match request.log_index {
+            0 => reports.iter().filter_map(|report| report.failed_index).max().unwrap_or(0),
+            index => index,
+        };
+        let halted_count =
+            reports.iter().filter(|report| report.failed_index == Some(index)).count();
+        let repair = RowRepair { shard, index, accept_data_loss: request.accept_data_loss };
+        if request.log_index == 0 && !map.extension.row_repairs.contains(&repair) {
+            if 2 * halted_count <= members.len() || reports.iter().any(|r| r.applied_index >= index)
+            {
+                return Err(Error::invalid_argument(format!(
+                    "{halted_count} of the {} replicas of shard {shard} have halted at one log entry; a \
+                     repair needs a majority, and no replica that has applied that entry; see \
+                     \"Violated invariants\" in docs/operations.md",
+                    members.len()
+                )));
+            }
+            crate::submit_and_broadcast(self, tiermem_control::Command::RepairRows(repair)).await?;
+        }
+        match reports.iter().find_map(|report| report.attempts.get(&repair)?.as_ref()) {
+            Some(cause) => {
+                Err(Error::invalid_argument(format!("cannot repair shard {shard}: {cause}")))
+            }
+            None => Ok(RepairShardResponse { log_index: index, halted_count: halted_count as u32 }),
+        }
+    }
+}
+
+async fn run_repairs(host: Arc<ReplicaHost>) {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        for repair in host.member.get_map().extension.row_repairs.iter().copied() {
+            let shard = host.get_shard(repair.shard);
+            let Some(shard) = shard.filter(|s| !s.halt.lock().attempts.contains_key(&repair))
+            else {
+                continue;
+            };
+            let commands = list_commands_through_failure(&shard);
+            if commands.last().is_some_and(|failed| failed.index == repair.index) {
+                let result =
+                    repair_rows(&shard.take_snapshot().rows, &commands, repair.accept_data_loss);
+                shard
+                    .halt
+                    .lock()
+                    .attempts
+                    .insert(repair, result.as_ref().err().map(ToString::to_string));
+                if let Ok(changes) = result {
+                    let _ =
+                        host.inbox.send(Input::Repaired(shard.id, repair.index, Box::new(changes)));
+                }
+            }
+        }
+    }
+}
+
+fn apply_command(transaction: &mut Transaction<'_>, command: &CommittedCommand) -> Result<()> {
+    catch_violation(|| {
+        tiermem_shard::apply(transaction, &command.membership, codec::decode(&command.data)?)
+    })
+    .map(drop)
+}
+
+/// The unapplied commands of a halted data shard through the first that fails; none if none fails.
+fn list_commands_through_failure(shard: &Shard) -> Vec<CommittedCommand> {
+    let mut commands = shard.halt.lock().commands.clone();
+    let rows = shard.take_snapshot().rows;
+    let mut transaction = Transaction::new(&rows);
+    let position = commands.iter().position(|c| apply_command(&mut transaction, c).is_err());
+    commands.truncate(position.map_or(0, |position| position + 1));
+    commands
+}
+
+/// Applies `commands` to `rows`, with a repair before the last one. It deletes the damaged groups
+/// only if that command fails otherwise.
+fn repair_rows(
+    rows: &dyn IndexRead,
+    commands: &[CommittedCommand],
+    accept_data_loss: bool,
+) -> Result<Changes> {
+    let (failed, earlier) = commands.split_last().expect("one command has failed");
+    let apply_earlier = || {
+        let mut transaction = Transaction::new(rows);
+        earlier.iter().try_for_each(|command| apply_command(&mut transaction, command))?;
+        Ok::<_, StorageError>(transaction)
+    };
+    let rebuild = |deleted_groups: &[GroupKey]| {
+        let mut transaction = apply_earlier()?;
+        catch_violation(|| {
+            rebuild_derived_rows(&mut transaction, &failed.membership, deleted_groups)
+        })?;
+        apply_command(&mut transaction, failed).map(|()| transaction.into_changes())
+    };
+    rebuild(&[]).or_else(|error| {
+        let damaged = catch_violation(|| list_damaged_groups(&apply_earlier()?))?;
+        match damaged.len() {
+            count @ (0 | MAX_DELETED_GROUP_COUNT..) => Err(StorageError::Invariant(format!(
+                "{error}; {count} groups are damaged, so the entry needs a fixed build"
+            ))),
+            _ if accept_data_loss => rebuild(&damaged)
+                .inspect(|_| tracing::warn!(?damaged, "the repair of a shard deletes groups")),
+            _ => Err(StorageError::Invariant(format!(
+                "{error}; --accept-data-loss would delete the damaged groups {damaged:?}"
+            ))),
+        }
+    })
+}

@@ -1,0 +1,79 @@
+//! `Admin.RepairShard`, after all replicas have stored the same wrong rows.
+
+use tiermem_storage::index::Direction;
+
+use super::*;
+
+const NAMESPACE_TABLE: u8 = 10;
+const PAYLOAD_TABLE: u8 = 5;
+
+/// Writes the groups `a` and `b`, and removes the first row of `table` on every node. It then deletes
+/// `a`, and returns the ID of the shard once three of its replicas have halted.
+async fn halt_shard(nodes: &[TestNode], client: &Client, table: u8) -> u32 {
+    for name in ["a", "b"] {
+        client.group("namespace", name).commit().put("object", name).await.unwrap();
+    }
+    for node in nodes {
+        let index = node.gateway.get_service().unwrap().environment.index.clone();
+        // The table byte follows the byte 1 and the ID of a keyspace.
+        let list_keys = |table| {
+            let snapshot = index.snapshot();
+            let keys = snapshot.scan(&[1], &[2], Direction::Forward).map(|row| row.unwrap().0);
+            Vec::from_iter(keys.filter(|key| key[5] == table))
+        };
+        wait_for_status(client, |_| list_keys(PAYLOAD_TABLE).len() == 2).await;
+        index.write(vec![(list_keys(table).remove(0), None)]);
+    }
+    let list_halted = |status: &api::ClusterStatus| {
+        let replicas = status.nodes.iter().flat_map(|node| &node.replicas);
+        Vec::from_iter(replicas.filter(|replica| replica.is_halted).map(|replica| replica.shard_id))
+    };
+    let group = client.group("namespace", "a");
+    let deletion = async {
+        group.commit().delete("object").await?;
+        group.delete().await
+    };
+    tokio::select! {
+        result = deletion => panic!("the deletion returned {result:?}"),
+        () = wait_for_status(client, |status| list_halted(status).len() >= 3) => {}
+    }
+    list_halted(&client.get_status().await.unwrap())[0]
+}
+
+async fn verify_recovery(client: &Client) {
+    wait_for_status(client, |status| status.healthy).await;
+    for (name, expected) in [("a", None), ("b", Some(&Bytes::from("b")))] {
+        let snapshot = client.group("namespace", name).read().object("object").await.unwrap();
+        assert_eq!(snapshot.data("object"), expected);
+    }
+    client.group("namespace", "b").commit().put("other", "data").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wrong_derived_row_is_repaired_without_loss_or_restart() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    for shard_id in [0, 1, 99] {
+        let error = client.repair_shard(shard_id, false).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+    }
+    let shard_id = halt_shard(&nodes, &client, NAMESPACE_TABLE).await;
+    client.repair_shard(shard_id, false).await.unwrap();
+    verify_recovery(&client).await;
+
+    let stopped = futures::future::join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let _nodes =
+        futures::future::try_join_all(stopped.into_iter().map(TestNode::start)).await.unwrap();
+    verify_recovery(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_group_is_deleted_only_with_accept_data_loss() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    let shard_id = halt_shard(&nodes, &client, PAYLOAD_TABLE).await;
+    let error = client.repair_shard(shard_id, false).await.unwrap_err();
+    assert!(error.message.contains("--accept-data-loss would delete"), "{error}");
+    client.repair_shard(shard_id, true).await.unwrap();
+    verify_recovery(&client).await;
+}
