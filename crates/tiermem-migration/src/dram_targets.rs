@@ -143,7 +143,8 @@ impl Engine {
         // A promotion ends by removing large blobs from DRAM, so the load must follow it.
         if record.lacks_local_copies()
             || payloads.iter().any(|(_, payload)| payload.is_cold())
-            || self.touches.promoting_bytes.load(Relaxed) > 0 && self.claims.lock().contains(group)
+            || self.migrator.space.promoting_bytes.load(Relaxed) > 0
+                && self.claims.lock().contains(group)
         {
             return Ok(());
         }

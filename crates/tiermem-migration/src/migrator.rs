@@ -15,6 +15,7 @@ use crate::latency_probes::run_latency_probes;
 use crate::leadership::Leadership;
 use crate::ownership::{ClaimManager, SweepForeignPacks};
 use crate::reconciler::{Reconciler, run_observer};
+use crate::relief::NodeSpace;
 use crate::resources::{Counters, MemoryBudget};
 use crate::salvage::UnreadablePayloads;
 
@@ -28,6 +29,7 @@ pub struct Migrator {
     /// The totals of all engines.
     pub counters: Counters,
     pub(crate) memory: MemoryBudget,
+    pub(crate) space: NodeSpace,
     pub(crate) unreadable_payloads: UnreadablePayloads,
     pub(crate) reconciler: Arc<Reconciler>,
     pub(crate) leaderships: RwLock<BTreeMap<ShardId, Arc<Leadership>>>,
@@ -43,6 +45,7 @@ impl Migrator {
             store,
             counters: Counters::default(),
             memory: MemoryBudget::default(),
+            space: NodeSpace::default(),
             unreadable_payloads: UnreadablePayloads::default(),
             reconciler: Arc::default(),
             leaderships: RwLock::default(),

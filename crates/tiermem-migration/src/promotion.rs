@@ -67,14 +67,19 @@ impl Engine {
         view: &'a View,
         record: &GroupRecord,
     ) -> Context<'a> {
-        if record.placement.tier != DurableTier::Archive || !view.policy.damping().nvme_admission {
+        if !view.policy.damping().nvme_admission {
             return view.get_context();
         }
+        // Promotions go to the leader until it has less space than its peers, and the running ones
+        // have all been planned before it could notice that.
         let node_bytes = self.store.segments.used_bytes() + self.store.segments.available_bytes();
-        let capacity_bytes = node_bytes * view.topology.eligible.len() as u64;
-        let added_bytes =
-            self.touches.promoting_bytes.load(Relaxed) + estimate_return_bytes(record);
-        let utilization = view.utilization + added_bytes as f64 / capacity_bytes.max(1) as f64;
+        let mut added_bytes = self.migrator.space.promoting_bytes.load(Relaxed);
+        if record.placement.tier == DurableTier::Archive {
+            added_bytes +=
+                estimate_return_bytes(record) / view.topology.eligible.len().max(1) as u64;
+        }
+        let added_bytes = added_bytes * u64::from(view.policy.warm_copy_count());
+        let utilization = view.utilization + added_bytes as f64 / node_bytes.max(1) as f64;
         Context { pressure: Pressure::classify_promotion(utilization), ..view.get_context() }
     }
 
@@ -89,8 +94,10 @@ impl Engine {
             let decision = evaluate_group(&view.rows, &group, &record, &context);
             match self.member.check_index(decision)? {
                 Decision::Migrate(job) if job.purpose == Purpose::Promotion && is_admitted => {
-                    let reservation =
-                        SpaceReservation::new(&self.touches.promoting_bytes, job.estimated_bytes);
+                    let reservation = SpaceReservation::new(
+                        &self.migrator.space.promoting_bytes,
+                        job.estimated_bytes,
+                    );
                     admissions.insert(group, (touch_time, reservation));
                     jobs.push(job);
                     continue;

@@ -1,123 +1,194 @@
 //! Space relief: uploads payloads and drops local copies early while the holders are nearly full.
+//! `tiermem_placement::relief` decides, and this module scans the groups and runs the jobs.
 
 mod missed_target;
+mod node_space;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_placement::space::{Pressure, count_local_bytes, plan_relief};
-use tiermem_proto::{Result, SegmentId};
-use tiermem_shard::query;
+use tiermem_placement::relief::{
+    EvictionClass, EvictionPlan, EvictionSurvey, MIN_RELIEF_UTILIZATION, Utilization,
+    plan_early_upload,
+};
+use tiermem_placement::{Job, PACK_BYTES};
+use tiermem_proto::{GroupKey, Result};
+use tiermem_shard::GroupRecord;
 use tokio::time::Instant;
 
 use self::missed_target::MissedTargetMonitor;
-use crate::engine::{Engine, RETRY_DELAY, TICK};
-use crate::job_limits::MAINTENANCE_CONCURRENCY;
+pub(crate) use self::node_space::NodeSpace;
+use crate::engine::{Engine, RETRY_DELAY, STEP_GROUP_COUNT, TICK};
+use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 use crate::view::View;
 
-/// Space relief takes the coldest groups of each sample of this size.
-const RELIEF_SAMPLE_COUNT: usize = 4096;
-/// Dropped copies free their space only after the holders have compacted their segments.
-const RECLAIM_DELAY: Duration = Duration::from_secs(8);
-/// Relief counts garbage as free space unless the node has deleted none for this long.
-const RECLAIM_TIMEOUT: Duration = Duration::from_secs(20);
-/// An estimate of the segment bytes for each live byte after compaction.
-const SEGMENT_EXPANSION: f64 = 1.1;
+const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
+/// The other shards of the holders get this long to evict their shares, before this one evicts again.
+const EVICTION_INTERVAL: Duration = Duration::from_secs(8);
+/// After a scan that has freed nothing, relief pauses for this multiple of its duration.
+const SCAN_PAUSE_FACTOR: u32 = 20;
+/// How often the job of a group is planned again while another migration has the group.
+const MAX_DEFERRAL_COUNT: usize = 5;
+
+type IndexResult<T> = tiermem_storage::Result<T>;
 
 /// What space relief keeps between its runs.
 pub(crate) struct ReliefState {
-    /// The segments of this node at the last run, if space was short in it.
-    previous_segments: Option<BTreeSet<SegmentId>>,
-    /// When space last was sufficient, or this node last deleted a segment.
-    progress_time: Instant,
     monitor: MissedTargetMonitor,
+    /// The earliest time of the next survey, and the class that the previous, empty one covered.
+    survey_pause: Option<(Instant, EvictionClass)>,
 }
 
 impl Engine {
     pub(crate) async fn reconcile_space(&self) -> Result<TaskReport> {
         let mut state = self.task_states.relief.lock().await;
-        let ReliefState { previous_segments, progress_time, monitor } =
-            state.get_or_insert_with(|| ReliefState {
-                previous_segments: None,
-                progress_time: Instant::now(),
-                monitor: MissedTargetMonitor::new(self.member.warnings.clone(), self.shard.id),
-            });
-        let pressure = self.take_view().and_then(|view| {
-            monitor.update_warning(self, &view)?;
-            Ok(view.get_pressure())
+        let state = state.get_or_insert_with(|| ReliefState {
+            monitor: MissedTargetMonitor::new(self.member.warnings.clone(), self.shard.id),
+            survey_pause: None,
         });
-        if pressure? < Pressure::High {
-            *previous_segments = None;
-            return Ok(TaskReport::DONE.run_after(monitor.needs_update().then_some(TICK)));
+        let view = self.take_view()?;
+        state.monitor.update_warning(self, &view)?;
+        if view.utilization < MIN_RELIEF_UTILIZATION || !view.policy.is_archive_durable() {
+            return Ok(TaskReport::DONE.run_after(state.monitor.needs_update().then_some(TICK)));
         }
-        // A writer may refill the space at once, so the used bytes do not show a deletion.
-        let summaries = self.store.segments.list_segments();
-        let segments: BTreeSet<SegmentId> = summaries.iter().map(|summary| summary.id).collect();
-        if previous_segments.as_ref().is_none_or(|previous| !previous.is_subset(&segments)) {
-            *progress_time = Instant::now();
+        drop(view);
+        if self.estimate_utilization()?.needs_upload()
+            && self.get_shard_record()?.usage.fresh_bytes > 0
+        {
+            let plan_job = |view: &View, group: &_, record: &_| {
+                plan_early_upload(group, record, &view.get_context())
+            };
+            self.migrate_groups(plan_job, false).await?;
         }
-        *previous_segments = Some(segments);
-        let result = self.relieve_space(progress_time.elapsed() < RECLAIM_TIMEOUT).await;
-        match result {
-            Ok(false) => tokio::time::sleep(RETRY_DELAY).await,
-            _ => monitor.record_eviction(),
-        }
-        result.map(|_| TaskReport::DONE.run_after(Duration::ZERO))
+        self.evict_data(state).await?;
+        // The other shards of the holders change the estimate without an event for this one.
+        Ok(TaskReport::DONE.run_after(RETRY_DELAY))
     }
 
-    /// The utilization of an average holder after compaction. It is relative to the capacity of this
-    /// node, because its used bytes differ from those of its peers while they delete segments.
-    fn estimate_live_utilization(&self) -> Result<f64> {
-        let mut live_bytes = 0;
-        for shard in self.replicas.list_data_shards() {
-            let snapshot = shard.take_snapshot();
-            let usage = self.member.check_index(query::get_shard(&snapshot.rows))?.usage;
-            live_bytes += count_local_bytes(usage, self.policy.lock().warm_copy_count())
-                / snapshot.applied.membership.members.len().max(1) as u64;
-        }
-        let capacity_bytes =
-            self.store.segments.used_bytes() + self.store.segments.available_bytes();
-        Ok(live_bytes as f64 * SEGMENT_EXPANSION / capacity_bytes.max(1) as f64)
+    fn estimate_utilization(&self) -> Result<Utilization> {
+        let can_upload = !self.upload_backoff.is_active();
+        self.migrator.space.estimate_utilization(&self.store, &self.take_view()?, can_upload)
     }
 
-    /// Frees the excess share of all groups, then waits for the space to return, so that the delay
-    /// of the holders causes no second round. While the node `is_reclaiming`, garbage is no excess:
-    /// that of a backfill would otherwise send the groups of other users to the archive.
-    async fn relieve_space(&self, is_reclaiming: bool) -> Result<bool> {
-        let View { utilization, local_bytes: initial_bytes, .. } = self.take_view()?;
-        let utilization =
-            utilization.min(if is_reclaiming { self.estimate_live_utilization()? } else { 1.0 });
-        let (mut cursor, mut sample, mut has_freed_space) = (None, Vec::new(), false);
+    /// Evicts the share of this shard in the excess of its holders, if there is one.
+    async fn evict_data(&self, state: &mut ReliefState) -> Result<()> {
+        let is_due = |class: &EvictionClass| {
+            state
+                .survey_pause
+                .is_none_or(|(time, surveyed)| time <= Instant::now() || surveyed < *class)
+        };
+        let (utilization, start_time) = (self.estimate_utilization()?, Instant::now());
+        let Some(class) = utilization.select_eviction_class().filter(is_due) else { return Ok(()) };
+        let plan = self.survey_groups(class, utilization.uploaded).await?;
+        let pause = RETRY_DELAY.max(start_time.elapsed() * SCAN_PAUSE_FACTOR);
+        state.survey_pause = Some((Instant::now() + pause, class));
+        let Some(mut plan) = plan else { return Ok(()) };
+        let initial_bytes = self.take_view()?.local_bytes;
+        let plan_job = |view: &View, group: &_, record: &_| {
+            plan.plan_job(&view.rows, group, record, &view.get_context())
+        };
+        state.monitor.record_eviction();
+        if !self.migrate_groups(plan_job, true).await? {
+            return Ok(());
+        }
+        state.survey_pause = None;
+        let (end_time, final_bytes) = (Instant::now(), self.take_view()?.local_bytes);
+        while end_time.elapsed() < EVICTION_INTERVAL {
+            tokio::time::sleep(TICK).await;
+            // Writers may take the space as fast as it returns.
+            let is_refilled = self.take_view()?.local_bytes > final_bytes.midpoint(initial_bytes);
+            let is_harmless = self.estimate_utilization()?.select_eviction_class()
+                <= Some(EvictionClass::Probation);
+            if is_refilled || is_harmless {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn survey_groups(
+        &self,
+        class: EvictionClass,
+        utilization: f64,
+    ) -> Result<Option<EvictionPlan>> {
+        let can_upload = !self.upload_backoff.is_active();
+        let mut survey = EvictionSurvey::new(class, can_upload, &self.take_view()?.get_context());
+        let mut cursor = None;
         loop {
             let view = self.take_view()?;
-            sample.extend(self.read_group_page(&view, &mut cursor)?);
-            let mut jobs = Vec::new();
-            if cursor.is_none() || sample.len() >= RELIEF_SAMPLE_COUNT {
-                let (groups, context) = (std::mem::take(&mut sample), view.get_context());
-                let can_upload = !self.upload_backoff.is_active();
-                let planned = plan_relief(&view.rows, groups, utilization, can_upload, &context);
-                jobs = self.member.check_index(planned)?;
+            for step in self.read_group_page(&view, &mut cursor)?.chunks(STEP_GROUP_COUNT) {
+                for (group, record) in step {
+                    self.member.check_index(survey.add_group(
+                        &view.rows,
+                        group,
+                        record,
+                        &view.get_context(),
+                    ))?;
+                }
+                tokio::task::yield_now().await;
+            }
+            if cursor.is_none() {
+                return Ok(survey.finish(utilization));
+            }
+        }
+    }
+
+    /// Runs the jobs that `plan_job` returns for the groups of the shard. With `repeats`, a group gets
+    /// further jobs until it needs none. Returns whether a job has completed.
+    async fn migrate_groups(
+        &self,
+        mut plan_job: impl FnMut(&View, &GroupKey, &GroupRecord) -> IndexResult<Option<Job>>,
+        repeats: bool,
+    ) -> Result<bool> {
+        let (mut cursor, mut jobs, mut has_completed_job) = (None, Vec::new(), false);
+        loop {
+            let view = self.take_view()?;
+            for step in self.read_group_page(&view, &mut cursor)?.chunks(STEP_GROUP_COUNT) {
+                for (group, record) in step {
+                    jobs.extend(self.member.check_index(plan_job(&view, group, record))?);
+                }
+                tokio::task::yield_now().await;
             }
             drop(view);
-            let job_count = jobs.len();
-            let remainder = self.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await;
-            has_freed_space |= job_count > remainder.failed_count + remainder.deferred.len();
+            if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
+                has_completed_job |=
+                    self.run_relief_jobs(std::mem::take(&mut jobs), &mut plan_job, repeats).await?;
+            }
             if cursor.is_none() {
-                break;
+                return Ok(has_completed_job);
             }
-            tokio::task::yield_now().await;
         }
-        let (relief_time, relieved_bytes) = (Instant::now(), self.take_view()?.local_bytes);
-        while has_freed_space && relief_time.elapsed() < RECLAIM_DELAY {
-            tokio::time::sleep(TICK).await;
+    }
+
+    /// Runs `jobs`, and plans them again for the groups that were busy, or with `repeats` for all.
+    async fn run_relief_jobs(
+        &self,
+        mut jobs: Vec<Job>,
+        plan_job: &mut impl FnMut(&View, &GroupKey, &GroupRecord) -> IndexResult<Option<Job>>,
+        repeats: bool,
+    ) -> Result<bool> {
+        let (mut has_completed_job, mut deferral_count) = (false, 0);
+        while !jobs.is_empty() && deferral_count <= MAX_DEFERRAL_COUNT {
+            let mut groups: BTreeSet<_> = jobs.iter().map(|job| job.group.clone()).collect();
+            let remainder = self.run_jobs(std::mem::take(&mut jobs), MAINTENANCE_CONCURRENCY).await;
+            let has_progress = groups.len() > remainder.failed_count + remainder.deferred.len();
+            has_completed_job |= has_progress;
+            if !repeats || remainder.failed_count > 0 {
+                groups = remainder.deferred.into_iter().collect();
+            }
+            if !has_progress && !groups.is_empty() {
+                deferral_count += 1;
+                tokio::time::sleep(TICK).await;
+            }
             let view = self.take_view()?;
-            // Writers may take the space as fast as it returns.
-            let is_refilled = view.local_bytes > relieved_bytes.midpoint(initial_bytes);
-            if view.get_pressure() < Pressure::High || is_refilled {
-                break;
+            for group in groups {
+                if let Some(record) = self.get_group(&view.rows, &group)? {
+                    jobs.extend(self.member.check_index(plan_job(&view, &group, &record))?);
+                }
+                tokio::task::yield_now().await;
             }
         }
-        Ok(has_freed_space)
+        Ok(has_completed_job)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,8 +33,6 @@ pub(crate) struct Touches {
     pub flush_lock: tokio::sync::Mutex<()>,
     /// Touched groups that have been loaded into DRAM, and wait for their entry to be recorded.
     pub dram_entries: GroupQueue<AgingTime>,
-    /// The bytes that the admitted, unfinished promotions will add to NVMe.
-    pub promoting_bytes: AtomicU64,
     /// Touches that are later than the persisted ones, for `Stat`: the current generation, then
     /// the previous one.
     recent: Mutex<[BTreeMap<GroupKey, AgingTime>; 2]>,
@@ -43,10 +40,10 @@ pub(crate) struct Touches {
 
 impl Touches {
     pub fn new(trigger: &Arc<TaskTrigger>) -> Self {
-        let (payloads, flush_lock, promoting_bytes, recent) = Default::default();
+        let (payloads, flush_lock, recent) = Default::default();
         let pending = GroupQueue::new(trigger, Task::Touches);
         let dram_entries = GroupQueue::new(trigger, Task::DramEntries);
-        Self { pending, payloads, flush_lock, dram_entries, promoting_bytes, recent }
+        Self { pending, payloads, flush_lock, dram_entries, recent }
     }
 
     /// The latest recent touch of `group`, or time 0.

@@ -10,13 +10,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{AgingTime, codec};
+use tiermem_shard::Placement;
 use tiermem_storage::{Result, StorageError};
+
+use crate::Policy;
 
 /// Version 1 has no [`Details`].
 const FORMAT_VERSION: u8 = 2;
 /// The time on NVMe after a return from the archive. It doubles with each further reversal.
 pub(crate) const MIN_RESIDENCY: Duration = Duration::from_secs(86_400);
 const MAX_DOUBLING_COUNT: u8 = 4;
+pub(crate) const MAX_RESIDENCY: Duration = MIN_RESIDENCY.saturating_mul(1 << MAX_DOUBLING_COUNT);
 
 /// Why a group went to the archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +51,8 @@ pub(crate) struct Details {
     pub first_write_time: AgingTime,
     /// The local copies beyond the first that the warm payloads below `settled_version` have.
     pub extra_warm_copy_count: u8,
+    /// The group is on probation while its last access is before this time.
+    pub probation_end: AgingTime,
 }
 
 /// What the placement loop remembers about a group.
@@ -106,6 +112,7 @@ impl History {
     pub(crate) fn clamp_times(mut self, now: AgingTime) -> Self {
         self.residency_end = self.residency_end.min(now + self.get_residency());
         self.details.untracked_until = self.details.untracked_until.min(now);
+        self.details.probation_end = self.details.probation_end.min(now + MIN_RESIDENCY);
         self.details.first_write_time = self.details.first_write_time.min(now);
         if let Some(demotion) = &mut self.demotion {
             demotion.time = demotion.time.min(now);
@@ -116,6 +123,39 @@ impl History {
     /// Records a cutover to the archive.
     pub fn record_demotion(&mut self, cause: DemotionCause, now: AgingTime, access: AgingTime) {
         self.demotion = Some(Demotion { cause, time: now, access_time: access });
+        self.details.probation_end = AgingTime::default();
+    }
+
+    /// Marks a group that a single touch is about to promote, so that relief evicts it first unless it
+    /// is touched again. A group gets no mark if that eviction could be its third move of a day.
+    pub(crate) fn start_probation(
+        &mut self,
+        placement: &Placement,
+        policy: &Policy,
+        now: AgingTime,
+    ) {
+        let Some(demotion) = self.demotion.filter(|_| policy.damping().nvme_admission) else {
+            return;
+        };
+        let touch_interval = placement.last_access_time.duration_since(demotion.access_time);
+        let is_single_touch = !touch_interval.is_zero() && demotion.access_time <= demotion.time
+            || touch_interval >= policy.recall_window();
+        // The demotion that follows the import of old data is its initial placement.
+        let is_imported = placement.move_count <= 1
+            && demotion.time.duration_since(demotion.access_time)
+                > policy.recall_window() + MIN_RESIDENCY;
+        let has_budget = is_imported
+            || demotion.cause == DemotionCause::Explicit
+            || now.duration_since(demotion.time) >= MIN_RESIDENCY;
+        if is_single_touch && has_budget {
+            self.details.probation_end =
+                placement.last_access_time + policy.get_touch_granularity();
+        }
+    }
+
+    /// Whether one touch has promoted the group, and `last_access_time` shows no further one.
+    pub(crate) fn is_on_probation(&self, last_access_time: AgingTime) -> bool {
+        last_access_time < self.details.probation_end
     }
 
     /// Records a cutover to NVMe.

@@ -12,6 +12,7 @@ use tiermem_storage::{Result, index::IndexRead};
 
 use crate::parts::{PartRules, Rule, Step};
 use crate::planner::{Goal, Topology};
+use crate::relief::EvictionRank;
 use crate::{History, PACK_BYTES, Policy};
 
 /// The rows that a decision reads. If they are inconclusive, the attempt reads the rest.
@@ -130,8 +131,8 @@ pub struct Job {
     pub(crate) restoration: Restoration,
     /// Replaces the scan of `versions`.
     pub(crate) selection: Option<Selection>,
-    /// The selected payloads are demoted unless they have been used after this time.
-    pub(crate) eviction_cutoff: Option<AgingTime>,
+    /// The selected payloads are demoted if their rank is at most this one.
+    pub(crate) eviction_cutoff: Option<EvictionRank>,
     /// The rules for single payloads on which the decision is based, if it uses them.
     pub(crate) rules_fingerprint: Option<u32>,
     /// Applied with a cutover on NVMe that follows no failed copy.
@@ -341,7 +342,7 @@ impl Job {
         let step = if self.purpose == Purpose::Promotion { Step::Promote } else { Step::Demote };
         let moves_parts = self.selection.is_some() && tier == DurableTier::Nvme;
         let is_evicted =
-            || self.eviction_cutoff.is_some_and(|time| rules.allows_eviction(payload, time));
+            || self.eviction_cutoff.is_some_and(|rank| rules.allows_eviction(payload, rank));
         if moves_parts && (rules.plan_step(payload) == step || is_evicted()) {
             step
         } else {

@@ -31,6 +31,7 @@ pub mod parts;
 pub mod planner;
 mod policy;
 pub mod reconciler;
+pub mod relief;
 pub mod space;
 
 pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};

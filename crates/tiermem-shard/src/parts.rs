@@ -43,6 +43,9 @@ pub struct PayloadExtension {
     /// A touch has found it only in the archive, and has requested its promotion.
     #[serde(rename = "r", skip_serializing_if = "is_default")]
     pub is_requested: bool,
+    /// A single read after a long time has promoted it, as in a scan, so relief evicts it first.
+    #[serde(rename = "p", skip_serializing_if = "is_default")]
+    pub is_on_probation: bool,
 }
 
 /// What the group row stores about the placement of its payloads.
@@ -102,6 +105,8 @@ pub struct PayloadTouch {
     pub slots: Option<Vec<Slot>>,
     /// Whether the payloads without a local copy are to be promoted.
     pub requests_promotion: bool,
+    /// Such a payload is on probation if its previous use was before this time.
+    pub probation_cutoff: AgingTime,
 }
 
 /// The next due time of one payload. It ends a request for a promotion.
@@ -331,7 +336,7 @@ impl Writer<'_> {
 
     /// Applies one element of [`crate::Command::TouchPayloads`].
     pub fn touch_payloads(&mut self, touch: PayloadTouch) -> Result<()> {
-        let PayloadTouch { group, time, slots, requests_promotion } = touch;
+        let PayloadTouch { group, time, slots, requests_promotion, probation_cutoff } = touch;
         let Some(mut record) = self.get_group(&group)? else { return Ok(()) };
         let (indexed, created_version) = (record.get_index_entries(), record.created_version);
         let mut has_request = false;
@@ -344,6 +349,10 @@ impl Writer<'_> {
         }
         for slot in slots.into_iter().flatten().filter(|slot| slot.version >= created_version) {
             self.update_payload(&group, slot, |payload| {
+                let use_time = payload.write_time.max(payload.extension.access_time);
+                payload.extension.is_on_probation = requests_promotion
+                    && payload.is_cold()
+                    && use_time.max(record.extension.parts.load_time) < probation_cutoff;
                 payload.extension.access_time = payload.extension.access_time.max(time);
                 if requests_promotion && payload.is_cold() {
                     (payload.extension.is_requested, has_request) = (true, true);
@@ -372,6 +381,8 @@ impl Writer<'_> {
                 if (target, is_requested) == (observed.target, observed.is_requested) {
                     payload.extension.due_time = *due_time;
                     payload.extension.is_requested = false;
+                    let is_refused = is_requested && payload.is_cold();
+                    payload.extension.is_on_probation &= !is_refused;
                     parts.has_due_times |= due_time.is_some();
                 }
             })?;

@@ -8,11 +8,12 @@ use tiermem_placement::{DemotionCause, History};
 use tiermem_proto::{GroupKey, Result, ShardId};
 use tiermem_shard::GroupRecord;
 
-use super::RELIEF_SAMPLE_COUNT;
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::view::View;
 
 const CODE: &str = "latency_target_missed";
+/// A new leader searches this many groups for the evictions of earlier leaders.
+const INITIAL_GROUP_COUNT: usize = 4096;
 
 /// Owns the warning of one shard during one term.
 pub(super) struct MissedTargetMonitor {
@@ -31,9 +32,8 @@ fn is_missing_target(record: &GroupRecord, view: &View) -> bool {
 }
 
 impl MissedTargetMonitor {
-    /// An eviction takes groups from every sample, so one sample shows those of earlier leaders.
     pub fn new(warnings: Warnings, shard_id: ShardId) -> Self {
-        let remaining_page_count = RELIEF_SAMPLE_COUNT / PAGE_LENGTH;
+        let remaining_page_count = INITIAL_GROUP_COUNT / PAGE_LENGTH;
         Self { warnings, shard_id, witness: None, cursor: None, remaining_page_count }
     }
 

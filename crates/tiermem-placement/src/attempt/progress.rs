@@ -422,6 +422,7 @@ impl Progress {
             _ if self.is_cut_over => {}
             None => {}
             Some(DurableTier::Nvme) => {
+                history.start_probation(placement, context.policy, now);
                 history.record_promotion(is_explicit || placement.requirement.has_local_pin, now)
             }
             Some(DurableTier::Archive) => {

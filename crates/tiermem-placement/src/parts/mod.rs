@@ -15,6 +15,7 @@ mod rules;
 mod touches;
 
 pub use eviction::plan_eviction;
+pub(crate) use eviction::sample_evictable_parts;
 pub use explanation::Part;
 pub(crate) use explanation::explain_parts;
 pub(crate) use rules::{

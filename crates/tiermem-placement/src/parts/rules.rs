@@ -12,6 +12,7 @@ use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord, Requirement, Target,
 
 use crate::evaluation::SPACE_CHECK_INTERVAL;
 use crate::history::MIN_RESIDENCY;
+use crate::relief::{EvictionClass, EvictionRank};
 use crate::space::Pressure;
 use crate::{Context, History, Policy, Reason};
 
@@ -218,18 +219,28 @@ impl<'a> PartRules<'a> {
         if is_demoted { Step::Demote } else { Step::Keep }
     }
 
-    /// Whether a lack of space may demote `payload`, because it has not been used after `cutoff`.
-    pub fn allows_eviction(&self, payload: &PayloadRecord, cutoff: AgingTime) -> bool {
+    /// The position of `payload` in the order of eviction; `None` if a lack of space may not demote it.
+    pub fn get_eviction_rank(&self, payload: &PayloadRecord) -> Option<EvictionRank> {
         let (state, policy) = (&payload.extension, self.context.policy);
         let read_time = state.access_time.max(self.min_access_time);
         // The row does not tell whether that read has promoted the payload.
-        let lacks_budget =
-            policy.damping().nvme_residency && self.context.now < read_time + MIN_RESIDENCY;
-        policy.is_archive_durable()
+        let lacks_budget = policy.damping().nvme_residency
+            && read_time >= payload.write_time
+            && self.context.now < read_time + MIN_RESIDENCY;
+        let is_on_probation = state.is_on_probation && state.access_time == read_time;
+        let is_evictable = policy.is_archive_durable()
             && self.record.placement.hold_time.is_none()
             && self.get_rule(payload) != Rule::Local(Reason::Pinned)
-            && payload.write_time.max(read_time) <= cutoff
-            && !(payload.is_cold() || state.is_requested || lacks_budget)
+            && (is_on_probation || !lacks_budget)
+            && !(payload.is_cold() || payload.is_inline() || state.is_requested);
+        let class = if is_on_probation { EvictionClass::Probation } else { EvictionClass::Regular };
+        is_evictable
+            .then_some(EvictionRank { class, access_time: payload.write_time.max(read_time) })
+    }
+
+    /// Whether an eviction up to `cutoff` includes `payload`.
+    pub fn allows_eviction(&self, payload: &PayloadRecord, cutoff: EvictionRank) -> bool {
+        self.get_eviction_rank(payload).is_some_and(|rank| rank <= cutoff)
     }
 
     /// The next due time of `payload`, which has its new locations.

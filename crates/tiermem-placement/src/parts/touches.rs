@@ -9,6 +9,7 @@ use tiermem_storage::{Result, index::IndexRead};
 
 use super::{resolve_target, returns_whole};
 use crate::dram::take_bytes;
+use crate::history::{MAX_RESIDENCY, MIN_RESIDENCY};
 use crate::space::Pressure;
 use crate::{Context, PACK_BYTES, Policy};
 
@@ -30,6 +31,11 @@ pub fn needs_payload_touch(
     let target = resolve_target(record, policy, payload.kind, state.target);
     if state.is_requested || returns_whole(record) || target == Some(Target::PinArchive) {
         return false;
+    }
+    if state.is_on_probation {
+        // A second read ends the probation. After an eviction, the payload has moved twice today.
+        let delay = if payload.is_cold() { MIN_RESIDENCY } else { policy.get_touch_granularity() };
+        return time.duration_since(state.access_time) > delay;
     }
     let access_time =
         payload.write_time.max(state.access_time).max(record.extension.parts.load_time);
@@ -94,7 +100,18 @@ pub fn plan_payload_touch(
         time,
         slots: Some(slots.into_iter().collect()),
         requests_promotion,
+        probation_cutoff: compute_probation_cutoff(time, policy),
     }))
+}
+
+/// A payload that was last used before the result has been cold for over a day at `time`, so its
+/// promotion and an eviction keep it within its move budget.
+fn compute_probation_cutoff(time: AgingTime, policy: &Policy) -> AgingTime {
+    let demotion_delay = policy.recall_window() + 2 * policy.get_part_granularity(None);
+    match policy.damping().nvme_admission {
+        true => time - (demotion_delay.max(MAX_RESIDENCY) + MIN_RESIDENCY),
+        false => AgingTime::default(),
+    }
 }
 
 /// The touch to persist for a prefetch of all of `group`; `None` if the stored state suffices.
@@ -112,5 +129,6 @@ pub fn plan_prefetch(
         time,
         slots: None,
         requests_promotion: true,
+        probation_cutoff: AgingTime::default(),
     })
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use shard::TestShard;
 use tiermem_config::Config;
-use tiermem_placement::space::{Pressure, plan_relief};
+use tiermem_placement::relief::{EvictionSurvey, Utilization, plan_early_upload};
+use tiermem_placement::space::{Pressure, count_local_bytes};
 use tiermem_placement::{Action, Job, JobOutcome, Purpose, Scope, explain_group};
 use tiermem_proto::{GroupKey, NodeId};
 use tiermem_shard::{Command, DurableTier, ObjectKind, RelocateError, query};
@@ -46,7 +47,31 @@ fn relieve_space(shard: &mut TestShard, utilization: f64) {
     shard.pressure = Pressure::classify(utilization);
     let snapshot = shard.index.snapshot();
     let groups = query::list_group_records(&*snapshot, None, 1000).unwrap();
-    let jobs = plan_relief(&*snapshot, groups, utilization, true, &shard.get_context()).unwrap();
+    let (usage, context) = (query::get_shard(&*snapshot).unwrap().usage, shard.get_context());
+    let uploaded_share =
+        (usage.fresh_bytes + usage.warm_bytes) as f64 / count_local_bytes(usage, 1).max(1) as f64;
+    let utilization = Utilization {
+        physical: utilization,
+        live: utilization,
+        uploaded: utilization * uploaded_share,
+    };
+    let mut jobs = Vec::new();
+    if utilization.needs_upload() {
+        jobs.extend(
+            groups
+                .iter()
+                .flat_map(|(group, record)| plan_early_upload(group, record, &context).unwrap()),
+        );
+    } else if let Some(class) = utilization.select_eviction_class() {
+        let mut survey = EvictionSurvey::new(class, true, &context);
+        for (group, record) in &groups {
+            survey.add_group(&*snapshot, group, record, &context).unwrap();
+        }
+        let Some(mut plan) = survey.finish(utilization.uploaded) else { return };
+        jobs.extend(groups.iter().flat_map(|(group, record)| {
+            plan.plan_job(&*snapshot, group, record, &context).unwrap()
+        }));
+    }
     shard.run_attempt(jobs, |_, _| true);
 }
 
@@ -247,7 +272,7 @@ fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
     let list_states =
         |shard: &TestShard| groups.iter().map(|g| get_state(shard, g).1).collect::<Vec<_>>();
     relieve_space(&mut shard, 0.85);
-    assert_eq!(list_states(&shard), [&[[0, 1000, 0]; 3][..], &[[1000, 0, 0]; 7]].concat());
+    assert_eq!(list_states(&shard), [[0, 1000, 0]; 10]);
     shard.advance_time(DAY);
     relieve_space(&mut shard, 0.85);
     shard.pressure = Pressure::Moderate;
@@ -259,6 +284,40 @@ fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
     shard.pressure = Pressure::Low;
     shard.advance_time(2 * HOUR);
     assert_eq!(list_states(&shard), [[0, 1000, 0]; 10]);
+}
+
+#[test]
+fn relief_evicts_only_its_share_of_groups_with_one_idle_time() {
+    let mut shard = TestShard::new(&Config::default());
+    let groups: Vec<_> = (0..10).map(|index| build_group(&index.to_string())).collect();
+    for group in &groups {
+        shard.put_objects(group, 1, 1000);
+    }
+    shard.advance_time(DAY);
+    relieve_space(&mut shard, 0.85);
+    assert_eq!(groups.iter().map(|group| get_state(&shard, group).1[2]).sum::<u64>(), 2000);
+}
+
+#[test]
+fn relief_evicts_a_group_with_one_touch_before_older_ones() {
+    let mut shard = TestShard::new(&Config::default());
+    let [scanned, reused, month_old] = ["scanned", "reused", "month-old"].map(build_group);
+    shard.put_objects(&scanned, 1, 1000);
+    shard.put_objects(&reused, 1, 1000);
+    shard.advance_time(63 * DAY);
+    shard.put_objects(&month_old, 1, 1000);
+    shard.advance_time(30 * DAY);
+    for touched in [&scanned, &reused, &reused] {
+        shard.touch_group(touched);
+        shard.advance_time(HOUR);
+    }
+    for _ in 0..2 {
+        relieve_space(&mut shard, 0.79);
+        shard.touch_group(&scanned);
+        shard.advance_time(HOUR);
+        let tiers = [&scanned, &reused, &month_old].map(|group| get_state(&shard, group).0);
+        assert_eq!(tiers, [DurableTier::Archive, DurableTier::Nvme, DurableTier::Nvme]);
+    }
 }
 
 #[test]

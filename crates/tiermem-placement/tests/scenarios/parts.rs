@@ -11,6 +11,7 @@ use tiermem_config::{Config, PlacementTarget};
 use tiermem_placement::parts::{
     needs_payload_touch, plan_eviction, plan_payload_touch, plan_prefetch,
 };
+use tiermem_placement::relief::{EvictionClass, EvictionRank};
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{
     Action, Decision, Job, JobOutcome, Purpose, Reason, Scope, evaluate_group, explain_group,
@@ -381,10 +382,9 @@ fn eviction_takes_the_unused_and_unpinned_parts_before_the_cutoff() {
     let recent = fixture.put_objects(1, 1000);
     let Fixture { shard, group, .. } = &mut fixture;
     let (snapshot, record) = (shard.index.snapshot(), shard.get_group(group));
-    let plan =
-        plan_eviction(&*snapshot, group, &record, shard.now - 10 * DAY, &shard.get_context());
-    let (job, usage) = plan.unwrap().unwrap();
-    assert_eq!(usage.warm_bytes, 1000);
+    let cutoff = EvictionRank { class: EvictionClass::Regular, access_time: shard.now - 10 * DAY };
+    let job =
+        plan_eviction(&*snapshot, group, &record, cutoff, &shard.get_context()).unwrap().unwrap();
     shard.run_attempt(vec![job], |_, _| true);
     fixture.run_days(5, &[]);
     assert_eq!(
@@ -449,4 +449,27 @@ fn evaluation_and_its_job_do_not_depend_on_the_size_of_the_group() {
         index.row_count.into_inner()
     });
     assert!(row_counts[0] == row_counts[1] && row_counts[0] <= 12, "row_counts={row_counts:?}");
+}
+
+#[test]
+fn relief_evicts_a_part_with_one_read_first_and_keeps_its_move_budget() {
+    let mut fixture = Fixture::new(&Config::default());
+    let [scanned, reused, active] = [(); 3].map(|()| fixture.put_objects(1, 1000));
+    fixture.run_days(50, &active);
+    let month_old = fixture.put_objects(1, 1000);
+    fixture.run_days(30, &active);
+    for names in [&scanned, &reused, &reused] {
+        fixture.read_objects(names);
+        fixture.shard.advance_time(HOUR);
+    }
+    let count_cold =
+        |fixture: &Fixture| [&scanned, &reused, &month_old].map(|names| fixture.count_cold(names));
+    assert_eq!(count_cold(&fixture), [0, 0, 0]);
+    (0..2).for_each(|_| crate::relieve_space(&mut fixture.shard, 0.79));
+    fixture.shard.pressure = Pressure::Low;
+    for expected in [[1, 0, 0], [0, 0, 0]] {
+        fixture.read_objects(&scanned);
+        fixture.shard.advance_time(DAY);
+        assert_eq!(count_cold(&fixture), expected);
+    }
 }

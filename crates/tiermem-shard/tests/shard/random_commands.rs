@@ -200,6 +200,7 @@ impl Simulation {
                 let slots = self.shard.list_payloads(&group).into_iter().map(|(slot, _)| slot);
                 let slots = Some(slots.choose_multiple(&mut self.random, 5));
                 Command::TouchPayloads(vec![parts::PayloadTouch {
+                    probation_cutoff: AgingTime::NEVER,
                     group,
                     time,
                     slots,

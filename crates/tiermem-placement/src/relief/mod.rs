@@ -1,0 +1,96 @@
+//! Space relief: what a shard does when its holders are nearly full.
+//!
+//! Each leader decides alone, but all see about the same utilization. The steps that hurt nobody
+//! therefore start at lower levels, or discount what they will free. A shard with only month-old
+//! files then evicts none while another shard can still upload, or evict the data of a scan.
+//! `journal/space-pressure.md` has the measurements.
+
+mod eviction;
+
+pub use eviction::{EvictionClass, EvictionPlan, EvictionRank, EvictionSurvey};
+use tiermem_proto::GroupKey;
+use tiermem_shard::GroupRecord;
+use tiermem_storage::Result;
+
+use crate::space::Pressure;
+use crate::{Context, Job, Purpose};
+
+/// No step runs below this physical utilization. Promotions by one touch end below it, so their data
+/// is not evicted until other data grows.
+pub const MIN_RELIEF_UTILIZATION: f64 = 0.75;
+/// From this physical utilization on, compaction needs the space that an eviction frees. Relief
+/// overrides move budgets and holds only down to it.
+const CONGESTED_UTILIZATION: f64 = 0.9;
+
+/// Shares of the NVMe capacity, each at most the previous one.
+#[derive(Clone, Copy, Debug)]
+pub struct Utilization {
+    /// All segments, garbage included.
+    pub physical: f64,
+    /// What remains after compaction.
+    pub live: f64,
+    /// What remains after the fresh payloads have been uploaded too, if the archive accepts them.
+    pub uploaded: f64,
+}
+
+impl Utilization {
+    /// Whether all fresh payloads are uploaded early. The upload of only some would leave a few holes
+    /// in many segments, whose compaction costs far more than the upload of the rest. It waits until it
+    /// gains a quarter of the free space, so that overwritten states are not uploaded again and again.
+    pub fn needs_upload(&self) -> bool {
+        Pressure::classify(self.physical) >= Pressure::High
+            && Pressure::classify(self.live) > Pressure::Low
+            && self.live - self.uploaded > (1.0 - self.physical) / 4.0
+    }
+
+    /// The last class of data that may lose its local copies, if any must.
+    pub fn select_eviction_class(&self) -> Option<EvictionClass> {
+        let Self { physical, uploaded, .. } = *self;
+        let is_critical = Pressure::classify(physical) == Pressure::Critical;
+        match () {
+            () if uploaded < MIN_RELIEF_UTILIZATION => None,
+            () if is_critical && uploaded > CONGESTED_UTILIZATION => Some(EvictionClass::Protected),
+            () if Pressure::classify(uploaded) >= Pressure::High => Some(EvictionClass::Regular),
+            () if physical >= CONGESTED_UTILIZATION => Some(EvictionClass::Regular),
+            () => Some(EvictionClass::Probation),
+        }
+    }
+}
+
+/// The job that uploads the fresh payloads of `group` early, if it has any.
+pub fn plan_early_upload(
+    group: &GroupKey,
+    record: &GroupRecord,
+    context: &Context<'_>,
+) -> Result<Option<Job>> {
+    let is_needed = record.usage.fresh_bytes > 0 && context.policy.is_archive_durable();
+    is_needed
+        .then(|| Job::plan_upload(group, record, Purpose::SpaceRelief, context.now))
+        .transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::EvictionClass::{Probation, Protected, Regular};
+    use super::*;
+
+    #[test]
+    fn harmless_steps_precede_the_eviction_of_regular_data() {
+        let cases = [
+            ("enough space", [0.79, 0.7, 0.3], false, None),
+            ("only garbage", [0.99, 0.4, 0.2], false, None),
+            ("fresh payloads", [0.8, 0.7, 0.3], true, None),
+            ("a burst of fresh payloads", [1.0, 1.0, 0.7], true, None),
+            ("a few overwritten states", [0.8, 0.72, 0.7], false, None),
+            ("growth after a scan", [0.76, 0.76, 0.76], false, Some(Probation)),
+            ("warm payloads", [0.82, 0.8, 0.8], false, Some(Regular)),
+            ("compaction lacks space", [0.92, 0.8, 0.76], true, Some(Regular)),
+            ("almost full", [0.96, 0.92, 0.92], false, Some(Protected)),
+        ];
+        for (case_name, [physical, live, uploaded], needs_upload, class) in cases {
+            let utilization = Utilization { physical, live, uploaded };
+            let actual = (utilization.needs_upload(), utilization.select_eviction_class());
+            assert_eq!(actual, (needs_upload, class), "case: {case_name}");
+        }
+    }
+}
