@@ -1,12 +1,13 @@
 //! `tiermem-bench scale`: open-loop turns and a demotion wave, from any number of generators.
 //!
-//! The generators do not communicate. Each owns a slice of the groups, so it can verify every
+//! Each generator owns a slice of the groups, so it can verify every
 //! answer alone, and all follow one schedule from a common start time. `scale-merge` adds up their
 //! results. The files of the wave are imported just short of the upload delay, and slice 0 advances the
 //! aging clock past it.
 
 mod comparison;
 mod popularity;
+mod rendezvous;
 mod repair;
 mod report;
 mod results;
@@ -69,9 +70,12 @@ pub struct ScaleArguments {
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_window)]
     window: Duration,
     /// The start of the turns, in seconds since the Unix epoch; it must leave time for the preload
-    /// [default: the end of the preload; several generators need it]
+    /// [default: the end of the preload]
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
+    /// Start the turns once all generators with this new name have finished their preload
+    #[arg(long, value_name = "NAME", conflicts_with = "start_at")]
+    run_name: Option<String>,
     /// The payload bytes of all generators that become due for demotion together
     #[arg(long, value_name = "SIZE", default_value = "0B")]
     wave_size: ByteSize,
@@ -113,7 +117,10 @@ fn parse_window(text: &str) -> Result<Duration> {
 /// Runs one generator. Fails after the report if an answer was wrong or the final read failed.
 pub fn run_benchmark(arguments: &ScaleArguments, output: &mut dyn Write) -> Result<()> {
     let ScaleArguments { slice, groups, start_at, .. } = *arguments;
-    ensure!(slice.count == 1 || start_at.is_some(), "--slice has several parts; pass --start-at");
+    ensure!(
+        slice.count == 1 || start_at.is_some() || arguments.run_name.is_some(),
+        "--slice has several parts; pass --start-at or --run-name"
+    );
     ensure!(slice.count <= groups.get(), "--groups is {groups}, below the count of --slice");
     let compute_rates = |rate: &f64| slice.compute_group_rates(groups.get(), *rate);
     let stages = arguments.rate.iter().map(compute_rates).collect::<Result<Vec<_>>>()?;
@@ -183,15 +190,19 @@ async fn run_generator(
         references: probes::connect_references(cluster, &arguments.tcp_reference).await?,
     };
     import_groups(&probes.files).await?;
-    let get_start = || match arguments.start_at {
+    let get_start = |start_at: Option<u64>| match start_at {
         Some(seconds) => SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.min(u32::MAX.into())),
         None => SystemTime::now(),
     };
-    let wave_time = get_start() + arguments.wave_after;
+    let wave_time = get_start(arguments.start_at) + arguments.wave_after;
     let cohort = import_cohort(arguments, client, wave_time, &mut rng).await?;
     let preload_s = preload_start.elapsed().as_secs_f64();
 
-    let (start, now) = (get_start(), Instant::now());
+    let start_at = match &arguments.run_name {
+        Some(name) => Some(rendezvous::agree_on_start(client, name, arguments.slice.count).await?),
+        None => arguments.start_at,
+    };
+    let (start, now) = (get_start(start_at), Instant::now());
     let start_time = match start.duration_since(SystemTime::now()) {
         Ok(remaining) => now + remaining,
         Err(late) => now.checked_sub(late.duration()).context("--start-at is long past")?,
