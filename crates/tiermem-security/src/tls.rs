@@ -92,26 +92,37 @@ impl Identity {
 
     /// An acceptor for clients, which prove their identity above TLS.
     pub fn create_acceptor(&self) -> Result<Acceptor, SecurityError> {
-        self.build_acceptor(WebPkiClientVerifier::no_client_auth())
+        Ok(self.build_server_config(WebPkiClientVerifier::no_client_auth(), &[&TLS13])?.into())
+    }
+
+    /// As [`Self::create_acceptor`], for gRPC. It offers HTTP/2, and also TLS 1.2, since the gRPC
+    /// libraries of some languages have nothing newer.
+    pub fn create_grpc_acceptor(&self) -> Result<Acceptor, SecurityError> {
+        let verifier = WebPkiClientVerifier::no_client_auth();
+        let mut config = self.build_server_config(verifier, rustls::ALL_VERSIONS)?;
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        Ok(config.into())
     }
 
     /// An acceptor that requires a client certificate of the CA.
     pub fn create_mutual_acceptor(&self) -> Result<Acceptor, SecurityError> {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(self.create_roots()?, create_provider());
-        self.build_acceptor(verifier.build().map_err(convert_verifier_error)?)
+        let verifier = verifier.build().map_err(convert_verifier_error)?;
+        Ok(self.build_server_config(verifier, &[&TLS13])?.into())
     }
 
-    fn build_acceptor(
+    fn build_server_config(
         &self,
         verifier: Arc<dyn rustls::server::danger::ClientCertVerifier>,
-    ) -> Result<Acceptor, SecurityError> {
+        versions: &[&'static rustls::SupportedProtocolVersion],
+    ) -> Result<ServerConfig, SecurityError> {
         let (chain, key) = self.decode_chain()?;
         let config = ServerConfig::builder_with_details(create_provider(), Arc::new(FixedTime))
-            .with_protocol_versions(&[&TLS13])?
+            .with_protocol_versions(versions)?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
-        Ok(Acceptor(Some(Arc::new(config).into())))
+        Ok(config)
     }
 
     /// A connector that presents the certificate.
@@ -128,6 +139,12 @@ impl Identity {
 /// The server side of a handshake. The default uses no TLS.
 #[derive(Clone, Default)]
 pub struct Acceptor(Option<TlsAcceptor>);
+
+impl From<ServerConfig> for Acceptor {
+    fn from(config: ServerConfig) -> Self {
+        Self(Some(Arc::new(config).into()))
+    }
+}
 
 impl Acceptor {
     /// Runs the handshake. Call it in the task of the connection, under a timeout.

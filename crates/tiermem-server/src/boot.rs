@@ -11,7 +11,7 @@ use tiermem_proto::BootId;
 use tiermem_storage::disk::DirectDisk;
 use tiermem_storage::index::{Index, LsmIndex};
 use tiermem_storage::log::EngineLog;
-use tiermem_storage::{StorageError, Tasks};
+use tiermem_storage::{StorageError, Tasks, Workers};
 use tiermem_transport::{PeerProtocol, Transport, serve_peers};
 use tokio::net::TcpListener;
 
@@ -31,6 +31,7 @@ pub(crate) struct Host {
     pub peer_listener: Arc<TcpListener>,
     pub archive: Arc<dyn ObjectStore>,
     pub security: Security,
+    pub workers: Workers,
 }
 
 /// A running node. Dropping it stops its tasks.
@@ -99,7 +100,7 @@ impl Host {
     }
 
     async fn open_boot(&self) -> Result<Boot, StorageError> {
-        let tasks = Tasks::with_background_thread()?;
+        let tasks = Tasks::with_background_thread(self.workers.clone())?;
         let (directory, index_tasks) = (self.directory.clone(), tasks.clone());
         let (metadata, disk) = run_blocking(move || {
             let index = Arc::new(LsmIndex::open(directory.get_index_path(), &index_tasks)?);

@@ -47,9 +47,6 @@ pub enum ServerError {
     /// The device failed, stored data has an unknown format, or the cluster refuses this node.
     #[error("the node stopped: {0}")]
     Stopped(StorageError),
-    /// The gRPC server failed.
-    #[error("the gRPC server failed: {0}")]
-    Grpc(tonic::transport::Error),
 }
 
 impl From<StorageError> for ServerError {

@@ -2,44 +2,21 @@
 
 pub(crate) mod connections;
 pub(crate) mod deadline;
+pub(crate) mod listener;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::RwLock;
 use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_node::{NodeService, refresh_map};
-use tiermem_proto::api::access_server::AccessServer;
-use tiermem_proto::api::admin_server::AdminServer;
-use tiermem_proto::api::memory_server::MemoryServer;
-use tiermem_proto::api::pipeline_server::PipelineServer;
-use tiermem_proto::limits::MAX_MESSAGE_BYTES;
 use tiermem_proto::{Error, ErrorKind, Result};
-use tiermem_security::Identity;
-use tokio::net::TcpListener;
-use tokio_util::sync::CancellationToken;
-use tonic::codegen::http;
-use tonic::transport::{Server, ServerTlsConfig};
 use tonic::{Code, Request, Response, Status};
-use tower::layer::layer_fn;
-use tower::util::MapResponseLayer;
 
-use self::connections::accept_clients;
 use crate::ServerError;
 use crate::access::{AccessControl, Metering, Principal};
-use crate::authentication::Authentication;
 use crate::monitoring::RequestMetrics;
 use crate::security::Security;
-
-const FRAME_BYTES: u32 = 64 << 10;
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
-/// Pings find a client that has vanished, and so release its upload or its read stream.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
-const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client cancels all its calls to a node at once when that node stops leading.
-const MAX_PENDING_RESET_STREAMS: usize = 16_384;
 
 /// The result of a gRPC method.
 pub(crate) type Reply<T> = Result<Response<T>, Status>;
@@ -165,43 +142,6 @@ fn create_stop_error(service: &NodeService, effect: Effect) -> Error {
     }
 }
 
-/// Serves the services on `listener` until `stop` is cancelled and the open calls have ended.
-pub(crate) async fn serve(
-    gateway: Arc<Gateway>,
-    listener: TcpListener,
-    identity: Option<Identity>,
-    stop: CancellationToken,
-) -> Result<(), tonic::transport::Error> {
-    let memory =
-        MemoryServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let pipeline =
-        PipelineServer::from_arc(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let incoming = accept_clients(gateway.clone(), listener);
-    let layer_gateway = gateway.clone();
-    let authentication =
-        layer_fn(move |inner| Authentication { gateway: layer_gateway.clone(), inner });
-    let mut server = Server::builder();
-    if let Some(Identity { certificate, key, .. }) = identity {
-        let identity = tonic::transport::Identity::from_pem(certificate, key.expose());
-        let config = ServerTlsConfig::new().identity(identity).timeout(TLS_HANDSHAKE_TIMEOUT);
-        server = server.tls_config(config)?;
-    }
-    server
-        .max_frame_size(FRAME_BYTES)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
-        .http2_max_pending_accept_reset_streams(Some(MAX_PENDING_RESET_STREAMS))
-        .layer(MapResponseLayer::new(add_error_detail))
-        .layer(authentication)
-        .add_service(memory)
-        .add_service(AccessServer::from_arc(gateway.clone()))
-        .add_service(pipeline)
-        .add_service(AdminServer::from_arc(gateway))
-        .serve_with_incoming_shutdown(incoming, stop.cancelled_owned())
-        .await
-}
-
 /// Converts the failure of tonic to receive a request message, which therefore had no effect.
 pub(crate) fn convert_receive_error(status: &Status) -> Error {
     let cause = status.message();
@@ -216,16 +156,4 @@ pub(crate) fn convert_receive_error(status: &Status) -> Error {
         }
         _ => Error::unavailable(format!("the request was interrupted: {cause}")),
     }
-}
-
-/// Gives the errors with which tonic itself rejects a request the form of all other errors.
-fn add_error_detail<Body>(mut response: http::Response<Body>) -> http::Response<Body> {
-    let Some(status) = response.extensions().get::<Status>() else { return response };
-    if matches!(status.code(), Code::OutOfRange | Code::Internal)
-        && Error::from_status(status).is_none()
-    {
-        let (parts, ()) = Status::from(convert_receive_error(status)).into_http().into_parts();
-        *response.headers_mut() = parts.headers;
-    }
-    response
 }

@@ -39,7 +39,7 @@ use self::grpc::Gateway;
 use self::monitoring::Monitor;
 use self::security::Security;
 
-pub use tiermem_storage::is_catching_panics;
+pub use tiermem_storage::{Workers, is_catching_panics};
 
 pub use self::error::ServerError;
 pub use self::options::ServerOptions;
@@ -61,8 +61,9 @@ pub struct NodeServer {
 }
 
 impl NodeServer {
-    /// Locks the data directory, binds the ports, and recovers the stored state.
-    pub async fn bind(options: ServerOptions) -> Result<Self, ServerError> {
+    /// Locks the data directory, binds the ports, and recovers the stored state. The foreground tasks
+    /// of the node run on `workers`.
+    pub async fn bind(options: ServerOptions, workers: Workers) -> Result<Self, ServerError> {
         let node_options = options.resolve()?;
         let security = Security::new(&options)?;
         let archive = options.connect_archive()?;
@@ -84,6 +85,7 @@ impl NodeServer {
             peer_listener,
             archive,
             security,
+            workers,
         };
         let boot = host.start_boot().await?;
         let gateway = Arc::new(Gateway::new(
@@ -101,10 +103,11 @@ impl NodeServer {
         let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run(http_listener)));
         let stop_grpc = CancellationToken::new();
         let _stop_grpc_on_drop = stop_grpc.clone().drop_guard();
-        let mut grpc = tokio::spawn(grpc::serve(
+        let mut grpc = tokio::spawn(grpc::listener::serve_clients(
             gateway.clone(),
             client_listener,
-            host.security.identity.clone(),
+            host.security.grpc_acceptor.clone(),
+            host.workers.clone(),
             stop_grpc.clone(),
         ));
         let mut shutdown = std::pin::pin!(shutdown);
@@ -116,10 +119,9 @@ impl NodeServer {
                     boot.service.transfer_leaderships().await;
                     None
                 }
-                result = &mut grpc => {
+                Err(error) = &mut grpc => {
                     boot.close().await;
-                    let result = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-                    return result.map_err(ServerError::Grpc);
+                    std::panic::resume_unwind(error.into_panic());
                 }
             };
             if failure.is_none() {

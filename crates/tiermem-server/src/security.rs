@@ -13,6 +13,7 @@ pub(crate) struct Security {
     pub credentials: Option<Credentials>,
     /// The certificate of this process. Further listeners create their acceptor from it.
     pub identity: Option<Identity>,
+    pub grpc_acceptor: Acceptor,
     /// Requires the certificate of a node.
     pub peer_acceptor: Acceptor,
     pub peer_connector: Connector,
@@ -29,6 +30,7 @@ impl Security {
             .issue_identity(options.listen_address, options.advertise_host.as_deref())?;
         Ok(Self {
             credentials: Some(credentials.clone()),
+            grpc_acceptor: identity.create_grpc_acceptor()?,
             peer_acceptor: identity.create_mutual_acceptor()?,
             peer_connector: identity.create_connector()?,
             identity: Some(identity),

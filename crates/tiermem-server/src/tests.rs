@@ -62,7 +62,7 @@ impl TestNode {
     }
 
     async fn start(options: ServerOptions) -> Result<Self, ServerError> {
-        let server = NodeServer::bind(options.clone()).await?;
+        let server = NodeServer::bind(options.clone(), start_workers()).await?;
         let (gateway, shutdown) = (server.gateway.clone(), CancellationToken::new());
         let task = tokio::spawn(server.serve(shutdown.clone().cancelled_owned()));
         Ok(Self { options, gateway, shutdown, task })
@@ -339,9 +339,14 @@ async fn bind_and_serve_name_what_stops_them() {
     for (change, expected) in cases {
         let mut options = node.options.clone();
         change(&mut options);
-        let error = NodeServer::bind(options).await.err().unwrap().to_string();
+        let error = NodeServer::bind(options, start_workers()).await.err().unwrap().to_string();
         assert!(error.contains(expected), "{error}");
     }
     node.fail(StorageError::Fatal("fsync failed".into()));
     assert!(node.task.await.unwrap().unwrap_err().to_string().contains("fsync failed"));
+}
+
+/// Planted bugs and failpoints apply only to the thread of their test.
+fn start_workers() -> Workers {
+    Workers::start(std::num::NonZero::<usize>::MIN).unwrap()
 }

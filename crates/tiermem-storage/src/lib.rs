@@ -20,8 +20,10 @@ mod scrub;
 mod scrub_tests;
 pub mod segment;
 mod tasks;
+mod workers;
 
 pub use error::{Result, StorageError};
 pub use failure::{catch_violation, is_catching_panics};
 pub use payload::{DirectoryEntry, Extent, Payload};
 pub use tasks::Tasks;
+pub use workers::Workers;

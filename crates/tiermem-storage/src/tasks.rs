@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
-use crate::StorageError;
+use crate::{StorageError, Workers};
 
 /// Bounds the concurrent file operations of background tasks, and the memory of their threads.
 const MAX_BACKGROUND_IO_THREAD_COUNT: usize = 16;
@@ -24,14 +24,14 @@ pub struct Tasks {
 
 #[derive(Debug)]
 struct Runtimes {
-    foreground: Handle,
+    foreground: Workers,
     background: Handle,
 }
 
 impl Tasks {
     /// Starts a thread for [`Self::spawn_background`], which ends when the tasks stop. All other
-    /// tasks run on the current runtime.
-    pub fn with_background_thread() -> Result<Self, StorageError> {
+    /// tasks run on `foreground`.
+    pub fn with_background_thread(foreground: Workers) -> Result<Self, StorageError> {
         let mut tasks = Self::default();
         let token = tasks.token.clone();
         let start_thread = || {
@@ -47,7 +47,7 @@ impl Tasks {
         let background = start_thread().map_err(|error: std::io::Error| {
             StorageError::Fatal(format!("cannot start the background thread: {error}"))
         })?;
-        tasks.runtimes = Some(Arc::new(Runtimes { foreground: Handle::current(), background }));
+        tasks.runtimes = Some(Arc::new(Runtimes { foreground, background }));
         Ok(tasks)
     }
 
@@ -55,8 +55,8 @@ impl Tasks {
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
         match &self.runtimes {
             Some(runtimes) => runtimes.foreground.spawn(self.bind(future)),
-            None => tokio::spawn(self.bind(future)),
-        };
+            None => drop(tokio::spawn(self.bind(future))),
+        }
     }
 
     /// As [`Self::spawn`], for work that no client waits for. On a foreground worker, each of its
@@ -143,7 +143,9 @@ mod tests {
 
     #[tokio::test]
     async fn only_background_tasks_run_on_the_background_thread() {
-        let tasks = Tasks::with_background_thread().unwrap();
+        let tasks =
+            Tasks::with_background_thread(Workers::start(std::num::NonZero::<usize>::MIN).unwrap())
+                .unwrap();
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let report_thread = move || sender.send(std::thread::current().id()).unwrap();
         let child = tasks.create_child();

@@ -28,6 +28,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use tokio::runtime::Builder;
 
 /// The worker threads of every command that is not a server.
 const CLIENT_WORKER_THREADS: usize = 2;
@@ -187,7 +188,12 @@ fn run_command(command: Command) -> Result<()> {
         Some(server) => server.get_worker_threads(),
         None => NonZero::new(CLIENT_WORKER_THREADS).expect("the constant is positive"),
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    // A node starts its own pool of workers beside this runtime.
+    let mut builder = match command {
+        Command::Node(NodeCommand::Run(_)) => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let runtime = builder
         .worker_threads(worker_threads.get())
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()

@@ -11,7 +11,7 @@ use tiermem_archive::{ArchiveOptions, ArchiveServer, DEFAULT_BUCKET};
 use tiermem_config::{ArchiveConfig, Config};
 use tiermem_launcher::SUPERVISED_VARIABLE;
 use tiermem_security::{Credentials, DIRECTORY_VARIABLE, check_listen_address};
-use tiermem_server::{NodeServer, ServerOptions};
+use tiermem_server::{NodeServer, ServerOptions, Workers};
 
 use crate::connection::DEFAULT_NODE_ADDRESS;
 use crate::logging::{FORMAT_VARIABLE, LogFormat};
@@ -36,7 +36,7 @@ pub struct ServerArguments {
     /// Host at which others reach this process [default: that of --listen]
     #[arg(long, value_name = "HOST")]
     advertise_host: Option<String>,
-    /// Worker threads [default: one for each CPU, at most 8]
+    /// Worker threads; a node uses them only while one is too busy [default: one for each CPU, at most 8]
     #[arg(long, value_name = "COUNT")]
     worker_threads: Option<NonZero<usize>>,
     /// Format of the log on standard error
@@ -109,7 +109,9 @@ impl NodeArguments {
         });
         let archive_addresses = self.select_archive(&mut config.archive, has_bundled_key)?;
         let (name, zone) = (self.name, self.zone.unwrap_or_default());
-        let node = NodeServer::bind(ServerOptions {
+        let workers = Workers::start(self.server.get_worker_threads())
+            .context("cannot start the worker threads")?;
+        let options = ServerOptions {
             name: name.clone(),
             zone: zone.clone(),
             data_directory: self.server.data_dir,
@@ -121,8 +123,8 @@ impl NodeArguments {
             config,
             archive_addresses,
             credentials,
-        })
-        .await?;
+        };
+        let node = NodeServer::bind(options, workers).await?;
         tracing::info!(name, zone, address = %self.listen, "the node has started");
         Ok(node.serve(announce_readiness(self.listen)?).await?)
     }

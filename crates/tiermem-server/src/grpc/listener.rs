@@ -1,0 +1,159 @@
+//! Serves the gRPC port. It uses hyper directly, because tonic's server cannot run its tasks on
+//! [`Workers`].
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use tiermem_member::Warning;
+use tiermem_proto::Error;
+use tiermem_proto::api::access_server::AccessServer;
+use tiermem_proto::api::admin_server::AdminServer;
+use tiermem_proto::api::memory_server::MemoryServer;
+use tiermem_proto::api::pipeline_server::PipelineServer;
+use tiermem_proto::limits::MAX_MESSAGE_BYTES;
+use tiermem_security::{Acceptor, ConnectionHandle, LimitedListener, get_descriptor_limit};
+use tiermem_storage::Workers;
+use tiermem_transport::{MAX_CLIENT_COUNT, compute_connection_limits};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::service::Routes;
+use tonic::{Code, Status};
+use tower::ServiceExt;
+
+use super::deadline::parse_timeout;
+use super::{Gateway, convert_receive_error};
+use crate::authentication::Authentication;
+
+const FRAME_BYTES: u32 = 64 << 10;
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+/// Pings find a client that has vanished, and so release its upload or its read stream.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+const WARNING_TTL: Duration = Duration::from_secs(300);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client cancels all its calls to a node at once when that node stops leading.
+const MAX_PENDING_RESET_STREAMS: usize = 16_384;
+
+#[derive(Clone)]
+struct Executor(Workers);
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
+    fn execute(&self, future: F) {
+        self.0.spawn(future);
+    }
+}
+
+/// Accepts clients until `stop`, and then waits for their calls in progress.
+pub(crate) async fn serve_clients(
+    gateway: Arc<Gateway>,
+    listener: TcpListener,
+    acceptor: Acceptor,
+    workers: Workers,
+    stop: CancellationToken,
+) {
+    let service = Authentication { gateway: gateway.clone(), inner: create_routes(&gateway) };
+    let (builder, shutdown) = (configure_http2(&workers), GracefulShutdown::new());
+    let limit = compute_connection_limits().client_count;
+    let listener = LimitedListener::new(listener, limit);
+    while let Some((socket, permit)) = stop.run_until_cancelled(listener.accept()).await {
+        if listener.take_eviction_count() > 0
+            && let Ok(service) = gateway.get_service()
+            && let Ok(node) = service.get_node()
+        {
+            node.member.warnings.set(create_limit_warning(limit));
+        }
+        let (service, connection) = (service.clone(), permit.get_handle());
+        let service =
+            service_fn(move |request| serve_call(service.clone(), connection.clone(), request));
+        let (acceptor, builder, watcher) = (acceptor.clone(), builder.clone(), shutdown.watcher());
+        workers.spawn(permit.run_until_evicted(async move {
+            if let Ok(Ok(stream)) = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await
+                && let Err(error) =
+                    watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await
+            {
+                tracing::debug!(%error, "a client connection ended");
+            }
+        }));
+    }
+    drop(listener);
+    shutdown.shutdown().await;
+}
+
+fn create_routes(gateway: &Arc<Gateway>) -> Routes {
+    let memory = MemoryServer::from_arc(gateway.clone());
+    let pipeline = PipelineServer::from_arc(gateway.clone());
+    Routes::new(memory.max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(pipeline.max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(AccessServer::from_arc(gateway.clone()))
+        .add_service(AdminServer::from_arc(gateway.clone()))
+        .prepare()
+}
+
+fn configure_http2(workers: &Workers) -> http2::Builder<Executor> {
+    let mut builder = http2::Builder::new(Executor(workers.clone()));
+    builder
+        .timer(TokioTimer::new())
+        .max_frame_size(FRAME_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .keep_alive_interval(KEEPALIVE_INTERVAL)
+        // The admission control limits the calls, so a stream never waits behind another tenant's.
+        .max_concurrent_streams(None)
+        .max_local_error_reset_streams(None)
+        .max_pending_accept_reset_streams(MAX_PENDING_RESET_STREAMS);
+    builder
+}
+
+/// Runs one call, and ends it if it has no response headers within its `grpc-timeout`.
+async fn serve_call(
+    service: Authentication<Routes>,
+    connection: ConnectionHandle,
+    mut request: http::Request<Incoming>,
+) -> Result<http::Response<Body>, Infallible> {
+    request.extensions_mut().insert(connection);
+    let header = request.headers().get("grpc-timeout");
+    let duration = header.and_then(|value| parse_timeout(value.to_str().ok()?));
+    let response = service.oneshot(request.map(Body::new));
+    let response = match duration {
+        Some(duration) => timeout(duration, response).await.unwrap_or_else(|_| {
+            Ok(Status::deadline_exceeded(format!("the timeout of {duration:?} has expired"))
+                .into_http())
+        }),
+        None => response.await,
+    };
+    response.map(add_error_detail)
+}
+
+fn create_limit_warning(limit: usize) -> Warning {
+    let cause = format!(
+        "client connections have reached the limit of {limit}, so idle ones are closed; the \
+         process may open {} files",
+        get_descriptor_limit()
+    );
+    let remedy = match limit {
+        MAX_CLIENT_COUNT => "add nodes, or share one client among the agents of a process",
+        _ => "raise the hard limit of open files (ulimit -Hn, LimitNOFILE) and restart the node",
+    };
+    Warning::new("connection_limit", cause, remedy).with_ttl(WARNING_TTL)
+}
+
+/// Gives the errors with which tonic itself rejects a request the form of all other errors.
+fn add_error_detail<Body>(mut response: http::Response<Body>) -> http::Response<Body> {
+    let Some(status) = response.extensions().get::<Status>() else { return response };
+    if matches!(status.code(), Code::OutOfRange | Code::Internal)
+        && Error::from_status(status).is_none()
+    {
+        let (parts, ()) = Status::from(convert_receive_error(status)).into_http().into_parts();
+        *response.headers_mut() = parts.headers;
+    }
+    response
+}
