@@ -123,6 +123,13 @@ impl Member {
         Ok(self.get_map().convert_to_ttl_time(self.clock.get_upper_bound_us()?))
     }
 
+    /// The time that a read records as its access. It is the upper bound of a provisional time, so
+    /// that wrong clocks hide no access.
+    pub fn get_access_time(&self) -> AgingTime {
+        let time_us = self.clock.get_upper_bound_us().unwrap_or_else(|_| self.get_unix_time_us());
+        self.get_map().clock.convert(time_us)
+    }
+
     /// The time up to which groups count as idle. It is the lower bound of a provisional time, so
     /// that wrong clocks demote no group.
     pub fn get_aging_time(&self) -> AgingTime {

@@ -14,7 +14,9 @@ use tiermem_backup::{erase_backups, unpin_packs};
 use tiermem_holder::{LiveBytes, load_hashes, measure_age, request_evacuation};
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{FileId, KeyRange, PackId, Result};
-use tiermem_shard::erasure::{ErasureRecord, ErasureStep, get_erasure, hash_group_scopes};
+use tiermem_shard::erasure::{
+    ErasureRecord, ErasureStep, UNKNOWN_TIME_US, get_erasure, hash_group_scopes,
+};
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
 use tiermem_shard::{Command, Lineage};
@@ -63,13 +65,25 @@ impl Engine {
         if archive_count == deletion_count {
             return Ok(TaskReport::DONE);
         }
-        let start_time_us = migrator.member.get_unix_time_us();
-        let Some(wait_start_us) = archive_wait_start_us else {
-            let step = ErasureStep::StartArchiveWait { time_us: start_time_us };
-            return self.propose_erasure_step(step).await.map(|()| TaskReport::DONE);
+        let confirmed_time_us = self.member.clock.get_confirmed_time_us();
+        let observed_wait = self.store.erasure.measure_archive_wait(self.shard.id, archive_count);
+        let wait = match (archive_wait_start_us, confirmed_time_us) {
+            (Some(start_us), Some(_)) => measure_age(&migrator.store, start_us),
+            (None, Some(now_us)) => {
+                let time_us = now_us.saturating_sub(observed_wait.as_micros() as u64);
+                let step = ErasureStep::StartArchiveWait { time_us };
+                return self.propose_erasure_step(step).await.map(|()| TaskReport::DONE);
+            }
+            // A provisional time is not stored, because it may be far from the confirmed one.
+            (start_us, None) => {
+                let now_us = self.member.clock.get_lower_bound_us()?;
+                let wait_us = start_us.map_or(0, |start_us| now_us.saturating_sub(start_us));
+                observed_wait.max(Duration::from_micros(wait_us))
+            }
         };
+        let start_time_us = confirmed_time_us.unwrap_or(UNKNOWN_TIME_US);
         let interval = migrator.member.policy.get_config().erasure.compute_pass_interval();
-        let delay = interval.saturating_sub(measure_age(&migrator.store, wait_start_us));
+        let delay = interval.saturating_sub(wait);
         if !delay.is_zero() && forced_count <= archive_count {
             return Ok(TaskReport::DONE.run_after(delay));
         }

@@ -32,7 +32,7 @@ impl Leadership {
         visit.await?;
         let migrator = &self.engine.migrator;
         let (now, mut response) =
-            (migrator.member.get_aging_time(), api::PrefetchResponse::default());
+            (migrator.member.get_access_time(), api::PrefetchResponse::default());
         for ((_, group), record) in candidates {
             if record.logical_bytes > max_bytes - response.logical_bytes {
                 continue;

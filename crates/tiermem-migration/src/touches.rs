@@ -68,7 +68,8 @@ impl Touches {
 
 impl Engine {
     pub(crate) fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {
-        self.touches.record_recent_time(group, time);
+        // No repair lowers a time in memory, so it must not be in the future.
+        self.touches.record_recent_time(group, time.min(self.member.get_aging_time()));
         let must_persist = plan_touch(group, record, time, &self.policy.lock()).is_some();
         if must_persist || !self.store.dram.is_resident(group) {
             self.touches.pending.record_time(group.clone(), time);
@@ -161,6 +162,15 @@ impl Engine {
             promotions.push((queue, group, *time));
         }
         drop(rows);
+        let aging_time = self.member.get_aging_time();
+        if (!persisted.is_empty() || !payload_touches.is_empty())
+            && touches.iter().any(|(_, time)| *time > aging_time)
+        {
+            // The upper bound of a provisional time may be in the future, and must then be repaired.
+            self.shard
+                .propose(&Command::RecordTimeBound(self.member.get_ttl_start_time()?))
+                .await?;
+        }
         // These come first, so that the promotion of a cold group finds what was read.
         if !payload_touches.is_empty() {
             self.shard.propose(&Command::TouchPayloads(payload_touches)).await?;

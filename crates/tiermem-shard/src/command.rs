@@ -160,6 +160,9 @@ pub enum Command {
     Backup(crate::backup::BackupStep),
     /// Persists reads of single payloads, and requests the promotion of the cold ones.
     TouchPayloads(Vec<crate::parts::PayloadTouch>),
+    /// Records that later entries may store access times up to this time on the TTL clock, so that a
+    /// leader proposes [`Command::ClampTimes`] if it is in the future.
+    RecordTimeBound(AgingTime),
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

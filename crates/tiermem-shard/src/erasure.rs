@@ -20,6 +20,9 @@ use crate::request_results::redact_row;
 use crate::rows::{Garbage, GarbageKind, get_row, get_shard_row};
 use crate::writer::Writer;
 
+/// As the `start_time_us` of [`ErasureStep::ConfirmArchive`], it starts no wait for later deletions.
+pub const UNKNOWN_TIME_US: u64 = u64::MAX;
+
 /// The progress of erasure in a shard. A count of `n` covers the first `n` deletions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErasureRecord {
@@ -149,7 +152,8 @@ impl Writer<'_> {
             ErasureStep::ConfirmArchive { count, start_time_us } => {
                 if count > record.archive_count {
                     record.archive_count = count.min(deletion_count);
-                    record.archive_wait_start_us = Some(start_time_us);
+                    record.archive_wait_start_us =
+                        Some(start_time_us).filter(|time| *time != UNKNOWN_TIME_US);
                 }
             }
         }

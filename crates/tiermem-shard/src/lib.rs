@@ -185,6 +185,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             return writer.delete_tenant(&tenant, map_version).map(Outcome::DeletedNamespaces);
         }
         Command::CountMetadata(groups) => writer.count_metadata(&groups)?,
+        Command::RecordTimeBound(time) => writer.record_ttl_start(time),
         Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,
         Command::SetKindTargets { targets, time } => writer.set_kind_targets(targets, time)?,
         Command::Expire { groups, time } => writer.expire_groups(&groups, time)?,

@@ -62,6 +62,8 @@ struct Progress {
     activity: String,
     /// What the leader of each shard on this node waits for in the archive.
     archive_activities: BTreeMap<ShardId, String>,
+    /// The `archive_count` of each shard, and when this node first saw a later deletion waiting.
+    archive_waits: BTreeMap<ShardId, (u64, Instant)>,
 }
 
 /// What one call of `Admin.Erase` waits for.
@@ -77,6 +79,17 @@ impl ErasureState {
     /// Publishes what the leader of `shard` waits for in the archive.
     pub fn set_archive_activity(&self, shard: ShardId, activity: String) {
         self.progress.lock().archive_activities.insert(shard, activity);
+    }
+
+    /// The time for which this node has seen the deletions of `shard` after `archive_count` waiting to
+    /// leave the archive. It replaces a stored start while the cluster time is provisional.
+    pub fn measure_archive_wait(&self, shard: ShardId, archive_count: u64) -> Duration {
+        let (mut progress, new_wait) = (self.progress.lock(), (archive_count, Instant::now()));
+        let wait = progress.archive_waits.entry(shard).or_insert(new_wait);
+        if wait.0 != archive_count {
+            *wait = new_wait;
+        }
+        wait.1.elapsed()
     }
 
     /// Returns the number of a new pass and whether it is forced, if it is forced or `is_due`.

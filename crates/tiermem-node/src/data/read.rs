@@ -116,7 +116,7 @@ async fn read(
     let flow = FlowId::of_tenant(tenant);
     let mut permits = ReadPermits::admit(&node.store.admission, flow).await?;
     let start_time = Instant::now();
-    let touch_time = (!request.no_touch).then(|| node.member.get_aging_time());
+    let touch_time = (!request.no_touch).then(|| node.member.get_access_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time, flow };
     let mut first_attempt =
         Some(reader.confirm_while_fetching(request, nonce, &mut permits).await?);

@@ -306,3 +306,58 @@ fn erasure_is_not_behind_after_a_provisional_time() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn read_under_a_provisional_time_counts_as_an_access_at_the_correct_time() -> Result<()> {
+    // A time in the future is lowered once the cluster time has been stable for 600 s.
+    for (skew_us, wait_seconds) in [(-90 * DAY_US, 0), (90 * DAY_US, 620)] {
+        run_script(async |scenario| {
+            write_group(scenario, "a").await?;
+            set_skews(scenario, &[0, 1, 2, 3, 4], 30 * DAY_US);
+            sleep_seconds(30).await;
+            restart_with_provisional_time(scenario, 30 * DAY_US + skew_us).await?;
+            let (namespace, group) = (NAMESPACE.into(), "a".into());
+            scenario
+                .client
+                .read(api::ReadRequest { namespace, group, ..Default::default() })
+                .await?;
+            sleep_seconds(1).await;
+            set_skews(scenario, &[0, 1], 30 * DAY_US);
+            sleep_seconds(15 + wait_seconds).await;
+            let stat = explain_group(scenario, "a").await?.stat.context("the group has no stat")?;
+            ensure!((1..60 * SECOND_US as u64).contains(&stat.idle_time_us), "{skew_us}: {stat:?}");
+            (0..2).for_each(|_| scenario.cluster.add_machine().set_clock_skew(30 * DAY_US));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn deletion_under_a_provisional_time_is_erased_neither_early_nor_late() -> Result<()> {
+    for skew_us in [90 * DAY_US, -90 * DAY_US] {
+        let mut options = ClusterOptions::new(0);
+        options.config.erasure.deadline = Duration::from_secs(3 * 60);
+        run_script_with_options(options, async |scenario| {
+            let count_erased_deletions = || -> Result<u64> {
+                let index = scenario.get_service(2)?.environment.index.snapshot();
+                let snapshots = tiermem_replica::load_replica_snapshots(index)?;
+                let (_, snapshot) = snapshots.into_iter().next_back().context("no replica")?;
+                Ok(tiermem_shard::erasure::get_erasure(&snapshot.rows)?.archive_count)
+            };
+            scenario.write_turn(0).await?;
+            restart_with_provisional_time(scenario, skew_us).await?;
+            scenario.delete_group(0).await?;
+            sleep_seconds(30).await;
+            confirm_time(scenario).await?;
+            sleep_seconds(10).await;
+            ensure!(count_erased_deletions()? == 0, "skew_us={skew_us}: the erasure was early");
+            for machine in 0..3 {
+                ensure!(!has_warning(scenario, machine, "erasure is behind")?, "skew_us={skew_us}");
+            }
+            let is_erased = async || count_erased_deletions().is_ok_and(|count| count > 0);
+            wait_until("the deletion has left the archive", 20, is_erased).await
+        })?;
+    }
+    Ok(())
+}
