@@ -194,7 +194,7 @@ impl PayloadStore {
         payload: &PayloadRecord,
         priority: Priority,
     ) -> Option<Location> {
-        if priority != Priority::Repair {
+        if !priority.replaces_copies() {
             return None;
         }
         let (map, lost_nodes) = (self.member.get_map(), self.member.cluster.get_lost_nodes());
@@ -225,7 +225,7 @@ impl PayloadStore {
         let health = self.member.get_peer_health(holder);
         match priority {
             _ if health.is_fast() => 1,
-            Priority::Repair if !health.is_slow && self.is_successor_of(holder) => 1,
+            _ if priority.replaces_copies() && !health.is_slow && self.is_successor_of(holder) => 1,
             Priority::Foreground if health.is_responsive => 2,
             _ => 4,
         }

@@ -128,8 +128,10 @@ impl<'a> Copier<'a> {
         }
     }
 
-    fn select_priority(&self, topology: &Topology) -> Priority {
+    fn select_priority(&self, tasks: &[CopyTask], topology: &Topology) -> Priority {
+        let has_lost_copy = |task: &CopyTask| topology.has_lost_copy(&task.payload);
         match self.purpose {
+            Purpose::Repair if !tasks.iter().any(has_lost_copy) => Priority::Rebalance,
             Purpose::Repair => Priority::Repair,
             Purpose::Move | Purpose::Promotion => Priority::Promotion,
             Purpose::SpaceRelief => Priority::SpaceRelief,
@@ -176,7 +178,7 @@ impl<'a> Copier<'a> {
 
     /// Copies at most one pack of payloads.
     async fn copy_chunk(&self, mut tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
-        let (migrator, priority) = (&self.engine.migrator, self.select_priority(topology));
+        let (migrator, priority) = (&self.engine.migrator, self.select_priority(&tasks, topology));
         self.verify_packs(&mut tasks, priority).await;
         let mut items: Vec<Item> =
             tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();

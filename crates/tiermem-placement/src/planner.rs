@@ -10,10 +10,6 @@ use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId, PayloadId};
 use tiermem_shard::{DurableTier, LOCAL_COPY_COUNT, PayloadRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The preferred leader keeps warm copies while its free space is at least this fraction of the mean
-/// of the shard's holders. One large shard therefore does not fill one node.
-const MIN_FREE_SPACE_RATIO: f64 = 0.8;
-
 /// The holders and files of a shard, as its leader sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
@@ -32,7 +28,7 @@ pub struct Topology {
     pub full: BTreeSet<NodeId>,
     /// Nodes that are slow, or have more than their share by capacity. They rank before `full` ones.
     pub avoided: BTreeSet<NodeId>,
-    /// The result of [`select_warm_holder`].
+    /// The result of [`select_warm_holder`](crate::holder_space::select_warm_holder).
     pub warm_holder: Option<NodeId>,
     /// The local copies of a warm payload beyond the first.
     pub extra_warm_copy_count: u8,
@@ -52,6 +48,14 @@ impl Topology {
     /// Whether the copies on `node` cannot be read any more.
     pub fn is_lost(&self, node: NodeId) -> bool {
         !self.retained.contains(&node) && !self.draining.contains(&node)
+    }
+
+    /// Whether a copy of `payload` is damaged or on a failed node. A draining node has not failed.
+    pub fn has_lost_copy(&self, payload: &PayloadRecord) -> bool {
+        payload.locations.iter().any(|copy| {
+            let is_draining = copy.holder().is_some_and(|node| self.draining.contains(&node));
+            self.damaged.contains(&copy.file) || (self.needs_repair(copy.file) && !is_draining)
+        })
     }
 
     /// Whether `payload` has an intact archive copy.
@@ -184,18 +188,6 @@ fn list_local_copies(
         Some((condition, node, *copy))
     };
     payload.locations.iter().filter_map(describe_copy).collect()
-}
-
-/// Returns `preferred_leader` if it should keep the warm copies of its shard, so that reads find them
-/// on the node at which they arrive. `available_bytes` has the free space of each responsive holder.
-pub fn select_warm_holder(
-    preferred_leader: NodeId,
-    available_bytes: &BTreeMap<NodeId, u64>,
-) -> Option<NodeId> {
-    let leader_bytes = *available_bytes.get(&preferred_leader)? as f64;
-    let total_bytes: f64 = available_bytes.values().map(|bytes| *bytes as f64).sum();
-    let mean_bytes = total_bytes / available_bytes.len() as f64;
-    (leader_bytes >= MIN_FREE_SPACE_RATIO * mean_bytes).then_some(preferred_leader)
 }
 
 /// Ranks `warm_holder` first, and the other nodes by rendezvous hashing. The small payloads of a group

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tiermem_placement::dram::{compute_residency, select_payloads};
-use tiermem_placement::planner::{
-    Goal, Topology, plan_additions, plan_removals, select_warm_holder,
-};
+use tiermem_placement::holder_space::{HolderSpace, select_warm_holder};
+use tiermem_placement::planner::{Goal, Topology, plan_additions, plan_removals};
 use tiermem_proto::{
     AgingTime, BootId, Epoch, FileId, GroupKey, Location, NodeId, PackId, PayloadId, SegmentId,
     ShardId,
@@ -196,10 +195,13 @@ fn warm_holder_gets_the_last_copy_unless_it_is_full_or_ineligible() {
 #[test]
 fn leader_with_much_less_space_than_its_peers_is_not_the_warm_holder() {
     for (leader_bytes, expected) in [(100, true), (77, true), (76, false), (0, false)] {
-        let available_bytes = (1..).map(NodeId).zip([leader_bytes, 100, 100, 100, 100]).collect();
-        let holder = select_warm_holder(NodeId(1), &available_bytes);
+        let create_space =
+            |available_bytes| HolderSpace { used_bytes: 200 - available_bytes, available_bytes };
+        let spaces =
+            (1..).map(NodeId).zip([leader_bytes, 100, 100, 100, 100].map(create_space)).collect();
+        let holder = select_warm_holder(NodeId(1), &spaces);
         assert_eq!(holder, expected.then_some(NodeId(1)), "leader_bytes={leader_bytes}");
-        assert_eq!(select_warm_holder(NodeId(6), &available_bytes), None);
+        assert_eq!(select_warm_holder(NodeId(6), &spaces), None);
     }
 }
 
@@ -297,5 +299,15 @@ fn two_warm_copies_are_in_distinct_zones() {
         }
         let [kept, added] = apply_plan(group, &[1, 2, 3], &goal, &build_zones(["a"; 5]));
         assert_eq!((kept.len(), added), (2, vec![PACK]), "the cluster has one zone");
+    }
+}
+
+#[test]
+fn copies_on_a_draining_node_are_not_lost() {
+    let (draining, damaged) = ([4, 6].map(NodeId).into(), [build_location(6, 0).file].into());
+    let topology = Topology { draining, damaged, ..build_topology(&[1, 2, 3]) };
+    for (holder, expected) in [(3, false), (4, false), (5, true), (6, true)] {
+        let payload = build_payload(ObjectKind::State, 100, &[1, 2, holder]);
+        assert_eq!(topology.has_lost_copy(&payload), expected, "holder={holder}");
     }
 }

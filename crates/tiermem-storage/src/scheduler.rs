@@ -52,12 +52,21 @@ pub enum Priority {
     Promotion,
     /// Frees space on a full tier.
     SpaceRelief,
+    /// Moves intact copies for a join or a drain.
+    Rebalance,
     /// Saves cost.
     Demotion,
     /// Reclaims garbage. It ranks below a demotion, which may still empty the same files.
     Compaction,
     /// Verifies checksums.
     Scrub,
+}
+
+impl Priority {
+    /// Whether the work replaces the copies on a node that has failed or leaves a shard.
+    pub fn replaces_copies(self) -> bool {
+        matches!(self, Self::Repair | Self::Rebalance)
+    }
 }
 
 /// Work that follows the rate of disk requests, but does not take from it.

@@ -235,7 +235,11 @@ impl Catalog {
         // Only compaction may use all of the reserve: it alone returns more than it takes.
         let quarter_count = match priority {
             Priority::Foreground | Priority::Promotion => 4,
-            Priority::Repair | Priority::Demotion | Priority::Compaction | Priority::Scrub => 2,
+            Priority::Repair
+            | Priority::Rebalance
+            | Priority::Demotion
+            | Priority::Compaction
+            | Priority::Scrub => 2,
             Priority::SpaceRelief => 0,
         };
         // Leaders admit promotions by an outdated utilization, so a burst of them could otherwise
