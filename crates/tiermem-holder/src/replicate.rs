@@ -138,7 +138,7 @@ impl PayloadStore {
     ) -> Result<Vec<Location>> {
         let bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
         let _permit = match priority {
-            Priority::Repair => Some(self.reserve_repair_bytes(bytes).await),
+            Priority::Repair | Priority::Rebalance => Some(self.reserve_repair_bytes(bytes).await),
             _ => None,
         };
         let references: Vec<_> = payloads.iter().map(|(group, record)| (group, record)).collect();
@@ -163,7 +163,9 @@ impl PayloadStore {
             (
                 !health.is_responsive,
                 is_full,
-                is_remote && health.is_slow,
+                // Of several slow nodes, the one with the quickest appends may lack the bandwidth.
+                (is_remote && health.is_slow)
+                    .then(|| self.member.slowness.estimate_copy_latency(*holder)),
                 overfilled_holders.contains(holder),
                 is_remote,
             )

@@ -7,7 +7,7 @@ use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::StartVerdict;
 use tiermem_proto::{Error, NodeId, Result};
 use tiermem_storage::StorageError;
-use tiermem_transport::{PeerCall, PeerRequest, PeerState, Route, Sender};
+use tiermem_transport::{Lane, PeerCall, PeerRequest, PeerState, RaftBatch, Route, Sender};
 use tokio::time::Instant;
 
 use crate::history::get_ownership;
@@ -109,10 +109,17 @@ impl Member {
     }
 
     /// Records a Raft batch of `peer`. A peer whose replicas are idle may be silent for longer.
-    pub fn record_contact(&self, peer: NodeId, state: PeerState, is_idle: bool) {
+    pub fn record_contact(&self, batch: &RaftBatch) {
+        let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
         let divisor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
         let deadline = Instant::now() + SILENCE_LIMIT * divisor;
-        self.peer_contacts.lock().insert(peer, (deadline, state));
+        let mut contacts = self.peer_contacts.lock();
+        let contact = contacts.entry(batch.route.from.id).or_insert((deadline, batch.sender_state));
+        contact.0 = deadline;
+        // On a slow link, appends arrive seconds after later heartbeats, with an outdated state.
+        if batch.select_lane() == Lane::Control {
+            contact.1 = batch.sender_state;
+        }
     }
 
     /// The peers from which this node has received a Raft batch.

@@ -4,7 +4,7 @@
 //! timeout, as it does for a client with few requests. On a busy connection, the next packet would
 //! reveal the loss at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,8 +46,8 @@ impl PeerCall for Probe {
 
 struct Prober {
     member: Arc<Member>,
-    /// The target of each running probe. `None` stands for the padded one, of which a node has one.
-    running_probes: Mutex<BTreeSet<Option<NodeId>>>,
+    /// The start of each running probe: at most one empty probe for each peer, and one padded probe.
+    running_probes: Mutex<BTreeMap<(LatencySignal, NodeId), Instant>>,
     /// The round trips that have not been reported to their peers.
     round_trips: Mutex<BTreeMap<NodeId, Duration>>,
 }
@@ -94,13 +94,23 @@ impl Prober {
                 }
                 member.activity.sleep_until_tick(TICK_INTERVAL).await;
             }
+            // A node must not recover because its probes are so slow that too few of them complete.
+            if member.slowness.is_slow() {
+                for (&(signal, peer), time) in &*self.running_probes.lock() {
+                    member.slowness.record_latency(signal, peer, time.elapsed());
+                }
+            }
             member.update_slowness(start_time.elapsed());
         }
     }
 
     fn start_probe(self: &Arc<Self>, peer: NodeId, signal: LatencySignal) {
-        let key = (signal == LatencySignal::RoundTrip).then_some(peer);
-        if self.running_probes.lock().insert(key) {
+        let (key, mut running_probes) = ((signal, peer), self.running_probes.lock());
+        let is_blocking = |other: &(LatencySignal, NodeId)| {
+            *other == key || [other.0, signal] == [LatencySignal::Transfer; 2]
+        };
+        if !running_probes.keys().any(is_blocking) {
+            running_probes.insert(key, Instant::now());
             let prober = self.clone();
             self.member.tasks.spawn(async move {
                 prober.run_probe(peer, signal).await;

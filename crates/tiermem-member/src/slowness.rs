@@ -65,6 +65,11 @@ impl SlownessMonitor {
         self.detector.lock().record_latency(signal, Some(peer), latency);
     }
 
+    /// The mean latency of the recent foreground copies to `peer`, or zero without any.
+    pub fn estimate_copy_latency(&self, peer: NodeId) -> Duration {
+        self.detector.lock().compute_mean_latency(LatencySignal::Copy, peer).unwrap_or_default()
+    }
+
     /// Times an operation with `peer`, or a local one. The latency is divided by the chunks of
     /// `bytes`, so that a node with large requests does not appear slow.
     pub fn start_timer(

@@ -10,7 +10,7 @@ const MIN_FREE_SPACE_RATIO: f64 = 0.8;
 /// Holders whose capacities differ by less than this factor count as equal.
 const MAX_EQUAL_CAPACITY_RATIO: f64 = 1.25;
 /// The utilization by which a holder may exceed that of all holders together, if they are unequal.
-const UTILIZATION_TOLERANCE: f64 = 0.03;
+const UTILIZATION_TOLERANCE: f64 = 0.05;
 
 /// The NVMe tier of one node.
 #[derive(Clone, Copy, Debug, Default)]

@@ -78,8 +78,7 @@ impl ReplicaHost {
             if !member.cluster.history.may_run_data_shards() {
                 batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);
             }
-            let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
-            member.record_contact(from.id, batch.sender_state, is_idle);
+            member.record_contact(&batch);
             if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
                 let _ = self.inbox.send(Input::Messages(from.id, batch.messages, permit));
             }

@@ -30,6 +30,9 @@ const RECOVERY_RATIO: u32 = 2;
 /// The consecutive windows in which a node must exceed the limit. If the whole cluster slows down,
 /// the higher scores of the peers arrive within that time.
 const CONFIRMATION_WINDOW_COUNT: u32 = 3;
+/// The same for a signal that depends on the disks and links of other nodes. If several of those are
+/// the cause, they report that they are slow within the additional windows.
+const INDIRECT_CONFIRMATION_WINDOW_COUNT: u32 = CONFIRMATION_WINDOW_COUNT + 2;
 /// A report counts in the window of its arrival and in the next one.
 const REPORT_WINDOW_COUNT: u64 = 2;
 const MIN_REFERENCE_COUNT: usize = 2;
@@ -64,6 +67,10 @@ pub enum LatencySignal {
 }
 
 impl LatencySignal {
+    fn is_indirect(self) -> bool {
+        matches!(self, Self::Copy | Self::Append)
+    }
+
     /// The name of the operations in a message for operators.
     pub fn describe_operations(self) -> &'static str {
         match self {
@@ -152,6 +159,11 @@ impl SlownessDetector {
         self.window_index < self.stall_expiry_index
     }
 
+    /// The mean latency of the recent operations with `peer`.
+    pub fn compute_mean_latency(&self, signal: LatencySignal, peer: NodeId) -> Option<Duration> {
+        self.histories.get(&signal)?.compute_mean(peer)
+    }
+
     /// Replaces the report of `peer`.
     pub fn record_report(&mut self, peer: NodeId, report: LatencyReport) {
         self.peer_reports.insert(peer, (self.window_index, report));
@@ -176,9 +188,6 @@ impl SlownessDetector {
         if self.iterate_references().count() >= MIN_REFERENCE_COUNT {
             self.compare_scores(context);
         }
-        if context.now >= self.exceeded_time + self.recovery_delay {
-            self.slowness = None;
-        }
         self.report.is_slow = self.slowness.is_some();
         self.window_index += 1;
         self.histories.values_mut().for_each(LatencyHistory::start_window);
@@ -191,13 +200,19 @@ impl SlownessDetector {
         if self.slowness.is_some() {
             if let Some(slowness) = self.find_excess(RECOVERY_RATIO, context.margin) {
                 (self.slowness, self.exceeded_time) = (Some(slowness), context.now);
+            } else if context.now >= self.exceeded_time + self.recovery_delay {
+                self.slowness = None;
             }
             return;
         }
         let excess = self.find_excess(SLOW_RATIO, context.margin);
         let is_exceeded = excess.is_some() && !self.is_overloaded(context);
         self.exceeded_window_count = if is_exceeded { self.exceeded_window_count + 1 } else { 0 };
-        if self.exceeded_window_count == CONFIRMATION_WINDOW_COUNT {
+        let required_count = match excess.is_some_and(|slowness| slowness.signal.is_indirect()) {
+            true => INDIRECT_CONFIRMATION_WINDOW_COUNT,
+            false => CONFIRMATION_WINDOW_COUNT,
+        };
+        if self.exceeded_window_count >= required_count {
             let next_delay = self.recovery_delay * BACKOFF_FACTOR;
             let is_repeated = context.now < self.exceeded_time + self.recovery_delay + next_delay;
             let delay = if is_repeated { next_delay } else { Duration::ZERO };
@@ -216,6 +231,7 @@ impl SlownessDetector {
     }
 
     /// Finds the signal whose score exceeds `ratio` times its reference plus `margin` by the most.
+    /// An indirect signal comes last, because it is usually the effect of a direct one.
     fn find_excess(&self, ratio: u32, margin: Duration) -> Option<Slowness> {
         let compare_score = |(&signal, &latency): (&LatencySignal, &Duration)| {
             let reference_latency = self.compute_reference_latency(signal)?;
@@ -223,16 +239,17 @@ impl SlownessDetector {
             (latency > limit).then_some(Slowness { signal, latency, reference_latency })
         };
         let excesses = self.report.scores.iter().filter_map(compare_score);
-        excesses.max_by_key(|slowness| slowness.latency - slowness.reference_latency)
+        excesses.max_by_key(|slowness| {
+            (!slowness.signal.is_indirect(), slowness.latency - slowness.reference_latency)
+        })
     }
 
     fn compute_reference_latency(&self, signal: LatencySignal) -> Option<Duration> {
         let compute_median =
             |signal| self.compute_reference(|report| report.scores.get(&signal).copied());
-        // These operations wait for up to two fsyncs of a peer. Among many slow disks, they are
+        // Indirect operations wait for up to two fsyncs of a peer. Among many slow disks, they are
         // slowest on the nodes whose own disk is fast, because those have the most slow peers.
-        let needs_peer_disk = matches!(signal, LatencySignal::Copy | LatencySignal::Append);
-        let sync_latency = compute_median(LatencySignal::LogSync).filter(|_| needs_peer_disk);
+        let sync_latency = compute_median(LatencySignal::LogSync).filter(|_| signal.is_indirect());
         Some(compute_median(signal)?.max(sync_latency.unwrap_or_default().saturating_mul(2)))
     }
 

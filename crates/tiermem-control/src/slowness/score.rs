@@ -44,6 +44,12 @@ impl LatencyHistory {
         });
     }
 
+    pub fn compute_mean(&self, peer: NodeId) -> Option<Duration> {
+        let windows = self.0.get(&Some(peer))?.iter();
+        let total = windows.clone().fold(Duration::ZERO, |sum, w| sum.saturating_add(w.total));
+        total.checked_div(windows.map(|window| window.sample_count).sum())
+    }
+
     /// Returns `None` if too few windows or peers have samples.
     pub fn compute_score(&self, is_excluded: impl Fn(NodeId) -> bool) -> Option<Duration> {
         let included = self.0.iter().filter(|(peer, _)| !peer.is_some_and(&is_excluded));
