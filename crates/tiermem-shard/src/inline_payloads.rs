@@ -39,11 +39,10 @@ pub struct InlinePayload {
     pub data: Bytes,
 }
 
-/// The fsynced copies that a write-back has made of one inline payload.
+/// The fsynced copies that a write-back has made of one inline payload. It names no group, because
+/// a delayed entry would return that name to the log after its erasure.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayloadLocations {
-    /// The owner of the payload.
-    pub group: GroupKey,
     /// Its position in the version log.
     pub slot: Slot,
     /// The ID that was copied.
@@ -101,13 +100,17 @@ impl Writer<'_> {
     /// Skips each payload that is no longer inline, or whose segments take no new reference. The
     /// latter stays inline, so the next write-back copies it again.
     pub(crate) fn locate_payloads(&mut self, payloads: Vec<PayloadLocations>) -> Result<()> {
-        for PayloadLocations { group, slot, id, locations } in payloads {
-            if !keys::is_well_formed(&group) || !self.can_reference_copies(&locations)? {
+        for PayloadLocations { slot, id, locations } in payloads {
+            let Some(row) = self.rows.get(&encode_key(slot))? else { continue };
+            if !self.can_reference_copies(&locations)? {
                 continue;
             }
+            let (group, _) = codec::decode_prefix::<GroupKey>(&row)?;
             let key = keys::encode_payload(&group, slot);
-            let is_expected = |record: &PayloadRecord| record.id == id && record.is_inline();
-            let Some(record) = get_row(&self.rows, &key)?.filter(is_expected) else { continue };
+            let record = get_referenced_payload(&self.rows, &key)?;
+            if record.id != id {
+                continue;
+            }
             for location in &locations {
                 self.add_reference(location, slot, record.size)?;
             }

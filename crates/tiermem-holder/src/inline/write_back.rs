@@ -147,7 +147,7 @@ impl Writer<'_> {
             slots.into_iter().zip(writes).enumerate().filter_map(|(index, (slot, write))| {
                 let locations =
                     copies.iter().map(|reply| *reply.get(index)?).collect::<Option<_>>()?;
-                Some(PayloadLocations { group: write.group, slot, id: write.payload.id, locations })
+                Some(PayloadLocations { slot, id: write.payload.id, locations })
             });
         let command = Command::LocatePayloads(payloads.collect());
         reach_failpoint(self.store.member.id, "WriteBack.after_copies").await;

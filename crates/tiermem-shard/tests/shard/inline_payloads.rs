@@ -39,8 +39,8 @@ fn list_inline_data(shard: &Shard) -> Vec<Bytes> {
 /// Gives every inline payload the same `locations`.
 fn build_write_back(shard: &Shard, locations: &[Location]) -> Command {
     let payloads = list_inline_payloads(shard).into_iter().map(|payload| {
-        let InlinePayload { group, slot, record, .. } = payload;
-        PayloadLocations { group, slot, id: record.id, locations: locations.to_vec() }
+        let InlinePayload { slot, record, .. } = payload;
+        PayloadLocations { slot, id: record.id, locations: locations.to_vec() }
     });
     Command::LocatePayloads(payloads.collect())
 }
