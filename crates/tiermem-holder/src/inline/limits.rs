@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 /// Above this rate of small commits on one leader, they share their fsyncs anyway, and the five
 /// further copies would only cost bandwidth and the memory of the logs.
-const MAX_BYTES_PER_WINDOW: u64 = 16 << 20;
+const MAX_BYTES_PER_WINDOW: u64 = 4 << 20;
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// Bounds the payload bytes in the rows of one shard while its write-back is slow or fails.
-const MAX_SHARD_BYTES: u64 = MAX_BYTES_PER_WINDOW;
+const MAX_SHARD_BYTES: u64 = 2 * MAX_BYTES_PER_WINDOW;
 /// A lazy voter may lag by this much in normal operation.
 const MIN_LAG_LIMIT_BYTES: u64 = 256 << 10;
 
@@ -98,8 +98,8 @@ mod tests {
         let (mut rate, start) = (CommitRate::default(), Instant::now());
         // The time in ms, the size in MiB, and whether the commit is inline.
         let commits = [
-            (0, 10, true),
-            (500, 10, false),
+            (0, 3, true),
+            (500, 3, false),
             (1000, 1, false),
             (2000, 1, true),
             (2500, 20, false),

@@ -1,15 +1,19 @@
-//! Proposes writes whose payloads are durable, and answers from the applied outcome.
+//! Proposes writes whose payloads are durable or inline, and answers from the applied outcome.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tiermem_holder::get_copy_count;
 use tiermem_proto::api::commit_request::Imported;
 use tiermem_proto::api::condition::Expected;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, SegmentId, api, limits};
+use tiermem_proto::{
+    AgingTime, Error, ErrorKind, GroupKey, PayloadId, Result, SegmentId, api, limits,
+};
 use tiermem_replica::Shard;
 use tiermem_shard::{
     Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
@@ -106,7 +110,7 @@ pub(super) async fn propose_write(
     }
 }
 
-/// A commit whose payloads have their copies.
+/// A commit whose payloads have their copies, or are inline.
 pub(super) struct PreparedCommit {
     pub group: GroupKey,
     pub request: api::RequestId,
@@ -116,11 +120,13 @@ pub(super) struct PreparedCommit {
     pub values: Vec<Value>,
     /// The payloads to write through to DRAM.
     pub cached: Vec<Payload>,
+    /// The bytes of the payloads without locations.
+    pub inline_data: BTreeMap<PayloadId, Bytes>,
 }
 
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
-        let Self { group, request, scope, digest, header, values, cached } = self;
+        let Self { group, request, scope, digest, header, values, cached, mut inline_data } = self;
         // A write time in the future is repaired later, but one in the past would demote the group.
         let now_us = node.member.clock.get_upper_bound_us()?;
         let now = node.member.get_map().clock.convert(now_us);
@@ -134,6 +140,8 @@ impl PreparedCommit {
         let deletes_group = header.delete_group;
         let conditions = convert_conditions(&header);
         let has_tags = header.puts.iter().any(|put| put.name.starts_with(TAG_PREFIX));
+        let payloads = values.iter().flat_map(|value| &value.payloads);
+        let inline_data = payloads.filter_map(|payload| inline_data.remove(&payload.id)).collect();
         let mut operations = convert_operations(header, values);
         operations.push(Operation::SetTtlStart { time: node.member.get_ttl_start_time()? });
         let mut commit = Commit {
@@ -146,6 +154,7 @@ impl PreparedCommit {
             extension: Default::default(),
         };
         commit.extension.has_tags = has_tags;
+        commit.extension.inline_data = inline_data;
         commit.extension.guard = scope.create_guard(digest);
         let mut command = Command::Commit(commit);
         for _ in 0..MAX_COPY_ROUNDS {

@@ -1,20 +1,20 @@
 //! Cuts the data of a commit into payloads and writes their copies, in bounded memory.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource, get_deadline, run_with_deadline};
-use tiermem_holder::{Pin, is_cacheable};
+use tiermem_holder::{InlineReservation, Pin, is_cacheable, select_lifetime};
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
-use tiermem_proto::{Error, GroupKey, Location, Result, api, codec};
+use tiermem_proto::{Error, GroupKey, Location, PayloadId, Result, api, codec};
 use tiermem_replica::Shard;
 use tiermem_shard::{NewPayload, ObjectKind, accounting, query};
 use tiermem_storage::Payload;
-use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tiermem_storage::segment::SegmentWrite;
 
 use super::caller::{Caller, TenantScope};
 use super::commit::{self, PreparedCommit};
@@ -76,6 +76,9 @@ pub struct CommitUpload {
     in_flight: VecDeque<(Subtask<WrittenBatch>, Option<Permit>)>,
     cached: Vec<Payload>,
     cached_bytes: usize,
+    /// The bytes of all payloads, if they travel in the entry.
+    inline_data: BTreeMap<PayloadId, Bytes>,
+    inline_reservation: Option<InlineReservation>,
     pin: Option<Arc<Pin>>,
     quota: Option<CommitQuota>,
     permit: CommitPermit,
@@ -112,6 +115,8 @@ impl CommitUpload {
             in_flight: VecDeque::new(),
             cached: Vec::new(),
             cached_bytes: 0,
+            inline_data: BTreeMap::new(),
+            inline_reservation: None,
             pin: None,
             deferred_error: None,
         };
@@ -187,7 +192,7 @@ impl CommitUpload {
         self.write_received_data().await
     }
 
-    /// Makes the remaining payloads durable, and commits.
+    /// Makes the remaining payloads durable, unless the entry carries them, and commits.
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
         let (request, scope) = (self.request_id, self.scope);
         let digest = ContentDigest::of_commit(&self.header, &self.hashers);
@@ -203,7 +208,16 @@ impl CommitUpload {
         };
         let Self { node, shard, group, header, values, cached, pin: _pin, permit, .. } = self;
         reach_failpoint(node.member.id, "Commit.after_copies").await;
-        let commit = PreparedCommit { group, request, scope, digest, header, values, cached };
+        let commit = PreparedCommit {
+            group,
+            request,
+            scope,
+            digest,
+            header,
+            values,
+            cached,
+            inline_data: self.inline_data,
+        };
         let result = match counting {
             None => commit.run(&node, &shard).await,
             Some((quota, group, bytes)) => {
@@ -264,6 +278,16 @@ impl CommitUpload {
             self.start_batch().await?;
         }
         let last = std::mem::take(&mut self.batch);
+        if self.in_flight.is_empty() {
+            self.inline_reservation =
+                self.node.store.reserve_inline_bytes(&self.shard, last.size as u64)?;
+        }
+        if self.inline_reservation.is_some() {
+            self.inline_data
+                .extend(last.writes.iter().map(|w| (w.payload.id, w.payload.data.clone())));
+            let locations = vec![Vec::new(); last.writes.len()];
+            return self.record_batch((last, Ok(locations)));
+        }
         let last = write_batch(&self.node, &self.shard, last, || self.permit.release_call()).await;
         while !self.in_flight.is_empty() {
             self.complete_oldest_batch().await?;
@@ -283,10 +307,7 @@ impl CommitUpload {
             let (owner, data) = self.take_payload_bytes();
             let (id, checksum) =
                 (self.node.store.allocate_payload_id(), codec::compute_checksum(&data));
-            let lifetime = match self.values[owner].kind {
-                ObjectKind::State | ObjectKind::Vector => Lifetime::Short,
-                ObjectKind::Blob | ObjectKind::Trace => Lifetime::Long,
-            };
+            let lifetime = select_lifetime(self.values[owner].kind);
             self.batch.size += data.len();
             self.batch.owners.push(owner);
             let payload = Payload { id, checksum, data };

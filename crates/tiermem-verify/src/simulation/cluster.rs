@@ -72,6 +72,8 @@ impl ClusterOptions {
         config.cluster.failure_timeout = Duration::from_secs(4);
         config.erasure.restart_hold = Duration::from_secs(5);
         config.cluster.log_retention = ByteSize::kib(8);
+        // Scripts aim their faults at the holders right after a commit, which needs its locations.
+        config.nvme.max_inline_commit_size = ByteSize(0);
         Self {
             seed,
             node_count: 5,
@@ -80,6 +82,12 @@ impl ClusterOptions {
             config,
             initial_clock_skews_us: Vec::new(),
         }
+    }
+
+    /// Lets small commits take one round, as in the default configuration.
+    pub fn with_inline_commits(mut self) -> Self {
+        self.config.nvme.max_inline_commit_size = Config::default().nvme.max_inline_commit_size;
+        self
     }
 }
 

@@ -80,6 +80,9 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
     options.config.scrub.archive_requests_per_day =
         std::num::NonZero::new(1_000_000).expect("it is positive");
     options.config.policy.warm_copy_count = if seed % 5 == 4 { 2 } else { 1 };
+    // No value, only the small ones, or all values of the workload may be inline.
+    options.config.nvme.max_inline_commit_size =
+        ByteSize::kib([0, 4, 256, 4, 256][seed as usize % 5]);
     if seed.is_multiple_of(3) {
         options.config.erasure.deadline = Duration::from_secs(30);
     }

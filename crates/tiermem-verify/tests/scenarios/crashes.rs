@@ -186,13 +186,20 @@ async fn crash_at_step(
 
 fn check_crashes(operation: Operation, step: &str) -> Result<()> {
     let crashes = [Crash::PowerCut, Crash::DoublePowerCut, Crash::DoubleWipe];
-    for (seed, crash) in (0..).zip(crashes) {
-        let mut options = ClusterOptions::new(seed);
+    // These steps need no segment copy before the operation starts.
+    let allows_inline =
+        matches!(operation, Operation::Commit | Operation::Move | Operation::Demotion)
+            && step != "Holder.after_write";
+    let inline_crash = allows_inline.then_some((Crash::DoubleWipe, true));
+    let crashes = crashes.map(|crash| (crash, false)).into_iter().chain(inline_crash);
+    for (seed, (crash, is_inline)) in (0..).zip(crashes) {
+        let options = ClusterOptions::new(seed);
+        let mut options = if is_inline { options.with_inline_commits() } else { options };
         if operation == Operation::SpaceRelief {
             options.config.nvme.capacity = ByteSize::mib(4);
         }
         run_script_with_options(options, async |s| crash_at_step(s, operation, step, crash).await)
-            .with_context(|| format!("{crash:?} at {step}"))?;
+            .with_context(|| format!("{crash:?} at {step}, is_inline={is_inline}"))?;
     }
     Ok(())
 }

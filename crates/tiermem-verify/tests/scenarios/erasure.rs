@@ -106,6 +106,24 @@ fn group_that_is_deleted_during_a_move_is_erased() -> Result<()> {
 }
 
 #[test]
+fn group_that_is_deleted_during_its_write_back_is_erased() -> Result<()> {
+    for step in ["WriteBack.before_copies", "WriteBack.after_copies"] {
+        run_script_with_options(create_options().with_inline_commits(), async |scenario| {
+            let hit = scenario.suspend_write_back(step).await?;
+            scenario.delete_group(0).await?;
+            erase_group(scenario, 0).await?;
+            drop(hit);
+            scenario.wait_for_write_back().await?;
+            let kinds = find_group(scenario, 0).await?;
+            ensure!(kinds.is_empty(), "the late write-back has stored the group in {kinds:?}");
+            Ok(())
+        })
+        .with_context(|| format!("step={step}"))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn erasure_survives_a_crash_at_any_time_under_load() -> Result<()> {
     for delay_ms in (0..20_000).step_by(2500) {
         run_script_with_options(create_options(), async |scenario| {

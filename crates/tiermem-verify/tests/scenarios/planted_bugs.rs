@@ -6,6 +6,7 @@ use tiermem_proto::fault::{self, Bug};
 use tiermem_verify::simulation::run_seed;
 
 use crate::fixture::{Scenario, run_script};
+use crate::inline_commits::{self, run_inline_script};
 use crate::promotions::Change;
 use crate::{commits, known_faults, membership, promotions};
 
@@ -26,8 +27,13 @@ fn check_script(
     expected: &str,
     script: impl AsyncFn(&Scenario) -> Result<()>,
 ) -> Result<()> {
-    run_script(&script).context("the script fails without the bug")?;
-    let message = run_with_bug(bug, || run_script(&script));
+    check_run(bug, expected, || run_script(&script))
+}
+
+/// As [`check_script`], for a whole simulation.
+fn check_run(bug: Bug, expected: &str, run: impl Fn() -> Result<()>) -> Result<()> {
+    run().context("the script fails without the bug")?;
+    let message = run_with_bug(bug, run);
     let message = message.with_context(|| format!("{bug:?} was not caught"))?;
     ensure!(message.contains(expected), "expected {expected:?} in: {message}");
     Ok(())
@@ -95,6 +101,36 @@ fn script_catches_vote_after_restart() -> Result<()> {
 #[test]
 fn script_catches_no_deduplication() -> Result<()> {
     check_script(Bug::NoDeduplication, "P3 exactly-once appends", commits::lose_reply)
+}
+
+#[test]
+fn script_catches_two_copies_in_a_write_back() -> Result<()> {
+    check_run(Bug::TwoCopies, "too few copies", || {
+        run_inline_script(inline_commits::delay_locations)
+    })
+}
+
+#[test]
+fn script_catches_unfenced_write_back() -> Result<()> {
+    let run = || run_inline_script(inline_commits::delay_locations);
+    check_run(Bug::UnfencedWriteBack, "is not durable", run)
+}
+
+#[test]
+fn script_catches_leaked_inline_row() -> Result<()> {
+    check_run(Bug::LeakedInlineRow, "inline_bytes", || run_inline_script(Scenario::write_turns))
+}
+
+#[test]
+fn script_catches_migrated_inline_payload() -> Result<()> {
+    let run = || run_inline_script(inline_commits::archive_inline_payloads);
+    check_run(Bug::MigratedInlinePayload, "inline_bytes", run)
+}
+
+#[test]
+fn script_catches_unpinned_inline_read() -> Result<()> {
+    let run = || run_inline_script(inline_commits::overwrite_during_stream);
+    check_run(Bug::UnpinnedInlineRead, "has been collected", run)
 }
 
 #[test]
