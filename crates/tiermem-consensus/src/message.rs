@@ -27,6 +27,8 @@ pub struct Envelope {
     pub(crate) standing: Standing,
     pub(crate) configuration_index: u64,
     pub(crate) is_idle: bool,
+    /// From a leader, the index that all members have acknowledged; otherwise 0.
+    pub(crate) replicated_index: u64,
     pub(crate) body: Body,
 }
 
@@ -222,6 +224,7 @@ mod fuzzing {
                 standing: Standing::Active,
                 configuration_index: 3,
                 is_idle: false,
+                replicated_index: 4,
                 body,
             })
         });

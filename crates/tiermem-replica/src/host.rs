@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
 use tiermem_consensus::{ReadNonce, Standing};
@@ -50,6 +51,8 @@ pub struct ReplicaHost {
     pub(crate) snapshot_sessions: SnapshotSessions,
     /// The log of each of these shards is truncated through this index, whatever its retention.
     pub log_floors: Mutex<BTreeMap<ShardId, u64>>,
+    /// The size of the entries that were written since the last periodic flush of the index.
+    pub(crate) unflushed_log_bytes: AtomicU64,
     inbox_budget: InboxBudget,
 }
 
@@ -66,6 +69,7 @@ impl ReplicaHost {
             shards: RwLock::default(),
             snapshot_sessions: SnapshotSessions::default(),
             log_floors: Mutex::default(),
+            unflushed_log_bytes: AtomicU64::new(0),
             inbox_budget: InboxBudget::default(),
         })
     }

@@ -1,6 +1,7 @@
 //! Makes the log and the index durable, outside the event loop.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_consensus::LogUpdate;
@@ -16,8 +17,10 @@ use crate::input::Input;
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 /// Every few flushes cause a rewrite of the first level, however few rows they have. An index
 /// from `LARGE_INDEX_BYTES` is therefore flushed less often; see `journal/turn-throughput.md`.
-const LARGE_INDEX_FLUSH_INTERVAL: Duration = Duration::from_secs(15);
+const LARGE_INDEX_INTERVAL_COUNT: u32 = 3;
 const LARGE_INDEX_BYTES: u64 = 16 << 20;
+/// Entries stay in memory until a flush, so the next interval ends with one above this size.
+const MAX_UNFLUSHED_LOG_BYTES: u64 = 48 << 20;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Log writes of any replicas, in order.
@@ -30,6 +33,14 @@ pub(crate) struct LogBatch {
 }
 
 impl LogBatch {
+    fn measure_entries(&self) -> u64 {
+        let entries = self.writes.iter().flat_map(|(_, write)| match write {
+            LogWrite::Append(entries) => &entries[..],
+            _ => &[],
+        });
+        entries.map(|entry| entry.data.len() as u64).sum()
+    }
+
     pub fn add_update(&mut self, shard: ShardId, update: LogUpdate) {
         self.needs_index_flush |= update.needs_index_flush;
         if update.clears_entries {
@@ -77,9 +88,13 @@ pub(crate) async fn run_log_writer(
         reach_failpoint(host.member.id, "Log.before_write").await;
         let write_batch = || async {
             let write = host.member.environment.log.write(&batch.writes, sync);
-            if sync { host.member.slowness.measure_log_sync(write).await } else { write.await }
+            let result =
+                if sync { host.member.slowness.measure_log_sync(write).await } else { write.await };
+            host.segments.set_log_full(matches!(result, Err(StorageError::Full(_))));
+            result
         };
         retry_while_full(write_batch).await?;
+        host.unflushed_log_bytes.fetch_add(batch.measure_entries(), Ordering::Relaxed);
         reach_failpoint(host.member.id, "Log.after_write").await;
         let _ = host.inbox.send(Input::Persisted(batch.tokens));
     }
@@ -94,8 +109,13 @@ pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
     let mut flushed_indexes = Vec::new();
     loop {
         let is_large = host.member.environment.index.disk_bytes() >= LARGE_INDEX_BYTES;
-        tokio::time::sleep(if is_large { LARGE_INDEX_FLUSH_INTERVAL } else { FLUSH_INTERVAL })
-            .await;
+        for _ in 0..if is_large { LARGE_INDEX_INTERVAL_COUNT } else { 1 } {
+            tokio::time::sleep(FLUSH_INTERVAL).await;
+            if host.unflushed_log_bytes.load(Ordering::Relaxed) >= MAX_UNFLUSHED_LOG_BYTES {
+                break;
+            }
+        }
+        host.unflushed_log_bytes.store(0, Ordering::Relaxed);
         let applied_indexes: Vec<(ShardId, u64)> = (host.list_shards().iter())
             .map(|shard| (shard.id, shard.get_view().applied.index))
             .collect();

@@ -22,10 +22,17 @@ const WINDOW_BYTES: u64 = 2 << 20;
 impl Replica {
     /// The size of the retained entries that the slowest member has not acknowledged to this leader.
     pub fn measure_max_lag_bytes(&self) -> u64 {
+        self.raw.store().measure_bytes_after(self.compute_replicated_index())
+    }
+
+    /// The index that all members have acknowledged to the leader. No guarantee depends on it.
+    pub(super) fn compute_replicated_index(&self) -> u64 {
+        if !self.is_leader() {
+            return self.announced_replicated_index;
+        }
         let members = self.applied.membership.members.keys();
         let peers = members.filter(|node| **node != self.options.node);
-        let min_index = peers.map(|node| self.get_acknowledged_index(*node)).min();
-        min_index.map_or(0, |index| self.raw.store().measure_bytes_after(index))
+        peers.map(|node| self.get_acknowledged_index(*node)).min().unwrap_or(self.applied.index)
     }
 
     /// Converts [`WINDOW_BYTES`] to the message count that raft-rs enforces. It must run before

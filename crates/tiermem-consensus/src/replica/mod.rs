@@ -41,6 +41,9 @@ const MAX_UPDATE_TICKS: u64 = 40;
 const PROBE_INTERVAL_TICKS: u64 = 40;
 /// A member that trails the commit index by more entries is not caught up.
 const MAX_READY_LAG: u64 = 256;
+/// The retention of entries that all members have. With inline payloads, a longer one would take
+/// memory and make the shared log rewrite them, only to spare a rolled-back disk a snapshot.
+const MAX_REPLICATED_BYTES: u64 = 64 << 10;
 
 /// The identity of a replica.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +86,8 @@ pub struct Replica {
     preferred_quorum: preferred_quorum::PreferredQuorum,
     pending_updates: VecDeque<PendingUpdate>,
     must_clear_stored_entries: bool,
+    /// The `replicated_index` in the latest message of a leader.
+    announced_replicated_index: u64,
     output: Output,
 }
 
@@ -133,6 +138,7 @@ impl Replica {
             preferred_quorum: Default::default(),
             pending_updates: VecDeque::new(),
             must_clear_stored_entries,
+            announced_replicated_index: 0,
             output: Output::default(),
         }
     }
@@ -337,11 +343,14 @@ impl Replica {
     }
 
     /// Discards old entries, but none above `flushed_index`, the applied index that the index
-    /// files hold. Returns the new first index if it changed.
+    /// files hold. `retained_bytes` of them stay for a member that lacks them.
+    /// Returns the new first index if it changed.
     pub fn truncate_log(&mut self, flushed_index: u64, retained_bytes: u64) -> Option<u64> {
         let previous_index = self.first_index();
         let max_index = flushed_index.min(self.raw.raft.raft_log.persisted);
         self.raw.mut_store().truncate(max_index, retained_bytes);
+        let replicated_index = max_index.min(self.compute_replicated_index());
+        self.raw.mut_store().truncate(replicated_index, MAX_REPLICATED_BYTES);
         Some(self.first_index()).filter(|index| *index != previous_index)
     }
 

@@ -209,6 +209,7 @@ impl Replica {
             standing: self.standing(),
             configuration_index: self.applied.membership.configuration_index,
             is_idle: self.idleness.is_idle,
+            replicated_index: if self.is_leader() { self.compute_replicated_index() } else { 0 },
             body,
         };
         (to, envelope)

@@ -16,8 +16,11 @@ impl Replica {
     pub fn receive(&mut self, from: NodeId, envelope: Envelope) {
         if from != self.options.node && !self.lost.contains_key(&from) {
             let kind = if let Body::Raft(raft) = &envelope.body { Some(raft.kind) } else { None };
-            let is_idle = envelope.is_idle;
+            let Envelope { is_idle, replicated_index, .. } = envelope;
             self.handle_envelope(from, envelope);
+            if self.leader() == Some(from) {
+                self.announced_replicated_index = replicated_index;
+            }
             self.observe_idleness(from, kind, is_idle);
         }
     }

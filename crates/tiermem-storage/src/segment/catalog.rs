@@ -47,6 +47,8 @@ pub(super) struct Catalog {
     reserved_bytes: u64,
     /// The last measurement, adjusted by the writes since.
     device_free_bytes: u64,
+    /// The device refuses the writes of the Raft log, whatever free space it reports.
+    pub is_log_full: bool,
 }
 
 impl Catalog {
@@ -61,6 +63,7 @@ impl Catalog {
             used_bytes: 0,
             reserved_bytes: 0,
             device_free_bytes: 0,
+            is_log_full: false,
         }
     }
 
@@ -251,7 +254,11 @@ impl Catalog {
         let device_withheld_bytes = self.reserved_bytes + headroom_bytes * (4 + quarter_count) / 4;
         (
             capacity_bytes.saturating_sub(self.used_bytes + withheld_bytes),
-            self.device_free_bytes.saturating_sub(device_withheld_bytes),
+            if self.is_log_full {
+                0
+            } else {
+                self.device_free_bytes.saturating_sub(device_withheld_bytes)
+            },
         )
     }
 }

@@ -328,6 +328,12 @@ impl SegmentStore {
         self.files.catalog.lock().get_available_bytes(Priority::Foreground)
     }
 
+    /// Records whether the Raft log on the same device lacks space, as under a disk quota. The tier
+    /// is then full too, so that leaders refuse commits instead of appending them to a blocked log.
+    pub fn set_log_full(&self, is_full: bool) {
+        self.files.catalog.lock().is_log_full = is_full;
+    }
+
     /// Whether the device, and not the configured capacity, limits [`Self::available_bytes`].
     pub fn is_limited_by_device(&self) -> bool {
         let catalog = self.files.catalog.lock();

@@ -38,6 +38,11 @@ impl Scenario {
         self.cluster.collect_statuses().iter().map(|status| status.nvme_bytes).sum()
     }
 
+    fn measure_log(&self, machine: usize) -> Result<usize> {
+        let logs = self.cluster.get_machine(machine).get_storage().get_log().load()?;
+        Ok(logs.into_values().flat_map(|log| log.entries).map(|entry| entry.data.len()).sum())
+    }
+
     /// Writes an object that the history does not cover.
     async fn put_object(&self, name: &str, data: impl Into<Bytes>) -> tiermem_proto::Result<()> {
         let puts = vec![api::Put { name: name.into(), data: data.into(), ..Default::default() }];
@@ -184,7 +189,7 @@ fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
 }
 
 #[test]
-fn absent_member_limits_the_inline_bytes_in_the_log() -> Result<()> {
+fn logs_retain_inline_bytes_only_for_an_absent_member_and_within_a_limit() -> Result<()> {
     let mut options = ClusterOptions::new(0).with_inline_commits();
     options.config.cluster.log_retention = ByteSize::mib(1);
     run_script_with_options(options, async |scenario| {
@@ -193,21 +198,28 @@ fn absent_member_limits_the_inline_bytes_in_the_log() -> Result<()> {
             scenario.put_object("value", vec![1; 50_000]).await?;
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        let storage = scenario.cluster.get_machine(scenario.find_leader()?).get_storage();
-        let entries = storage.get_log().load()?.into_values().flat_map(|log| log.entries);
-        let log_bytes: usize = entries.map(|entry| entry.data.len()).sum();
+        sleep_seconds(12).await;
+        let log_bytes = scenario.measure_log(scenario.list_followers()?[1])?;
         ensure!((400_000..800_000).contains(&log_bytes), "log_bytes={log_bytes}");
+        scenario.wait_until_healthy().await?;
+        sleep_seconds(12).await;
+        for machine in 0..5 {
+            let log_bytes = scenario.measure_log(machine)?;
+            ensure!(log_bytes < 200_000, "machine {machine} retains log_bytes={log_bytes}");
+        }
         Ok(())
     })
 }
 
-/// The nodes measure their devices once a second. An inline commit before that waits in the log.
+/// The devices report free space, so only the first failed write shows that they are full.
 #[test]
 fn full_devices_refuse_small_commits_once_the_nodes_have_noticed() -> Result<()> {
     run_inline_script(async |scenario| {
         scenario.write_turns().await?;
         scenario.cluster.list_machines().iter().for_each(|m| m.get_storage().set_full(true));
-        tokio::time::sleep(Duration::from_millis(1200)).await;
+        let first_commit =
+            tokio::time::timeout(Duration::from_millis(200), scenario.put_object("a", "data"));
+        ensure!(!matches!(first_commit.await, Ok(Ok(()))), "a full log has committed an entry");
         let error = scenario.put_object("a", "data").await.err().context("the commit succeeded")?;
         ensure!(error.kind() == ErrorKind::TierFull, "error: {error:?}");
         scenario.read(0).await?;
