@@ -131,7 +131,12 @@ async fn commits_and_local_reads_continue_without_archive() {
 #[tokio::test]
 async fn scrub_replaces_a_truncated_segment() {
     let scrub_interval = std::time::Duration::from_secs(1);
-    let mut cluster = TestCluster::start_with(|c| c.nvme.scrub_interval = scrub_interval).await;
+    let mut cluster = TestCluster::start_with(|config| {
+        config.nvme.scrub_interval = scrub_interval;
+        // The segment must exist before the crash.
+        config.nvme.max_inline_commit_size = bytesize::ByteSize(0);
+    })
+    .await;
     let (group, data) = (cluster.client.group("user", "idle"), generate_data(1, 100_000));
     group.commit().put("state", data.clone()).await.unwrap();
     // The restart closes the segments, and its check has passed once the cluster is healthy.
