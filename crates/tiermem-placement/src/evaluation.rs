@@ -35,6 +35,7 @@ pub struct Context<'a> {
 
 /// The result of an evaluation.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant)] // A decision is matched at once and never stored.
 pub enum Decision {
     /// The placement differs from the desired one.
     Migrate(Job),

@@ -148,8 +148,16 @@ impl Writer<'_> {
             }
         }
 
+        let mut reread_slots = Vec::new();
         for (slot, Replacement { payload: old, locations }) in replacements {
             if locations == old.locations {
+                continue;
+            }
+            let max_access_time = part_update.and_then(|update| update.max_demoted_access_time);
+            if locations.iter().all(|location| location.pack().is_some())
+                && max_access_time.is_some_and(|time| old.extension.access_time > time)
+            {
+                reread_slots.push(slot);
                 continue;
             }
             for location in subtract(&locations, &old.locations) {
@@ -173,6 +181,10 @@ impl Writer<'_> {
         let indexed = record.get_index_entries();
         if let Some(update) = part_update {
             self.update_parts(group, &mut record, update)?;
+        }
+        // The cursor may have passed them, so they need a due time.
+        for slot in reread_slots {
+            self.update_payload(group, slot, |payload| record.make_payload_due(payload))?;
         }
         if let Some(cutover) = cutover {
             record.cut_over(cutover);

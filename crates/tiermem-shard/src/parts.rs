@@ -131,6 +131,10 @@ pub struct PartUpdate {
     /// New due times.
     #[serde(rename = "s", skip_serializing_if = "is_default")]
     pub schedules: Vec<PayloadSchedule>,
+    /// The latest access time of the payloads that the entry demotes. One that has been read since
+    /// keeps its copies.
+    #[serde(rename = "a", skip_serializing_if = "is_default")]
+    pub max_demoted_access_time: Option<AgingTime>,
     /// Replaces the cursor.
     #[serde(rename = "c", skip_serializing_if = "is_default")]
     pub cursor: Option<Slot>,

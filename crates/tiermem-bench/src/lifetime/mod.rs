@@ -90,12 +90,16 @@ async fn measure_lifetime(
     let ideal_placement = compute_ideal_placement(&agents, end_time, &config.policy);
 
     eprintln!("reading the recently used objects, and then all objects");
-    let start = wait_for_quiet_archive(client).await?;
+    let uploaded_bytes = wait_for_quiet_archive(client).await?.uploaded_bytes;
     let min_access_time = end_time.saturating_sub(config.policy.recall_window);
-    for agent in &agents {
-        agent.verify_items(min_access_time).await?;
+    // These reads promote nothing, so a cold object takes a GET in both passes. The GETs of a scrub or
+    // of a pack compaction do not repeat.
+    let mut recent_read_gets = count_read_gets(client, &agents, min_access_time).await?;
+    if recent_read_gets > 0 {
+        eprintln!("the archive had {recent_read_gets} GETs; reading the same objects again");
+        recent_read_gets =
+            recent_read_gets.min(count_read_gets(client, &agents, min_access_time).await?);
     }
-    let recent_read_gets = count_gets(start, wait_for_quiet_archive(client).await?);
     for agents in agents.chunks(4) {
         try_join_all(agents.iter().map(|agent| agent.verify_items(Duration::ZERO))).await?;
     }
@@ -115,11 +119,24 @@ async fn measure_lifetime(
         ideal_cold_share: ideal_placement.compute_cold_share(),
         placement,
         ideal_placement,
-        upload_ratio: start.uploaded_bytes as f64 / live_bytes as f64,
+        upload_ratio: uploaded_bytes as f64 / live_bytes as f64,
         recent_read_gets,
         extra_download_bytes,
         hardware: cluster.hardware.clone(),
     })
+}
+
+/// Counts the GETs while all objects that were used at or after `min_access_time` are verified.
+async fn count_read_gets(
+    client: &Client,
+    agents: &[Agent],
+    min_access_time: Duration,
+) -> Result<u64> {
+    let start = wait_for_quiet_archive(client).await?;
+    for agent in agents {
+        agent.verify_items(min_access_time).await?;
+    }
+    Ok(count_gets(start, wait_for_quiet_archive(client).await?))
 }
 
 fn compute_ideal_placement(agents: &[Agent], now: Duration, policy: &PolicyConfig) -> Placement {

@@ -291,6 +291,10 @@ impl Progress {
             {
                 step = Step::Keep;
             }
+            if step == Step::Demote {
+                let max_time = &mut self.part_update.max_demoted_access_time;
+                *max_time = Some(payload.extension.access_time).max(*max_time);
+            }
             if let Some(change) = self.plan_change(slot, &mut payload, tier, step, context) {
                 let has_pack = payload.locations.iter().any(|copy| copy.pack().is_some());
                 let has_lost_copy = payload.is_cold()

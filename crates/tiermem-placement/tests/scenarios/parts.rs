@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_config::{Config, PlacementTarget};
-use tiermem_placement::parts::{
-    needs_payload_touch, plan_eviction, plan_payload_touch, plan_prefetch,
-};
+use tiermem_placement::parts::{needs_payload_touch, plan_eviction, plan_prefetch};
 use tiermem_placement::relief::{EvictionClass, EvictionRank};
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{
@@ -320,9 +318,10 @@ fn part_needs_a_second_read_under_pressure_and_stays_cold_without_space() {
 
 #[test]
 fn demotion_of_a_part_keeps_the_local_copy_after_a_read_or_a_failed_upload() {
-    for (is_read, expected_outcome) in
-        [(true, JobOutcome::Completed), (false, JobOutcome::Incomplete)]
-    {
+    // A read may precede the planning of the cutover, or be applied between that and its entry.
+    for read_step in [Some("copy"), Some("cutover"), None] {
+        let is_read = read_step.is_some();
+        let expected_outcome = if is_read { JobOutcome::Completed } else { JobOutcome::Incomplete };
         let mut fixture = Fixture::new(&Config::default());
         let names = fixture.put_objects(2, 1000);
         fixture.shard.now = fixture.shard.now + 70 * DAY;
@@ -331,17 +330,10 @@ fn demotion_of_a_part_keeps_the_local_copy_after_a_read_or_a_failed_upload() {
         let jobs = fixture.shard.evaluate_due_groups();
         let outcomes = fixture.shard.run_attempt(jobs, |shard, action| {
             shard.is_archive_down = !is_read;
-            if is_read && matches!(action, Action::Copy(_)) {
-                let (snapshot, record) = (shard.index.snapshot(), shard.get_group(&group));
-                let touch = plan_payload_touch(
-                    &*snapshot,
-                    &group,
-                    &record,
-                    &[slot],
-                    shard.now,
-                    &shard.get_context(),
-                );
-                shard.apply_command(Command::TouchPayloads(Vec::from_iter(touch.unwrap())));
+            if let (Some("copy"), Action::Copy(_)) | (Some("cutover"), Action::Relocate(_)) =
+                (read_step, action)
+            {
+                shard.touch_payloads(&group, &[slot]);
             }
             true
         });
