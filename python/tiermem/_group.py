@@ -358,7 +358,7 @@ def delete(self: GroupBase) -> Operation[None]:
 
 
 class Group(GroupBase):
-    """A sibling group: the unit of atomicity and of migration. See `Client.group`."""
+    """A sibling group: the unit of atomicity. See `Client.group`."""
 
     commit = make_blocking(commit)
     read = make_blocking(read)

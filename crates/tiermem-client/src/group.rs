@@ -11,7 +11,7 @@ use crate::{
     encode_ttl,
 };
 
-/// A sibling group: the unit of atomicity and of migration. The handle holds no state.
+/// A sibling group: the unit of atomicity. The handle holds no state.
 #[derive(Clone, Debug)]
 pub struct Group {
     client: Client,

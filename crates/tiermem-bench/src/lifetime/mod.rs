@@ -51,6 +51,8 @@ pub struct LifetimeArguments {
 pub fn run_benchmark(arguments: &LifetimeArguments, output: &mut dyn Write) -> Result<()> {
     let mut config = arguments.cluster.load_local_config()?;
     config.policy.time_scale = 0.0;
+    // A backup keeps deleted packs for wall-clock time, which would be years on this aging clock.
+    config.backup.enabled = false;
     let report = arguments.cluster.run_with_config(
         Some(config.clone()),
         arguments.run.timeout,
