@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use tiermem_admission::{FlowId, Permit, Resource};
 use tiermem_holder::{Pin, is_cacheable, is_only_in_archive};
 use tiermem_placement::planner::Topology;
 use tiermem_placement::{CopyReport, CopyTask, PACK_BYTES, Purpose};
@@ -128,6 +129,12 @@ impl<'a> Copier<'a> {
         }
     }
 
+    /// A copy that needs no memory on this node, such as a repair, does not wait for those that do.
+    async fn reserve_memory(&self, resource: Resource, bytes: u32) -> Option<Permit> {
+        let admission = &self.engine.store.admission;
+        Some((bytes > 0).then(|| admission.admit_step(resource, FlowId::NODE, bytes.into()))?.await)
+    }
+
     fn select_priority(&self, tasks: &[CopyTask], topology: &Topology) -> Priority {
         let has_lost_copy = |task: &CopyTask| topology.has_lost_copy(&task.payload);
         match self.purpose {
@@ -168,8 +175,7 @@ impl<'a> Copier<'a> {
         let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
         let migrator = &self.engine.migrator;
         let total_bytes = records.iter().map(|payload| payload.size).sum();
-        let permit = migrator.memory.uploads.acquire_many(total_bytes).await;
-        let _permit = permit.expect("the pool is never closed");
+        let _permit = self.reserve_memory(Resource::UploadMemory, total_bytes).await;
         let results = migrator.store.fetch_payloads(&payloads, priority).await;
         for (task, result) in tasks.into_iter().zip(results) {
             task.additions.upload |= result.is_err();
@@ -189,17 +195,14 @@ impl<'a> Copier<'a> {
             true => Some(migrator.store.packs.acquire_upload_permit().await),
             false => None,
         };
-        let pool = match has_upload {
-            true => &migrator.memory.uploads,
-            false => &migrator.memory.promotions,
-        };
+        let resource = if has_upload { Resource::UploadMemory } else { Resource::PromotionMemory };
         let loaded_bytes = loaded().map(|item| item.task.payload.size).sum();
-        let _permit = pool.acquire_many(loaded_bytes).await.expect("the pool is never closed");
+        let _permit = self.reserve_memory(resource, loaded_bytes).await;
         let payloads: Vec<_> =
             loaded().map(|item| (&item.task.group, &item.task.payload)).collect();
         let is_local = !payloads.is_empty() && !payloads.iter().any(|(_, p)| is_only_in_archive(p));
         let read_guard = match is_local && self.purpose == Purpose::Demotion {
-            true => Some(migrator.memory.pack_read_lock.lock().await),
+            true => Some(migrator.pack_read_lock.lock().await),
             false => None,
         };
         let values = self.engine.load_payloads(&payloads, priority).await;

@@ -16,7 +16,7 @@ use crate::leadership::Leadership;
 use crate::ownership::{ClaimManager, SweepForeignPacks};
 use crate::reconciler::{Reconciler, run_observer};
 use crate::relief::NodeSpace;
-use crate::resources::{Counters, MemoryBudget};
+use crate::resources::Counters;
 use crate::salvage::UnreadablePayloads;
 
 /// The placement and migration work of one node.
@@ -28,7 +28,9 @@ pub struct Migrator {
     pub ownership: Arc<ClaimManager>,
     /// The totals of all engines.
     pub counters: Counters,
-    pub(crate) memory: MemoryBudget,
+    /// Held while a demotion reads a pack from local copies. Packs that shared the disk would all
+    /// be complete together, and their uploads would compete with recalls in one burst.
+    pub(crate) pack_read_lock: tokio::sync::Mutex<()>,
     pub(crate) space: NodeSpace,
     pub(crate) unreadable_payloads: UnreadablePayloads,
     pub(crate) reconciler: Arc<Reconciler>,
@@ -44,7 +46,7 @@ impl Migrator {
             ownership: ClaimManager::new(store.clone()),
             store,
             counters: Counters::default(),
-            memory: MemoryBudget::default(),
+            pack_read_lock: Default::default(),
             space: NodeSpace::default(),
             unreadable_payloads: UnreadablePayloads::default(),
             reconciler: Arc::default(),

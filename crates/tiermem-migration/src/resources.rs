@@ -1,11 +1,10 @@
-//! What the engines of one node share: counters and a memory budget.
+//! The counters that the engines of one node share.
 
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tiermem_proto::{Tier, api};
 use tiermem_storage::pack::ArchiveOperation;
-use tokio::sync::Semaphore;
 
 use crate::migrator::Migrator;
 
@@ -57,25 +56,5 @@ impl Counters {
 
     pub(crate) fn record_flow(&self, source: Tier, target: Tier, bytes: u32) {
         *self.0.lock().flow_bytes.entry((source, target)).or_default() += u64::from(bytes);
-    }
-}
-
-/// Bounds the payload bytes that migrations hold in memory. Each permit is one byte. The pools are
-/// separate, so that uploads to a slow archive cannot delay promotions.
-pub(crate) struct MemoryBudget {
-    pub(crate) uploads: Semaphore,
-    pub(crate) promotions: Semaphore,
-    /// Held while a demotion reads a pack from local copies. Packs that shared the disk would all
-    /// be complete together, and their uploads would compete with recalls in one burst.
-    pub(crate) pack_read_lock: tokio::sync::Mutex<()>,
-}
-
-impl Default for MemoryBudget {
-    fn default() -> Self {
-        Self {
-            uploads: Semaphore::new(96 << 20),
-            promotions: Semaphore::new(64 << 20),
-            pack_read_lock: Default::default(),
-        }
     }
 }
