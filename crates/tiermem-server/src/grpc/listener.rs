@@ -34,7 +34,8 @@ use super::{Gateway, convert_receive_error};
 use crate::authentication::Authentication;
 
 const FRAME_BYTES: u32 = 64 << 10;
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// Each upload fills its window before any admission, so many at once stall the node in page faults.
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 /// Pings find a client that has vanished, and so release its upload or its read stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
