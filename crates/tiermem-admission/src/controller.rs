@@ -5,7 +5,7 @@
 //!
 //! - Bulk work is throttled by the latency of all small calls.
 //! - The small calls of busy tenants are throttled by the latency of the light tenants, which send
-//!   far fewer calls than the mean. Without a light tenant, no call is throttled.
+//!   fewer calls than the mean. Without a light tenant, no call is throttled.
 
 use tokio::time::Instant;
 
@@ -15,7 +15,7 @@ use crate::throttle::{Throttle, ThrottleLimits};
 use crate::{BULK_STEP_BYTES, CallKind, Resource};
 
 /// Fewer calls in flight make smaller batches, which cost a busy tenant much of its throughput.
-const MIN_CALL_CAPACITY: u64 = 48;
+const MIN_CALL_CAPACITY: u64 = 32;
 /// A node with more running and waiting slots than this is close to saturation.
 const CONTENDED_CALL_DEMAND: u64 = 128;
 

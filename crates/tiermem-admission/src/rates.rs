@@ -20,7 +20,8 @@ pub(crate) struct ArrivalRates {
 }
 
 impl ArrivalRates {
-    /// Records a call, and returns whether `flow` is light: below half of the mean rate of all flows.
+    /// Records a call, and returns whether `flow` is light: below 80% of the mean rate of all flows.
+    /// The margin is small, because a throttled client sends its calls only as fast as they are served.
     pub fn record_arrival(&mut self, flow: FlowId, cost: u64, now: Instant) -> bool {
         let age = now - *self.decay_time.get_or_insert(now);
         if age >= HALF_LIFE {
@@ -31,7 +32,7 @@ impl ArrivalRates {
         }
         self.total_cost += cost;
         let flow_cost = *self.costs.entry(flow).and_modify(|sum| *sum += cost).or_insert(cost);
-        2 * flow_cost * (self.costs.len() as u64) < self.total_cost
+        5 * flow_cost * (self.costs.len() as u64) < 4 * self.total_cost
     }
 }
 
@@ -40,11 +41,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tenant_is_light_only_beside_a_much_busier_one() {
+    fn tenant_is_light_only_beside_a_busier_one() {
         let (mut rates, mut now) = (ArrivalRates::default(), Instant::now());
         let [first, second] = ["first", "second"].map(FlowId::of_tenant);
         for (costs, expected) in
-            [([1, 8], [true, false]), ([3, 5], [false; 2]), ([8, 1], [false, true])]
+            [([1, 2], [true, false]), ([5, 6], [false; 2]), ([8, 1], [false, true])]
         {
             let mut are_light = [false; 2];
             for _ in 0..200 {
