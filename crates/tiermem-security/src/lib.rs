@@ -12,6 +12,7 @@ mod error;
 #[cfg(test)]
 mod fuzzing;
 mod listener;
+mod socket;
 mod tls;
 mod token;
 
@@ -24,5 +25,6 @@ pub use error::SecurityError;
 pub use listener::{
     CallGuard, ConnectionHandle, ConnectionPermit, LimitedListener, get_descriptor_limit,
 };
+pub use socket::Socket;
 pub use tls::{Acceptor, Connector, Identity, SERVER_NAME, Stream};
 pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256};

@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::{Secret, SecurityError};
+use crate::{Secret, SecurityError, Socket};
 
 /// A name in the certificate of every server. The CA belongs to one cluster, so clients verify this
 /// name, and reach a node at any address.
@@ -37,7 +37,7 @@ impl TimeProvider for FixedTime {
 }
 
 /// A plain or an encrypted connection.
-pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Stream = Either<Socket, Box<TlsStream<Socket>>>;
 
 /// The certificate and key of one process, in PEM format.
 #[derive(Clone, Debug)]
@@ -149,7 +149,7 @@ impl From<ServerConfig> for Acceptor {
 impl Acceptor {
     /// Runs the handshake. Call it in the task of the connection, under a timeout.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<Stream> {
-        stream.set_nodelay(true)?;
+        let stream = Socket::new(stream)?;
         let Some(acceptor) = &self.0 else { return Ok(Either::Left(stream)) };
         Ok(Either::Right(Box::new(acceptor.accept(stream).await?.into())))
     }
@@ -163,7 +163,7 @@ impl Connector {
     /// Connects to `address`, a `HOST:PORT`, and runs the handshake.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
         let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
+        let stream = Socket::new(stream)?;
         let Some(connector) = &self.0 else { return Ok(Either::Left(stream)) };
         Ok(Either::Right(Box::new(connector.connect(get_server_name(), stream).await?.into())))
     }

@@ -3,7 +3,7 @@
 //! A request passes through several tasks. On a pool, most of these steps wake another thread, which
 //! costs a quarter of the CPU time at usual loads. See `journal/worker-threads.md`.
 //!
-//! Sockets and timers always belong to the primary runtime, so a task can move between two polls.
+//! A task moves between two polls. Its timers wake it from either runtime, and its sockets follow it.
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -16,13 +16,16 @@ use parking_lot::RwLock;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Beyond this utilization, requests would queue on one thread.
-const BUSY_LIMIT: TimeLimit = TimeLimit { percent: 70, burst: Duration::from_millis(20) };
+const BUSY_LIMIT: TimeLimit = TimeLimit { percent: 50, burst: Duration::from_millis(20) };
 /// A poll of this length delays every request that arrives meanwhile.
 const STALL_DURATION: Duration = Duration::from_millis(3);
 /// Beyond this share of the time, such polls would set the p99 of requests.
 const STALL_LIMIT: TimeLimit = TimeLimit { percent: 2, burst: Duration::from_millis(40) };
 /// The tasks stay on the pool for this long after a limit was last exceeded.
 const POOL_DURATION: Duration = Duration::from_secs(2);
+
+/// Each thread keeps its own buffers and allocator pages; see `journal/scale.md`.
+const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
 /// A share of the wall-clock time, which may be exceeded by `burst`.
 struct TimeLimit {
@@ -93,7 +96,6 @@ impl Pool {
             if is_stopped.as_deref() == Some(&true) {
                 return Poll::Ready(());
             }
-            let _guard = is_on_pool.then(|| pool.primary.enter());
             let result = future.as_mut().poll(context);
             slot = result.is_pending().then_some(future);
             pool.load.record_poll(start_ns, pool.get_time_ns());
@@ -135,6 +137,8 @@ impl Workers {
         }
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count.get())
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
             .thread_name("worker")
             .build()?;
         let pool = Arc::new(Pool {
@@ -177,8 +181,8 @@ mod tests {
 
     #[test]
     fn high_utilization_or_frequent_stalls_need_the_pool() {
-        assert!(!needs_pool(60, 100));
-        assert!(needs_pool(80, 100));
+        assert!(!needs_pool(40, 100));
+        assert!(needs_pool(60, 100));
         assert!(!needs_pool(10_000, 1_000_000));
         assert!(needs_pool(10_000, 200_000));
     }

@@ -15,7 +15,6 @@ use tiermem_security::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
-use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 
 use super::liveness::{Liveness, Role, sleep_until_tick};
@@ -117,25 +116,11 @@ pub(crate) fn encode_frame(frame: &impl Serialize, size: usize) -> Bytes {
     buffer.into()
 }
 
-/// The halves of a TLS stream share a lock, which those of a plain stream do not need.
-fn split_stream(stream: &mut Stream) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin) {
-    match stream {
-        Either::Left(plain) => {
-            let (reader, writer) = plain.split();
-            (Either::Left(reader), Either::Left(writer))
-        }
-        Either::Right(encrypted) => {
-            let (reader, writer) = tokio::io::split(encrypted);
-            (Either::Right(reader), Either::Right(writer))
-        }
-    }
-}
-
 /// Runs a connection until it fails. It writes the frames that `prepare_frame` makes of
 /// `first_item` and the items of `queue`, and passes each received frame and its size to
 /// `handle_frame`.
 pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
-    mut stream: Stream,
+    stream: Stream,
     role: Role<'_>,
     first_item: Option<Item>,
     queue: &mut mpsc::UnboundedReceiver<Item>,
@@ -143,7 +128,7 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     mut handle_frame: impl FnMut(Frame, usize),
 ) -> io::Error {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
-    let (reader, writer) = split_stream(&mut stream);
+    let (reader, writer) = tokio::io::split(stream);
     let (liveness, ping_due) = (Mutex::new(Liveness::default()), Notify::new());
 
     let reader = InspectReader::new(reader, |_| liveness.lock().record_receipt(role));
