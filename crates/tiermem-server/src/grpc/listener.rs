@@ -36,7 +36,9 @@ use crate::authentication::Authentication;
 const FRAME_BYTES: u32 = 64 << 10;
 /// Each upload fills its window before any admission, so many at once stall the node in page faults.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+/// Above the windows of all uploads that one tenant may have, so that those which wait for the disk
+/// do not block the small calls of their connection.
+const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 /// Pings find a client that has vanished, and so release its upload or its read stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const WARNING_TTL: Duration = Duration::from_secs(300);
