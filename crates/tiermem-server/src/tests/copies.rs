@@ -65,3 +65,28 @@ async fn copied_directory_replaces_a_stopped_node_only_with_moved_from() {
     std::fs::rename(&member.data_directory, &data_directory).unwrap();
     expect_admission(ServerOptions { data_directory, moved_from: None, ..member }, &client).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_that_counts_as_a_copy_refuses_the_nodes_of_its_own_copy() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    let has_claim = |node: &TestNode, is_copy| {
+        let map = node.gateway.get_service().unwrap().get_map().unwrap();
+        let ownership = tiermem_member::get_ownership(&map);
+        ownership.published_claim.is_some() && ownership.is_copy == is_copy
+    };
+    wait_for_status(&client, |_| nodes.iter().all(|node| has_claim(node, false))).await;
+    let mut moved = Vec::new();
+    for options in futures::future::join_all(nodes.into_iter().map(TestNode::stop)).await {
+        let options = copy_directory(&options, &format!("moved-{}", options.name));
+        moved.push(TestNode::start(options).await.unwrap());
+    }
+    wait_for_status(&client, |status| {
+        status.healthy && moved.iter().all(|node| has_claim(node, true))
+    })
+    .await;
+
+    let mut stopped = moved.pop().unwrap().stop().await;
+    stopped.seed_endpoints = moved.iter().map(TestNode::get_endpoint).collect();
+    expect_refusal(copy_directory(&stopped, "drill"), &moved[0]).await;
+}

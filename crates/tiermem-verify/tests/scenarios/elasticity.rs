@@ -80,16 +80,31 @@ fn join_and_drain_move_only_the_necessary_bytes() -> Result<()> {
         let total_bytes: u64 = (0..5).map(|machine| count_held_bytes(scenario, machine)).sum();
         let (packs, (_, archive_bytes)) =
             (scenario.list_stored_packs(), count_moved_bytes(scenario));
+        let payloads = scenario.cluster.list_live_payloads();
         let joined = scenario.cluster.add_machine().index;
         wait_for_balance(scenario, joined).await?;
         let (joined_bytes, (moved_bytes, _)) =
             (count_held_bytes(scenario, joined), count_moved_bytes(scenario));
         println!("join: moved {moved_bytes} of {total_bytes} bytes; the node has {joined_bytes}");
         ensure!(moved_bytes == joined_bytes, "moved {moved_bytes}, arrived {joined_bytes}");
-        // Warm copies are on the leader, and follow a leadership only after `balance_interval`.
-        let replicas = scenario.cluster.collect_statuses().into_iter().flat_map(|s| s.replicas);
-        let fresh_bytes = total_bytes - replicas.map(|replica| replica.warm_bytes).sum::<u64>();
-        ensure!((fresh_bytes / 10..=fresh_bytes / 5).contains(&moved_bytes), "moved {moved_bytes}");
+        // The node gets no more than its share of the replicas, and only their copies follow.
+        let map = scenario.get_service(joined)?.get_map()?;
+        let node =
+            map.find_node(&scenario.cluster.get_machine(joined).name()).context("no node")?;
+        let replica_count =
+            map.data_shards().filter(|(_, shard)| shard.replicas.contains(&node)).count();
+        ensure!(replica_count == SHARD_COUNT as usize * 5 / 6, "replica_count={replica_count}");
+        let mut displaced_bytes = 0;
+        for (group, payload) in payloads {
+            let replicas = &map.shards[&map.find_shard(group.as_bytes())].replicas;
+            let holders = payload.locations.iter().filter_map(|copy| copy.holder());
+            displaced_bytes += holders.filter(|node| !replicas.contains(node)).count() as u64
+                * u64::from(payload.size);
+        }
+        ensure!(
+            moved_bytes > 0 && moved_bytes == displaced_bytes,
+            "moved {moved_bytes}, displaced {displaced_bytes}"
+        );
 
         let (drained_bytes, service) = (count_held_bytes(scenario, 0), scenario.get_service(0)?);
         service.drain(&scenario.cluster.get_machine(0).name()).await?;
