@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
 use tiermem_client::Client;
+use tiermem_proto::GroupKey;
+use tiermem_proto::boundary::{decode_group_name, resolve_in_namespace};
 
 use crate::address::Address;
 use crate::connection::Connection;
@@ -50,6 +52,14 @@ impl EraseArguments {
         for name in result.context("cannot confirm the erasure")?.lost_nodes {
             print_diagnostic(format_args!("warning: node {name:?} is lost; destroy its disk"));
         }
+        if let Some(address) = &self.address {
+            for (shard_id, prefix) in list_retained_prefixes(&client, address).await? {
+                print_diagnostic(format_args!(
+                    "warning: the lower boundary of shard {shard_id} keeps {prefix:?}, the start of \
+                     an erased group name; only an export and import into a new cluster removes it"
+                ));
+            }
+        }
         // A repeated command finds no data either, so this is not a failure.
         if let Some(address) = self.address.filter(|_| is_absent) {
             print_diagnostic(format_args!(
@@ -72,4 +82,26 @@ async fn has_data(client: &Client, address: &Address) -> Result<bool> {
             !group.read().metadata(name).no_touch().await?.objects.is_empty()
         }
     })
+}
+
+/// Lists the shards whose boundary begins like a group at `address`, but like no remaining group,
+/// each with that text.
+async fn list_retained_prefixes(client: &Client, address: &Address) -> Result<Vec<(u32, String)>> {
+    let ([namespace] | [namespace, _]) = address.names() else { return Ok(Vec::new()) };
+    let key = GroupKey::encode_prefix(client.get_tenant(), namespace, "");
+    let mut prefixes = Vec::new();
+    for shard in client.get_routing().await?.shards {
+        let is_inside = resolve_in_namespace(&shard.start_key, &key).is_some();
+        let Some(bound) = decode_group_name(&shard.start_key).filter(|_| is_inside) else {
+            continue;
+        };
+        let pairs = bound.chars().zip(address.names().get(1).unwrap_or(&bound).chars());
+        let prefix =
+            String::from_iter(pairs.map_while(|(left, right)| (left == right).then_some(left)));
+        if !prefix.is_empty() && client.list_groups(namespace, &prefix).try_next().await?.is_none()
+        {
+            prefixes.push((shard.shard_id, prefix));
+        }
+    }
+    Ok(prefixes)
 }

@@ -287,3 +287,19 @@ async fn markers_leave_without_a_command() {
     wait_until("no file has a marker", search, Vec::is_empty).await;
     verify_survivors(&mut cluster).await;
 }
+
+#[tokio::test]
+async fn erase_reports_a_prefix_that_only_a_boundary_keeps() {
+    let cluster = start_cluster(Duration::from_secs(86_400)).await;
+    let command_line = cluster.create_command_line();
+    for name in ["carol-1", "carol-3"] {
+        cluster.client.group("users", name).commit().put("object", "data").await.unwrap();
+    }
+    command_line.get_text(&["shard", "split", "--at", "users/carol-2"]).await;
+    for (address, is_expected) in [("users/carol-1", false), ("users/carol-3", true)] {
+        let output = command_line.run(&["erase", address, "--max-wait=120s"], b"").await;
+        let diagnostics = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{diagnostics}");
+        assert_eq!(diagnostics.contains("keeps \"carol-\""), is_expected, "{diagnostics}");
+    }
+}
