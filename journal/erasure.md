@@ -110,6 +110,9 @@ boundary begins with their common text. No encoding avoids that: every string be
 prefix, and a hash or cipher that routers can compare with names gives the bound away in a binary search. Only
 hash order within a namespace (no ordered listing) or moving the boundary (a merge protocol) would.
 
+A fixed limit on the length was rejected: names such as `conversation-17` would never split, and the first characters
+would still stay. So the leak remains, and `tiermem erase ADDRESS` reports a prefix that no remaining group has.
+
 ## Overlapping calls
 
 In the [independent check](independent-check.md), eight overlapping calls took up to 309 s, although their data was gone after at

@@ -26,16 +26,18 @@ The first repair selected due groups by the lower bound of the time. Three furth
 | A write while two clocks are 90 days behind | It was stamped with the origin of the aging clock, and archived after the confirmation. | Writes use the upper bound. They record a TTL start, so the existing pass lowers them if they are in the future. |
 | The clocks are corrected | The last erasure pass seemed 90 days old. | The start of a pass under a provisional time stays in memory, on the monotonic clock. |
 
-Reads use the lower bound: they record no TTL start, so nothing would notice an access time in the future.
-Suspending erasure was rejected, because a provisional time can outlast the deadline. The start of a shard's wait for
-archive erasure and of a pack scrub still use the median; the confirmation then starts that work early. A wait on the
-leader's monotonic clock would restart at each election, and no wait would rewrite packs after each deletion.
+Reads first used the lower bound, so a group that was read under a late clock still counted as idle for 30 days. They now
+use the upper bound, and a `RecordTimeBound` entry makes the existing pass lower a time in the future.
+
+Suspending erasure was rejected, because a provisional time can outlast the deadline. A shard's wait for archive erasure
+first stored the median, and the confirmation started that erasure early. Each leader now measures the wait on its monotonic clock,
+which it keeps across elections, and stores its start only under a confirmed time. A pack scrub may still start early.
 
 ## Repair: halted replicas
 
 A halted replica published the state of a recovering one, so `status` printed "no leader" and five times "catching up",
-which both suggest waiting. `ReplicaStatus.is_halted` now excludes it from the quorum. Recovery from a stored wrong row
-remains open: the log before it may be truncated, and the correct value depends on the bug. The manual says so.
+which both suggest waiting. `ReplicaStatus.is_halted` now excludes it from the quorum. `violated-invariants.md` has the
+recovery from a stored wrong row.
 
 ## Variations that passed
 
@@ -108,7 +110,8 @@ These cases passed, once each:
   from SIGKILL. A cluster that format 3 had restored holds erasure after the upgrade, and advises `take-ownership`.
 
 Two results are unchanged. A restart of all nodes finds no quorum while a drilled node keeps exiting, until that node is
-wiped. With four of five nodes at new addresses, `status` still suggests `declare-lost` for three running nodes.
+wiped. With four of five nodes at new addresses, `status` still suggested `declare-lost` for three running nodes; it now asks
+them at their announced addresses.
 
 ## Not tried
 

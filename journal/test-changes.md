@@ -140,8 +140,15 @@ product does not avoid it.
 `verify_retry` sent other content under a stored request ID and expected the first result. That is the fault that request
 digests fix, so it failed once the fixture had digests. For format 4 it now expects the error, and then sends the true retry. Format 3
 is checked as before. The generator also set TTLs of one and 30 days under a stopped aging clock. TTLs now pass in real time,
-so that fixture would have failed a day later. Neither change has had a second reader.
+so that fixture would have failed a day later.
+
+A second reader, who wrote neither change, finds both right. The retry is stricter: it needs the refusal and then the first
+version. A fixture without a stored request cannot pass silently, because a digest would refuse the other content. The TTLs
+are still compared exactly, and differ from each other. Format 3 keeps its short TTLs, which count from the upgrade.
 
 ## The lower bound of the join
 
-With the looser bound, `join_and_drain_move_only_the_necessary_bytes` still fails at seed offset 15. That is open.
+`join_and_drain_move_only_the_necessary_bytes` still failed at seed offset 15: it moved 38,500 bytes against an upper
+bound of 38,400. The test was wrong. Three of five replicas hold a payload, so the bytes on the replica that leaves depend
+on the seed; twelve offsets gave 19,500 to 38,500. The test now requires exactly ten new replicas, and exactly the bytes whose holder
+has left its shard. The same twelve offsets pass. This change has had no second reader.

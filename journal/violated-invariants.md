@@ -29,3 +29,20 @@ lost disk. A command for one shard would copy less, but would be a second way to
 
 The simulation used to fail because the node stopped. Nodes now record each violation for it, so a restart
 cannot hide one.
+
+## A wrong stored row
+
+If a bug stores a wrong row and a later entry trips over it, a build without the bug halts again.
+
+| Option | Decision |
+|---|---|
+| Let an operator skip the entry | No. A wrong end of the garbage queue fails every later collection too. |
+| Serve reads from halted replicas, for an export | No. It needs a second read path, and the shard stays down. |
+| Repair automatically at the failure | No. If only one replica has lost a payload row, its repair would release files that the others need. |
+| An operator authorizes a repair before one log index, through the control group | Chosen. The shard's own log cannot carry the command. |
+
+All replicas have the same rows before that index, so they stay equal, and one that was down repairs itself when it gets
+there. The repair reads the whole shard, so it runs outside the event loop; its time and memory on a large shard have not
+been measured. The random command test repairs each healthy shard and requires unchanged rows.
+
+A halted control group, a failure inside a split, and an undecodable shard, namespace, file or queue row still need a new build.
