@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_control::ClusterMap;
 use tiermem_proto::{BackupObjectKind, BootId, Error, KeyRange, PackId, Result, ShardId};
+use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackStore;
 
 use super::{RestoreOptions, convert_error};
@@ -26,8 +27,9 @@ pub(super) struct Selection {
 
 /// What one shard has written.
 struct ShardBackups {
-    /// The newest manifest within the time limit.
-    selected: Option<(PackId, Manifest)>,
+    /// The newest manifest of each chain within the time limit, newest first. A split starts a chain, and
+    /// an earlier one may be the only backup of the keys of the child.
+    selected: Vec<(PackId, Manifest)>,
     max_counter: u64,
 }
 
@@ -85,15 +87,21 @@ async fn read_shard_backups(
     shard: ShardId,
     max_time_us: u64,
 ) -> Result<ShardBackups> {
-    let (objects, mut max_counter) = list_manifests(packs, shard).await?;
-    for object in objects.into_iter().rev() {
-        let manifest: Manifest = read_manifest(packs, object).await.map_err(convert_error)?;
+    let (mut objects, mut max_counter) = list_manifests(packs, shard).await?;
+    let mut selected = Vec::new();
+    while let Some(object) = objects.pop() {
+        let manifest: Manifest = match read_manifest(packs, object).await {
+            // A running source has deleted this replaced backup since the listing.
+            Err(StorageError::NotFound(_)) if !selected.is_empty() => continue,
+            result => result.map_err(convert_error)?,
+        };
         max_counter = max_counter.max(manifest.counter);
         if manifest.time_us <= max_time_us {
-            return Ok(ShardBackups { selected: Some((object, manifest)), max_counter });
+            objects.retain(|object| !manifest.row_objects.contains(object));
+            selected.push((object, manifest));
         }
     }
-    Ok(ShardBackups { selected: None, max_counter })
+    Ok(ShardBackups { selected, max_counter })
 }
 
 /// Finds the newest backup with the keys of `range`. It is from that shard or from an ancestor, and
@@ -102,7 +110,7 @@ fn find_newest_backup<'a>(
     backups: &'a [ShardBackups],
     range: &KeyRange,
 ) -> Option<&'a (PackId, Manifest)> {
-    let selected = backups.iter().filter_map(|shard| shard.selected.as_ref());
+    let selected = backups.iter().flat_map(|shard| &shard.selected);
     let covering = selected.filter(|(_, Manifest { range: source, .. })| {
         let has_end =
             source.end == range.end || !range.end.is_empty() && source.contains(&range.end);
@@ -144,7 +152,7 @@ pub(super) async fn select_backups(
     let reads = stream::iter(shards).map(|shard| read_shard_backups(packs, shard, max_time_us));
     let backups: Vec<ShardBackups> = reads.buffered(SHARD_CONCURRENCY).try_collect().await?;
 
-    let selected = backups.iter().filter_map(|shard| shard.selected.as_ref());
+    let selected = backups.iter().filter_map(|shard| shard.selected.first());
     let min_version = selected.map(|(_, manifest)| manifest.map_version).max().unwrap_or(0);
     // A running source may have written a newer map since the first listing.
     let state =

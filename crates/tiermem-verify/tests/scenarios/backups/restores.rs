@@ -126,6 +126,27 @@ fn backups_of_ancestors_restore_the_children_of_later_splits() -> Result<()> {
 }
 
 #[test]
+fn child_without_a_backup_is_restored_after_its_parent_has_a_newer_one() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        let expected = read_groups(scenario, &scenario.cluster).await?;
+        split_after_group(scenario, 0).await?;
+        scenario.cluster.create_backup().await?;
+
+        let target = create_isolated_nodes(scenario);
+        let mut objects = target.archive.list_objects();
+        objects.retain(|object| object.location.as_ref().contains("/backups/shard-2/"));
+        ensure!(!objects.is_empty(), "the child has no backup to remove");
+        for object in objects {
+            target.archive.objects().delete(&object.location).await?;
+        }
+        target.restore(CLONE).await?;
+        check_groups(scenario, &target, &expected).await
+    })
+}
+
+#[test]
 fn split_during_a_backup_loses_no_group() -> Result<()> {
     for step in ["Backup.after_begin", "Backup.after_snapshot", "Backup.before_complete"] {
         run_script_with_options(create_options(900, 0), async |scenario| {
