@@ -114,6 +114,17 @@ pub struct Disaster {
     pub time: i64,
 }
 
+/// Whether `read` found no group after a short TTL was set on it. That TTL may have ended in the
+/// restored cluster, while traffic extended it in the source, whose history is `events`.
+fn may_follow_expiry(read: &Event, events: &[Event]) -> bool {
+    let deletion = Commit { deletes_group: true, ..Commit::default() };
+    let expiry = Call::Commit(deletion, CommitOutcome::Unknown);
+    matches!(&read.call, Call::Read { snapshot, .. } if snapshot.version == 0)
+        && (events.iter()).any(|event| {
+            event.group == read.group && event.start < read.end && event.call == expiry
+        })
+}
+
 impl Disaster {
     /// Captures the archive of `cluster` now. The cluster may continue.
     pub fn capture(cluster: &Cluster, workload: &Workload, backup_time: i64) -> Self {
@@ -168,7 +179,9 @@ impl Disaster {
         source.power_off_all();
         let target = source.create_empty_nodes(node_count, self.archive.clone());
         target.restore(api::RestoreRequest::default()).await?;
-        events.extend(self.read_restored_groups(&target, workload).await?);
+        let mut reads = self.read_restored_groups(&target, workload).await?;
+        reads.retain(|read| !may_follow_expiry(read, events));
+        events.extend(reads);
         let versions = events.iter().filter_map(|event| match event.call {
             Call::Commit(_, CommitOutcome::Applied { version, .. }) => Some(version),
             _ => None,
