@@ -69,6 +69,11 @@ pub(crate) struct BackupLeader {
 }
 
 impl BackupLeader {
+    /// Whether the next backup can be an increment, and so needs the keys of the changed rows.
+    pub fn has_base(&self) -> bool {
+        self.base.is_some()
+    }
+
     /// Performs all work that is due. `age` is the result of `ChangeClock::measure_age`.
     /// Without such work, it reads one row.
     pub async fn run_due_work(

@@ -120,6 +120,9 @@ impl BackupService {
                 }
                 Err(error) => Err(error),
             };
+            if !leader.has_base() {
+                term.shard.stop_key_log();
+            }
             let mut delay = schedule.compute_poll_interval();
             if let Err(error) = &result {
                 tracing::debug!(shard = %term.shard.id, %error, "the work on backups failed");
