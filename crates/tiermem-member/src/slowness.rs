@@ -65,9 +65,13 @@ impl SlownessMonitor {
         self.detector.lock().record_latency(signal, Some(peer), latency);
     }
 
-    /// The mean latency of the recent foreground copies to `peer`, or zero without any.
+    /// The mean latency of the recent foreground copies to `peer`. It is the maximum without any,
+    /// so that only a hedge tries another slow node.
     pub fn estimate_copy_latency(&self, peer: NodeId) -> Duration {
-        self.detector.lock().compute_mean_latency(LatencySignal::Copy, peer).unwrap_or_default()
+        self.detector
+            .lock()
+            .compute_mean_latency(LatencySignal::Copy, peer)
+            .unwrap_or(Duration::MAX)
     }
 
     /// Times an operation with `peer`, or a local one. The latency is divided by the chunks of

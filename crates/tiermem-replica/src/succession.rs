@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tiermem_consensus::Standing;
+use tiermem_consensus::{Standing, TICK_INTERVAL};
 use tiermem_control::{
     BASE_SHARD_LOAD, ClusterMap, SLOWNESS_WINDOW, TransferableShard, plan_transfers,
 };
@@ -18,8 +18,8 @@ use crate::hosted::HostedReplica;
 
 /// The weight of the latest window in the moving average of a request rate.
 const RATE_WEIGHT: f32 = 0.5;
-/// A leader refuses proposals during a transfer, so one that has failed is repeated only this often.
-const TRANSFER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A slow leader forces a transfer that has not completed within this time, which is one round.
+const FORCED_TRANSFER_DELAY: Duration = SLOWNESS_WINDOW;
 /// A substitute passes a shard on for the balance only this soon after its election. Later, it has the
 /// groups of the shard in DRAM, and a transfer would cost more than it gains.
 const BALANCING_PERIOD: Duration = Duration::from_secs(2);
@@ -29,6 +29,7 @@ pub(crate) struct Succession {
     round_time: Instant,
     led_shards: BTreeMap<ShardId, LedShard>,
     has_caught_up: bool,
+    was_slow: bool,
 }
 
 struct LedShard {
@@ -36,12 +37,18 @@ struct LedShard {
     /// Absent until the shard has been led for a whole window.
     requests_per_second: Option<f32>,
     election_time: Instant,
-    next_transfer_time: Instant,
+    /// The first round of this term in which the node was slow.
+    eviction_time: Option<Instant>,
 }
 
 impl Default for Succession {
     fn default() -> Self {
-        Self { round_time: Instant::now(), led_shards: BTreeMap::new(), has_caught_up: false }
+        Self {
+            round_time: Instant::now(),
+            led_shards: BTreeMap::new(),
+            has_caught_up: false,
+            was_slow: false,
+        }
     }
 }
 
@@ -54,14 +61,19 @@ impl Succession {
         replicas: &mut BTreeMap<ShardId, HostedReplica>,
     ) {
         let (now, is_slow) = (Instant::now(), member.slowness.is_slow());
-        if now < self.round_time + SLOWNESS_WINDOW {
+        if is_slow {
+            replicas.values_mut().for_each(|hosted| hosted.replica.delay_campaign());
+        }
+        let has_changed = std::mem::replace(&mut self.was_slow, is_slow) != is_slow;
+        let interval = if has_changed { TICK_INTERVAL } else { SLOWNESS_WINDOW };
+        if now < self.round_time + interval {
             return;
         }
         self.measure_rates(replicas, now);
         self.has_caught_up = self.has_caught_up || !replicas.values().any(is_catching_up);
         let mut totals = ReplicaLoad { has_caught_up: self.has_caught_up, ..Default::default() };
         let mut shards = Vec::new();
-        for (&id, led) in &self.led_shards {
+        for (&id, led) in &mut self.led_shards {
             let Some(voters) = map.shards.get(&id).map(|shard| &shard.replicas) else { continue };
             let (has_data, preferred) = (id != ShardId::CONTROL, member.get_peer_health(voters[0]));
             let rate = led.requests_per_second.unwrap_or(0.0);
@@ -72,7 +84,13 @@ impl Succession {
                 && voters[0] != member.id
                 && !preferred.can_lead()
                 && now < led.election_time + BALANCING_PERIOD;
-            if (is_slow || may_balance) && now >= led.next_transfer_time {
+            led.eviction_time = is_slow.then(|| led.eviction_time.unwrap_or(now));
+            if led.eviction_time.is_some_and(|time| now >= time + FORCED_TRANSFER_DELAY) {
+                // Behind a saturated link, no peer appears responsive.
+                let is_candidate = |node: &NodeId| !member.get_peer_health(*node).is_slow;
+                let candidates = voters.iter().copied().filter(is_candidate);
+                replicas.entry(id).and_modify(|hosted| hosted.replica.force_transfer(candidates));
+            } else if is_slow || may_balance {
                 let describe_candidate = |node| {
                     let health = member.get_peer_health(node);
                     (health.can_lead() && voters.contains(&node))
@@ -87,8 +105,6 @@ impl Succession {
         for (id, successor) in plan_transfers(shards, totals.leader_load, is_slow) {
             tracing::info!(shard = %id, %successor, is_slow, "transferring a leadership");
             replicas.entry(id).and_modify(|hosted| hosted.replica.transfer_leadership(successor));
-            let next_time = now + TRANSFER_RETRY_INTERVAL;
-            self.led_shards.entry(id).and_modify(|led| led.next_transfer_time = next_time);
         }
     }
 
@@ -109,7 +125,7 @@ impl Succession {
                     request_count,
                     requests_per_second: None,
                     election_time: now,
-                    next_transfer_time: now,
+                    eviction_time: None,
                 },
             };
             self.led_shards.insert(*id, led);

@@ -1,9 +1,11 @@
 //! Leadership transfers that the driver requests.
 
+use raft::eraftpb::{Message, MessageType};
 use rand::seq::SliceRandom;
 use tiermem_proto::NodeId;
 
-use super::{Replica, TRANSFER_INTERVAL_TICKS};
+use super::{ELECTION_TICKS, Replica, TRANSFER_INTERVAL_TICKS};
+use crate::Standing;
 
 impl Replica {
     /// The voters that are active, responsive and caught up. The list is empty unless this replica
@@ -24,6 +26,29 @@ impl Replica {
         self.raw.transfer_leader(target.0.into());
         // The target campaigns only once it has the whole log, and it may have been a lazy voter.
         self.send_deferred_appends(&[]);
+    }
+
+    /// Makes the active voter among `candidates` that has the longest log campaign at once, if this
+    /// replica leads. A normal transfer first sends the whole log, which a saturated link cannot do.
+    /// As in any election, entries that were not committed may be dropped.
+    pub fn force_transfer(&mut self, candidates: impl Iterator<Item = NodeId>) {
+        let is_eligible = |node: &NodeId| {
+            self.applied.membership.voters.contains(node)
+                && self.peers.get(node).is_some_and(|peer| peer.standing == Standing::Active)
+                && self.get_acknowledged_index(*node) >= self.raw.raft.raft_log.committed
+        };
+        let target =
+            candidates.filter(is_eligible).max_by_key(|node| self.get_acknowledged_index(*node));
+        if let Some(target) = target.filter(|_| self.is_leader()) {
+            self.wake_replica();
+            let (msg_type, to, term) = (MessageType::MsgTimeoutNow, target.0.into(), self.term());
+            self.raw.raft.msgs.push(Message { msg_type, to, term, ..Message::default() });
+        }
+    }
+
+    /// Selects the longest election timeout until the next tick, so that other voters campaign first.
+    pub fn delay_campaign(&mut self) {
+        self.election_timeout = ELECTION_TICKS.end - 1;
     }
 
     /// Transfers the leadership to a ready voter, if this replica leads and no transfer is running.
