@@ -16,6 +16,10 @@ use crate::simulation::Cluster;
 /// The Raft messages of one group that may wait for one connection.
 const MAX_QUEUED_BYTES_PER_SHARD: usize = 8 << 20;
 
+/// The bytes of a frame that pass before the other connections get their turn.
+const WINDOW_BYTES: usize = 16 << 10;
+const MAX_COALESCED_BYTES: usize = 1024;
+
 /// The sending machine, the receiving machine and the lane.
 pub(super) type ConnectionId = (usize, usize, Lane);
 
@@ -58,17 +62,23 @@ impl Cluster {
     /// Waits until a frame has passed. Dropping the future removes the frame from the queue.
     pub(super) async fn transfer_frame(&self, id: ConnectionId, measure: impl FnOnce() -> usize) {
         let Some(connection) = self.find_slow_connection(id) else { return };
-        let _writer = connection.writer.lock().await;
-        let Some((link, is_sender)) = self.find_slow_link(id) else { return };
-        let duration = Duration::from_secs_f64(measure() as f64 / link.bytes_per_second as f64);
-        let end_time = {
-            let idle_time = &mut link.idle_times.lock()[usize::from(is_sender)];
-            *idle_time = Instant::now().max(*idle_time) + duration;
-            *idle_time
-        };
-        // Timers have a resolution of 1 ms, which would limit the rate of small frames.
-        if end_time > Instant::now() + Duration::from_millis(1) {
-            tokio::time::sleep_until(end_time).await;
+        let mut writer = Some(connection.writer.lock().await);
+        let size = measure();
+        for offset in (0..size).step_by(WINDOW_BYTES) {
+            let Some((link, is_sender)) = self.find_slow_link(id) else { return };
+            let bytes = WINDOW_BYTES.min(size - offset);
+            let duration = Duration::from_secs_f64(bytes as f64 / link.bytes_per_second as f64);
+            let end_time = {
+                let idle_time = &mut link.idle_times.lock()[usize::from(is_sender)];
+                *idle_time = Instant::now().max(*idle_time) + duration;
+                *idle_time
+            };
+            // Small frames share a packet, so the next one does not wait for its own turn.
+            writer.take_if(|_| size <= MAX_COALESCED_BYTES);
+            // Timers have a resolution of 1 ms, which would limit the rate of small frames.
+            if end_time > Instant::now() + Duration::from_millis(1) {
+                tokio::time::sleep_until(end_time).await;
+            }
         }
     }
 

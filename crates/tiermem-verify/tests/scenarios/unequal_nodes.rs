@@ -1,0 +1,42 @@
+//! Nodes with different NVMe capacities.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use tiermem_proto::api;
+use tiermem_verify::workload::Store;
+
+use crate::fixture::{run_script_with_options, sleep_seconds};
+use crate::placement::{build_put, create_options};
+
+#[test]
+fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
+    let mut options = create_options(3600);
+    options.shard_count = 10;
+    options.config.policy.upload_delay = Duration::from_secs(1);
+    options.config.nvme.scrub_interval = Duration::from_secs(3600);
+    options.config.nvme.capacity = ByteSize::mib(32);
+    options.initial_configs = vec![options.config.clone(); 2];
+    options.config.nvme.capacity = ByteSize::mib(128);
+    run_script_with_options(options, async |scenario| {
+        scenario.cluster.skip_deletion_audits();
+        // The files take 45% of the total capacity.
+        for index in 0..400 {
+            let namespace = format!("user-{index}");
+            let request = api::CommitRequest { namespace, ..build_put("files", "file", 512 << 10) };
+            scenario.client.commit(request).await?;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        sleep_seconds(60).await;
+        let statuses = scenario.cluster.collect_statuses();
+        let cold_bytes: u64 = statuses.iter().flat_map(|s| &s.replicas).map(|r| r.cold_bytes).sum();
+        let mut percentages: Vec<_> =
+            statuses.iter().map(|s| 100 * s.nvme_bytes / s.nvme_capacity_bytes).collect();
+        let result = format!("cold_bytes={cold_bytes}, percentages={percentages:?}");
+        println!("{result}");
+        percentages.sort_unstable();
+        ensure!(cold_bytes == 0 && percentages[4] - percentages[0] <= 10, "{result}");
+        Ok(())
+    })
+}
