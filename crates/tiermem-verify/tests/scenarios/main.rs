@@ -31,6 +31,7 @@ mod policy;
 mod promotions;
 mod reconciler;
 mod scrubs;
+mod space_pressure;
 mod splits;
 mod stalled_streams;
 mod tenants;
