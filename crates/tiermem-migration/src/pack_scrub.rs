@@ -21,7 +21,7 @@ use tiermem_transport::split_by_size;
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
 
-/// The payload bytes of one GET. Each is admitted by the scheduler and the budget.
+/// The payload bytes of one GET that confirms damage. Each is admitted by the scheduler and the budget.
 const READ_BYTES: u64 = 4 << 20;
 /// The most that the first GET of a directory downloads.
 const DIRECTORY_BYTES: u64 = 256 << 10;
@@ -193,6 +193,12 @@ impl Engine {
     }
 
     async fn verify_pack(&self, pack: PackId, length: u64) -> Result<(), StorageError> {
+        self.acquire_scrub_budget(1, length).await;
+        match self.store.packs.verify_in_one_request(pack, length).await {
+            // The ranged reads below fetch a mismatch twice, and do not depend on `length`.
+            Err(StorageError::Corrupt(_)) => {}
+            result => return result,
+        }
         self.acquire_scrub_budget(1, length.min(DIRECTORY_BYTES)).await;
         let entries = self.store.packs.read_directory(pack).await?;
         let extents = entries.into_iter().map(|entry| entry.extent).collect();

@@ -23,6 +23,7 @@ mod striped;
 #[cfg(test)]
 mod tests;
 mod tombstone;
+mod verification;
 mod versions;
 
 use std::ops::Range;
