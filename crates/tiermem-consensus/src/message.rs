@@ -33,7 +33,7 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    /// Whether the sender is idle, so that its next message may take ten times as long.
+    /// Whether the sender is idle, so that its next message may take twenty times as long.
     pub fn is_idle(&self) -> bool {
         self.is_idle
     }

@@ -21,6 +21,9 @@ use crate::Member;
 
 /// A peer that takes longer is unreachable instead of slow, and leaves no sample.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Without a slow node nearby, an idle node probes only in one of this many ticks. The count shares no
+/// factor with the four peers, so they still take turns.
+const IDLE_PROBE_TICKS: usize = 5;
 /// It takes 100 ms there and back at 20 Mbit/s, and 2 ms at 1 Gbit/s.
 static PADDING: [u8; 128 << 10] = [0; _];
 
@@ -70,7 +73,7 @@ async fn answer_probe(member: Arc<Member>, probe: Probe) -> Result<(LatencyRepor
 }
 
 impl Prober {
-    /// Sends one probe in each tick, which is once a second on an idle node.
+    /// Sends one probe in each tick. An idle node ticks once a second.
     async fn run_windows(self: Arc<Self>) {
         let (member, detector) = (&self.member, &self.member.slowness.detector);
         let (start_time, mut tick_count) = (Instant::now(), 0);
@@ -80,7 +83,8 @@ impl Prober {
             // Only beside a slow node is the bandwidth measured, for its recovery and as its reference.
             let mut fast_peers = peers.clone();
             fast_peers.retain(|peer| !detector.lock().is_reported_slow(*peer));
-            if member.slowness.is_slow() || fast_peers.len() < peers.len() {
+            let has_slow_node = member.slowness.is_slow() || fast_peers.len() < peers.len();
+            if has_slow_node {
                 for peer in rotate_peers(&fast_peers, window_count).take(1) {
                     self.start_probe(peer, LatencySignal::Transfer);
                 }
@@ -88,7 +92,14 @@ impl Prober {
             let window_index = get_window_index();
             while get_window_index() == window_index {
                 tick_count += 1;
-                let count = if detector.lock().needs_more_samples() { peers.len() } else { 1 };
+                let is_skipped = member.activity.is_idle()
+                    && !has_slow_node
+                    && tick_count % IDLE_PROBE_TICKS != 0;
+                let count = if detector.lock().needs_more_samples() {
+                    peers.len()
+                } else {
+                    usize::from(!is_skipped)
+                };
                 for peer in rotate_peers(&peers, tick_count).take(count) {
                     self.start_probe(peer, LatencySignal::RoundTrip);
                 }

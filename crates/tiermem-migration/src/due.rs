@@ -19,6 +19,7 @@ const UPLOAD_CONCURRENCY: usize = 3;
 const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
 /// The status counts at most this many due groups of a shard.
 const MAX_COUNTED_GROUPS: usize = 1 << 16;
+const STATUS_LOOKAHEAD: Duration = Duration::from_secs(60);
 /// A fingerprint covers at most this many due groups. With more, it would miss a new one.
 const MAX_BLOCKED_GROUP_COUNT: usize = 1024;
 
@@ -195,14 +196,31 @@ impl Engine {
         }
     }
 
-    pub(crate) fn count_pending_migrations(&self) -> Result<u64> {
-        let (rows, now) = (self.shard.take_snapshot().rows, self.member.get_aging_time());
-        let due = self.member.check_index(query::list_due_groups(
-            &rows,
+    /// An unchanged shard reads its index only once in each `STATUS_LOOKAHEAD`.
+    fn list_counted_due_groups(&self) -> Result<Vec<(AgingTime, GroupKey)>> {
+        let (applied_index, now) =
+            (self.shard.get_view().applied.index, self.member.get_aging_time());
+        let (undue_index, undue_time) = *self.task_states.undue_position.lock();
+        if undue_index == applied_index && now <= undue_time {
+            return Ok(Vec::new());
+        }
+        let end_time = if self.member.activity.is_idle() { now + STATUS_LOOKAHEAD } else { now };
+        let due = query::list_due_groups(
+            &self.shard.take_snapshot().rows,
             None,
-            now,
+            end_time,
             MAX_COUNTED_GROUPS,
-        ))?;
+        );
+        let mut due = self.member.check_index(due)?;
+        if due.is_empty() {
+            *self.task_states.undue_position.lock() = (applied_index, end_time);
+        }
+        due.retain(|(due_time, _)| *due_time <= now);
+        Ok(due)
+    }
+
+    pub(crate) fn count_pending_migrations(&self) -> Result<u64> {
+        let due = self.list_counted_due_groups()?;
         let mut running: BTreeSet<GroupKey> =
             self.claims.lock().list_groups().into_iter().collect();
         for (_, group) in &due {

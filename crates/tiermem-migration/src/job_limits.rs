@@ -4,7 +4,7 @@ use tiermem_placement::{Job, PACK_BYTES};
 
 /// The concurrent attempts of each task that repairs, compacts or frees space.
 pub(crate) const MAINTENANCE_CONCURRENCY: usize = 3;
-/// The same while the copies of a silent or lost node are replaced.
+/// The same while warm copies are rebuilt, whose attempts mostly wait for the archive.
 pub(crate) const LOSS_CONCURRENCY: usize = 6;
 
 /// A scan runs the jobs that it has collected when they reach one of these limits.

@@ -14,7 +14,7 @@ use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, GroupRecord, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
-use crate::job_limits::{JobLimits, LOSS_CONCURRENCY, MAINTENANCE_CONCURRENCY};
+use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 use crate::view::View;
 
 /// The result of the last scan. A damaged file takes no new reference, so a retry needs no further
@@ -77,12 +77,21 @@ impl Engine {
     }
 
     pub(crate) fn count_pending_repairs(&self) -> Result<u64> {
+        // The heartbeats and the metrics of an idle node ask for this count of every shard.
+        let position = (self.shard.get_view().applied.index, self.member.get_map().version);
+        if self.member.activity.is_idle()
+            && *self.task_states.repaired_position.lock() == Some(position)
+        {
+            return Ok(0);
+        }
         let view = self.take_view()?;
         let file_count = self.list_files_to_repair(&view)?.len();
         if file_count == 0 {
             self.forget_restored_groups(&view)?;
         }
-        Ok((file_count + self.repaired_groups.lock().len()) as u64)
+        let count = (file_count + self.repaired_groups.lock().len()) as u64;
+        *self.task_states.repaired_position.lock() = (count == 0).then_some(position);
+        Ok(count)
     }
 
     /// Removes groups from `repaired_groups` up to the first that still lacks its warm copy.
@@ -176,11 +185,6 @@ impl Engine {
     /// Scans the groups for copies that need repair. Returns the groups that had one.
     async fn repair_all_groups(&self, scope: &Scope, mode: ScanMode) -> Result<Vec<GroupKey>> {
         reach_failpoint(self.member.id, "Repair.before_scan").await;
-        let concurrency = if mode == ScanMode::RedundancyOnly {
-            LOSS_CONCURRENCY
-        } else {
-            MAINTENANCE_CONCURRENCY
-        };
         let (mut cursor, mut batch, mut groups) = (None, RepairBatch::default(), Vec::new());
         loop {
             let view = self.take_view()?;
@@ -191,7 +195,7 @@ impl Engine {
             }
             drop(view);
             if cursor.is_none() || JobLimits::REPAIR.are_reached(&batch.jobs) {
-                groups.extend(self.run_repair_batch(std::mem::take(&mut batch), concurrency).await);
+                groups.extend(self.run_repair_batch(std::mem::take(&mut batch)).await);
             }
             if cursor.is_none() {
                 return Ok(groups);
@@ -232,7 +236,7 @@ impl Engine {
                 }
             }
             drop(view);
-            remaining.extend(self.run_repair_batch(batch, MAINTENANCE_CONCURRENCY).await);
+            remaining.extend(self.run_repair_batch(batch).await);
             tokio::task::yield_now().await;
         }
         Ok(remaining)
@@ -259,11 +263,10 @@ impl Engine {
     async fn run_repair_batch(
         &self,
         RepairBatch { jobs, warm_groups }: RepairBatch,
-        concurrency: usize,
     ) -> Vec<GroupKey> {
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
         self.repaired_groups.lock().extend(warm_groups.iter().cloned());
-        self.run_jobs(jobs, concurrency).await;
+        self.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await;
         warm_groups.into_iter().for_each(|group| self.restorations.push(group));
         groups
     }

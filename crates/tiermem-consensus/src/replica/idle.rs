@@ -1,8 +1,8 @@
-//! A group without work runs its Raft clock at a tenth of the speed.
+//! A group without work runs its Raft clock at a twentieth of the speed.
 //!
 //! The leader decides, and marks its heartbeats; a follower is idle while the latest heartbeat was
 //! marked. Any request to a replica wakes the whole group, so the failover of an idle group takes
-//! one normal election timeout from the first request. Without one, it takes ten.
+//! one normal election timeout from the first request. Without one, it takes twenty.
 //!
 //! Invariant: idleness changes only the timing of ticks, on which no guarantee depends.
 
@@ -13,7 +13,7 @@ use crate::Standing;
 use crate::message::MessageKind;
 
 /// An idle replica performs one tick in this many.
-pub const IDLE_TICK_DIVISOR: u32 = 10;
+pub const IDLE_TICK_DIVISOR: u32 = 20;
 /// A leader becomes idle after this many ticks without work.
 const QUIET_TICKS: u32 = 40;
 

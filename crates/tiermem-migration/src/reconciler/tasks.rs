@@ -6,7 +6,7 @@ use futures::FutureExt;
 use tiermem_holder::MAX_START_DELAY;
 use tiermem_placement::reconciler::upload_batching::UploadBatcher;
 use tiermem_placement::reconciler::{Task, TaskReport};
-use tiermem_proto::Result;
+use tiermem_proto::{AgingTime, Result};
 use tokio::sync::Mutex;
 
 use crate::engine::{Engine, TICK};
@@ -20,7 +20,7 @@ use crate::repair::RepairState;
 /// A shard that has applied an entry within this time counts as busy.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
 
-/// What the tasks of one engine keep between their runs. Only its task locks a field.
+/// What the tasks of one engine keep between their runs. Only its task holds a field across an await.
 #[derive(Default)]
 pub(crate) struct TaskStates {
     pub housekeeping: Mutex<Option<HousekeepingState>>,
@@ -30,6 +30,10 @@ pub(crate) struct TaskStates {
     pub upload_batcher: Mutex<UploadBatcher>,
     pub packs: Mutex<PackState>,
     pub pack_erasure: Mutex<DirectoryContents>,
+    /// The applied index and the map version at which a status last found nothing to repair.
+    pub repaired_position: parking_lot::Mutex<Option<(u64, u64)>>,
+    /// The applied index at which a status last found no due group, and the time until which none is due.
+    pub undue_position: parking_lot::Mutex<(u64, AgingTime)>,
     /// The cluster time of the last check of the removed packs.
     pub removal_check_time_us: Mutex<Option<u64>>,
 }

@@ -31,7 +31,7 @@ const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 /// The same intervals on an idle node.
-const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(3);
 const IDLE_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -201,7 +201,7 @@ async fn run_heartbeats(node: Arc<Node>) {
             let reports = hint.map(|_| reporter.collect_reports(&node)).unwrap_or_default();
             let result = send_heartbeat(&node, target, reports).await;
             if result.is_err() && hint.is_some() && control_replicas.contains(&node.member.id) {
-                // An idle control group would take ten election timeouts to replace its leader.
+                // An idle control group would take twenty election timeouts to replace its leader.
                 node.member.activity.record_demand();
             }
             hint = result.ok().flatten();
