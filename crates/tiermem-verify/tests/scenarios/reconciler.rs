@@ -1,5 +1,8 @@
 //! The background work of a node follows changes, and its cost follows the data.
 
+mod archive_bill;
+mod parallel_repair;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};

@@ -436,6 +436,8 @@ fn shared_pack_is_compacted_only_after_it_has_garbage() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     // The compaction of any garbage pays.
     (options.config.prices.archive_put, options.config.prices.archive_get) = (0.0, 0.0);
+    // A backup would keep the compacted pack for `backup.retention`.
+    options.config.backup.enabled = false;
     run_script_with_options(options, async |scenario| {
         let packs = scenario.archive_in_one_pack([LOWER_GROUP, UPPER_GROUP]).await?;
         scenario.split(&scenario.build_split()).await?;
