@@ -177,9 +177,12 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     };
 
     let detect_silence = async {
+        let mut tick_count = 1;
         loop {
-            sleep_until_tick().await;
-            if liveness.lock().advance_tick(role)? {
+            sleep_until_tick(tick_count).await;
+            let must_ping;
+            (must_ping, tick_count) = liveness.lock().advance_ticks(tick_count, role)?;
+            if must_ping {
                 ping_due.notify_one();
             }
         }

@@ -15,6 +15,10 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_UNANSWERED_TICKS: u32 = 6;
 /// The silence after which a caller that waits for nothing pings.
 const IDLE_PING_TICKS: u32 = 40;
+/// A quiet connection performs this many ticks at once, so an idle node wakes once a second for them.
+const QUIET_TICK_COUNT: u32 = 4;
+/// A connection that waits for nothing is quiet with up to this many sends and receipts in a tick.
+const QUIET_TRANSFERS_PER_TICK: u32 = 1;
 const MAX_CALLEE_SILENT_TICKS: u32 = 2 * IDLE_PING_TICKS;
 
 /// The end of a connection.
@@ -33,29 +37,51 @@ pub(super) struct Liveness {
     unanswered_ticks: u32,
     /// Whether the caller has sent, or the callee has received, in this tick and the previous one.
     traffic: [bool; 2],
+    /// The sends and receipts since the last [`Self::advance_ticks`].
+    transfer_count: u32,
 }
 
-/// Sleeps until the next tick. All connections share it, so that they wake the process once.
-pub(super) async fn sleep_until_tick() {
+/// Sleeps until the next multiple of `tick_count` ticks. All connections share these times, so that they
+/// wake the process once.
+pub(super) async fn sleep_until_tick(tick_count: u32) {
     static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let phase_ns = ORIGIN.elapsed().as_nanos() % TICK_INTERVAL.as_nanos();
-    sleep(TICK_INTERVAL - Duration::from_nanos(phase_ns as u64)).await;
+    let interval = TICK_INTERVAL * tick_count;
+    let phase_ns = ORIGIN.elapsed().as_nanos() % interval.as_nanos();
+    sleep(interval - Duration::from_nanos(phase_ns as u64)).await;
 }
 
 impl Liveness {
     /// Any byte counts, so a large frame on a slow link is not taken for silence.
     pub fn record_receipt(&mut self, role: Role<'_>) {
         (self.silent_ticks, self.unanswered_ticks) = (0, 0);
+        self.transfer_count += 1;
         self.traffic[0] |= matches!(role, Role::Callee);
     }
 
     /// A frame other than a ping is being sent.
     pub fn record_send(&mut self, role: Role<'_>) {
+        self.transfer_count += 1;
         self.traffic[0] |= matches!(role, Role::Caller(_));
     }
 
+    /// Ends a sleep of `tick_count` ticks. Returns whether to ping and the ticks of the next sleep, or
+    /// the error that closes the connection. A call may have begun at the end of the sleep, so only the
+    /// last tick counts as unanswered.
+    pub fn advance_ticks(&mut self, tick_count: u32, role: Role<'_>) -> io::Result<(bool, u32)> {
+        if tick_count > 1 {
+            self.silent_ticks += tick_count - 1;
+            self.traffic[1] = false;
+        }
+        let must_ping = self.advance_tick(role)?;
+        let is_quiet = std::mem::take(&mut self.transfer_count)
+            <= tick_count * QUIET_TRANSFERS_PER_TICK
+            && self.unanswered_ticks == 0
+            && (tick_count > 1 || !self.traffic[1]);
+        Ok((must_ping, if is_quiet { QUIET_TICK_COUNT } else { 1 }))
+    }
+
     /// Returns whether to ping, or the error that closes the connection.
-    pub fn advance_tick(&mut self, role: Role<'_>) -> io::Result<bool> {
+    fn advance_tick(&mut self, role: Role<'_>) -> io::Result<bool> {
         let is_busy = self.traffic == [true; 2];
         self.traffic = [false, self.traffic[0]];
         self.silent_ticks += 1;
@@ -93,6 +119,24 @@ mod tests {
             first_ping = first_ping.or(must_ping.then_some(tick));
         }
         unreachable!("the range is unbounded")
+    }
+
+    #[test]
+    fn only_a_quiet_connection_sleeps_for_several_ticks() {
+        // (name, role, ticks of the last sleep, sends in it, expected ticks of the next sleep)
+        let cases = [
+            ("no traffic", Role::Caller(&|| false), 1, 0, QUIET_TICK_COUNT),
+            ("heartbeat", Role::Caller(&|| false), QUIET_TICK_COUNT, 2, QUIET_TICK_COUNT),
+            ("traffic begins", Role::Caller(&|| false), QUIET_TICK_COUNT, 5, 1),
+            ("traffic continues", Role::Caller(&|| false), 1, 1, 1),
+            ("pending call", Role::Caller(&|| true), QUIET_TICK_COUNT, 1, 1),
+        ];
+        for (case_name, role, tick_count, send_count, expected) in cases {
+            let mut liveness = Liveness::default();
+            (0..send_count).for_each(|_| liveness.record_send(role));
+            let actual = liveness.advance_ticks(tick_count, role).unwrap();
+            assert_eq!(actual, (false, expected), "case: {case_name}");
+        }
     }
 
     #[test]
