@@ -24,9 +24,6 @@ const STALL_LIMIT: TimeLimit = TimeLimit { percent: 2, burst: Duration::from_mil
 /// The tasks stay on the pool for this long after a limit was last exceeded.
 const POOL_DURATION: Duration = Duration::from_secs(2);
 
-/// Each thread keeps its own buffers and allocator pages; see `journal/scale.md`.
-const MAX_BLOCKING_THREAD_COUNT: usize = 32;
-
 /// A share of the wall-clock time, which may be exceeded by `burst`.
 struct TimeLimit {
     percent: u64,
@@ -128,6 +125,10 @@ pub struct Workers {
 }
 
 impl Workers {
+    /// Bounds the concurrent file operations of a runtime. Each thread holds about 4 MB of allocator pages and
+    /// buffers, and under steady load none is idle long enough to exit. See `journal/scale.md`.
+    pub const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+
     /// Takes the current runtime, which should have one thread, as the primary one. With a
     /// `thread_count` above 1, it starts a pool of that size.
     pub fn start(thread_count: NonZero<usize>) -> std::io::Result<Self> {
@@ -137,7 +138,7 @@ impl Workers {
         }
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count.get())
-            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .max_blocking_threads(Self::MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
             .thread_name("worker")
             .build()?;

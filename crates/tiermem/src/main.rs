@@ -32,9 +32,6 @@ use tokio::runtime::Builder;
 
 /// The worker threads of every command that is not a server.
 const CLIENT_WORKER_THREADS: usize = 2;
-/// Bounds the concurrent file operations. Each thread holds about 4 MB of allocator pages and
-/// buffers, and under steady load none is idle long enough to exit. See `journal/scale.md`.
-const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
 /// Tiered long-term memory for AI agents.
 #[derive(Parser)]
@@ -195,7 +192,7 @@ fn run_command(command: Command) -> Result<()> {
     };
     let runtime = builder
         .worker_threads(worker_threads.get())
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .max_blocking_threads(tiermem_server::Workers::MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()
         .context("cannot start the runtime")?;
