@@ -32,11 +32,16 @@ impl Client {
 
     /// Creates a cluster from running nodes. One of this client's endpoints coordinates.
     pub async fn init(&self, request: InitRequest) -> Result<InitResponse> {
+        let token = rand::random::<u64>();
         self.call_admin(
             Target::Seed,
             Semantics::Idempotent,
             request,
-            |mut stub, request| async move { stub.init(request).await },
+            |mut stub, request| async move {
+                let mut request = tonic::Request::new(request);
+                request.metadata_mut().insert(tiermem_proto::INIT_TOKEN_METADATA_KEY, token.into());
+                stub.init(request).await
+            },
         )
         .await
     }

@@ -150,6 +150,8 @@ pub struct Genesis {
     pub map: ClusterMap,
     /// The boots of the nodes 1, 2, ...
     pub boots: Vec<BootId>,
+    /// Identifies the call of `init`, so that its retry succeeds.
+    pub init_token: Option<u64>,
 }
 
 /// Lists the replicas that the founder `node` starts with, and their keyspaces.

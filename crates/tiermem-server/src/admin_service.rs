@@ -37,9 +37,11 @@ fn derive_peer_addresses(endpoints: &[String]) -> Result<Vec<String>, Error> {
 #[tonic::async_trait]
 impl Admin for Gateway {
     async fn init(&self, request: Request<api::InitRequest>) -> Reply<api::InitResponse> {
+        let token = request.metadata().get(tiermem_proto::INIT_TOKEN_METADATA_KEY);
+        let token = token.and_then(|value| value.to_str().ok()?.parse().ok());
         let (service, request) = (self.authorize_admin(&request)?, request.into_inner());
         let addresses = derive_peer_addresses(&request.endpoints)?;
-        let init = service.init(&addresses, request.shard_count);
+        let init = service.init_with_token(&addresses, request.shard_count, token);
         let cluster_id = run_until_stopped(&service, Effect::Possible, init).await?;
         Ok(Response::new(api::InitResponse { cluster_id }))
     }

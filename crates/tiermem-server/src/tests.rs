@@ -346,6 +346,20 @@ async fn bind_and_serve_name_what_stops_them() {
     assert!(node.task.await.unwrap().unwrap_err().to_string().contains("fsync failed"));
 }
 
+#[tokio::test]
+async fn only_the_retry_of_init_succeeds_on_an_existing_cluster() {
+    let root = tempfile::tempdir().unwrap();
+    let nodes = start_nodes(root.path(), 5).await;
+    let services = Vec::from_iter(nodes.iter().map(|node| node.gateway.get_service().unwrap()));
+    let addresses = Vec::from_iter(services.iter().map(|s| s.options.info.peer_address.clone()));
+    let cluster_id = services[0].init_with_token(&addresses, 2, Some(1)).await.unwrap();
+    assert_eq!(services[1].init_with_token(&addresses, 2, Some(1)).await.unwrap(), cluster_id);
+    for token in [None, Some(2)] {
+        let error = services[0].init_with_token(&addresses, 2, token).await.unwrap_err();
+        assert!(error.message.contains("already belongs to cluster"), "{error}");
+    }
+}
+
 /// Planted bugs and failpoints apply only to the thread of their test.
 fn start_workers() -> Workers {
     Workers::start(std::num::NonZero::<usize>::MIN).unwrap()

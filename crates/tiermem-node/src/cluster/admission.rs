@@ -252,10 +252,48 @@ impl NodeService {
 
     /// Serves `Admin.Init` for the nodes at `peer_addresses`, and returns the cluster ID.
     pub async fn init(&self, peer_addresses: &[String], shard_count: u32) -> Result<String> {
+        self.init_with_token(peer_addresses, shard_count, None).await
+    }
+
+    /// As [`Self::init`]. A repeated call with the same `init_token` completes the first one.
+    pub async fn init_with_token(
+        &self,
+        peer_addresses: &[String],
+        shard_count: u32,
+        init_token: Option<u64>,
+    ) -> Result<String> {
         let descriptions = peer_addresses.iter().map(|address| self.fetch_description(address));
         let descriptions = try_join_all(descriptions).await?;
+        let mut earlier =
+            descriptions.iter().filter_map(|description| description.genesis.as_ref());
+        let genesis = match earlier
+            .find(|genesis| init_token.is_some() && genesis.init_token == init_token)
+        {
+            Some(genesis) => genesis.clone(),
+            None => self.create_genesis(&descriptions, shard_count, init_token)?,
+        };
+        let request = Bootstrap(genesis);
+        // The first founder accepts one genesis only, which decides between concurrent calls.
+        let mut addresses: Vec<_> =
+            descriptions.iter().map(|d| d.identity.boot).zip(peer_addresses).collect();
+        addresses.sort();
+        self.environment.network.call_address(addresses[0].1, &request, ADMISSION_TIMEOUT).await?;
+        let others = addresses[1..].iter();
+        try_join_all(others.map(|(_, address)| {
+            self.environment.network.call_address(address, &request, ADMISSION_TIMEOUT)
+        }))
+        .await?;
+        Ok(request.0.map.cluster_id.to_string())
+    }
+
+    fn create_genesis(
+        &self,
+        descriptions: &[Description],
+        shard_count: u32,
+        init_token: Option<u64>,
+    ) -> Result<Genesis> {
         let mut cluster_version = get_supported_versions().max;
-        for description in &descriptions {
+        for description in descriptions {
             if let Some(map) = &description.map {
                 return Err(create_membership_error(&description.identity.info.name, map));
             }
@@ -263,7 +301,7 @@ impl NodeService {
             cluster_version = cluster_version.min(description.versions.max);
         }
         let Founders { nodes: founders, policy: cluster_policy, time_us: now_us } =
-            describe_founders(&descriptions);
+            describe_founders(descriptions);
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
         let cluster_id = boots.iter().copied().min().unwrap_or_default();
         let policy = &self.config().policy;
@@ -273,17 +311,7 @@ impl NodeService {
         map.extension.cluster_version = cluster_version;
         // The directories of founders are no copies, whatever their file times are.
         map.extension.ownership = Some(Default::default());
-        let request = Bootstrap(Genesis { map, boots });
-        // The first founder accepts one genesis only, which decides between concurrent calls.
-        let mut addresses: Vec<_> = founders.iter().map(|f| f.boot).zip(peer_addresses).collect();
-        addresses.sort();
-        self.environment.network.call_address(addresses[0].1, &request, ADMISSION_TIMEOUT).await?;
-        let others = addresses[1..].iter();
-        try_join_all(others.map(|(_, address)| {
-            self.environment.network.call_address(address, &request, ADMISSION_TIMEOUT)
-        }))
-        .await?;
-        Ok(cluster_id.to_string())
+        Ok(Genesis { map, boots, init_token })
     }
 }
 

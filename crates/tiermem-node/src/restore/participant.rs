@@ -278,7 +278,8 @@ impl NodeService {
         };
         let node = map.resolve_node(name)?;
         reach_failpoint(node, "Restore.before_admission").await;
-        let genesis = Genesis { boots: vec![BootId::default(); map.nodes.len()], map };
+        let genesis =
+            Genesis { boots: vec![BootId::default(); map.nodes.len()], map, init_token: None };
         let mut rows = create_initial_rows(node, &genesis);
         rows.push((RESTORE_KEY.into(), None));
         self.admit(ClusterRecord::new(node, genesis.map), rows).await
