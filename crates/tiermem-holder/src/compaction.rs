@@ -105,11 +105,16 @@ impl Compactor {
         let (running, candidates): (Vec<_>, Vec<_>) = candidates
             .into_iter()
             .partition(|segment| self.request_times.contains_key(&segment.id));
+        let available_bytes = store.segments.available_bytes();
         let space = HolderSpace {
-            capacity_bytes: store.member.config.nvme.capacity.as_u64(),
-            available_bytes: store.segments.available_bytes(),
+            capacity_bytes: match store.segments.is_limited_by_device() {
+                true => (store.segments.used_bytes() + available_bytes).max(1),
+                false => store.member.config.nvme.capacity.as_u64(),
+            },
+            available_bytes,
             pending_bytes: running.iter().map(|segment| segment.garbage_bytes).sum(),
         };
+        store.segments.scheduler().set_space_urgency(space.compute_urgency());
         // The directories are read in sequence, so when space is short they must not each wait
         // behind the queued reads of the running compactions.
         let priority = if space.is_short() { Priority::Repair } else { Priority::Compaction };

@@ -21,11 +21,13 @@ const MIN_GAIN_BYTES: u64 = 32 << 10;
 const MIN_GAIN_BYTES_PER_PAYLOAD: u64 = 4 << 10;
 /// Space is short while less than this share of the capacity is available to commits.
 const MIN_AVAILABLE_RATIO: f64 = 0.25;
+/// The available shares of the capacity at which the urgency starts to rise, and reaches 1.
+const URGENT_AVAILABLE_RATIOS: (f64, f64) = (0.2, 0.05);
 
 /// The space of one holder.
 #[derive(Clone, Copy, Debug)]
 pub struct HolderSpace {
-    /// `nvme.capacity`.
+    /// `nvme.capacity`, or less if the device has less.
     pub capacity_bytes: u64,
     /// What commits can still use.
     pub available_bytes: u64,
@@ -37,6 +39,16 @@ impl HolderSpace {
     /// Whether compaction must free space, and not only save cost.
     pub fn is_short(&self) -> bool {
         self.count_missing_bytes() > 0
+    }
+
+    /// How far the work that frees space outranks the latency of foreground work, from 0 to 1.
+    pub fn compute_urgency(&self) -> f64 {
+        let (start_ratio, end_ratio) = URGENT_AVAILABLE_RATIOS;
+        ((start_ratio - self.compute_available_ratio()) / (start_ratio - end_ratio)).clamp(0.0, 1.0)
+    }
+
+    fn compute_available_ratio(&self) -> f64 {
+        self.available_bytes as f64 / self.capacity_bytes as f64
     }
 
     fn count_missing_bytes(&self) -> u64 {
@@ -73,7 +85,7 @@ impl Candidate {
         let is_cheap = if space.is_short() {
             // A segment whose payloads are still being overwritten or uploaded gets cheaper by
             // waiting. The less space is available, the less it can wait.
-            let available_ratio = space.available_bytes as f64 / space.capacity_bytes as f64;
+            let available_ratio = space.compute_available_ratio();
             self.stable_time >= MIN_IDLE_TIME
                 || garbage_ratio >= available_ratio / MIN_AVAILABLE_RATIO
         } else {

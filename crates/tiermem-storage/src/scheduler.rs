@@ -187,6 +187,12 @@ impl Scheduler {
         state.notify_first_waiter();
     }
 
+    /// Raises the minimum rate in proportion to `urgency`, which is between 0 and 1. When the tier is
+    /// about to refuse commits, the work that frees space matters more than their latency.
+    pub fn set_space_urgency(&self, urgency: f64) {
+        self.state.lock().controller.set_space_urgency(urgency);
+    }
+
     /// Returns the current rate and counters.
     pub fn get_status(&self) -> SchedulerStatus {
         let state = self.state.lock();

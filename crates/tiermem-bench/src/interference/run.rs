@@ -89,6 +89,7 @@ impl Run<'_> {
         let client = cluster.client_factory.create_client()?.with_tenant(&self.victim_tenant)?;
         let client = client.with_timeout(self.arguments.run.timeout);
         let victim = Victim::new(self.arguments, self.case, &client, self.seed)?;
+        victim.workload.preload_groups().await?;
         // A full tier may evict some of the files, which the case then reports.
         let get_uploaded_bytes = |status: &ClusterStatus| status.warm_bytes + status.cold_bytes;
         import_aged_groups(&cluster.client, &victim.month_old_groups, get_uploaded_bytes).await?;
@@ -167,7 +168,6 @@ impl Run<'_> {
         let references = connect_references(cluster, &arguments.tcp_reference).await?;
         let victim = self.load_victim(cluster).await?;
         let neighbor = self.load_neighbor(cluster).await?;
-        victim.workload.preload_groups().await?;
         let (saturation_rate, turn_rate) = victim.select_rates(arguments, case, seed).await?;
         let node_name = self.select_node(cluster).await?;
 

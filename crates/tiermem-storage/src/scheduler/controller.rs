@@ -35,6 +35,8 @@ const GAIN: f64 = 0.05;
 const MIN_RATE_FACTOR: f64 = 0.75;
 /// The rate of one disk under any congestion.
 const MIN_FLOOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// The multiple of `scheduler.rate` that an almost full tier gets under any congestion.
+const URGENT_RATE_FACTOR: f64 = 3.0;
 /// A disk request has stalled if it takes this multiple of the median of its baseline, and `MIN_STALL`.
 const STALL_FACTOR: u32 = 20;
 const MIN_STALL: Duration = Duration::from_millis(40);
@@ -135,6 +137,8 @@ pub(super) struct RateController {
     /// `scheduler.rate`, in bytes per second, as are the next two fields.
     disk_rate: f64,
     rate: f64,
+    /// See [`super::Scheduler::set_space_urgency`].
+    space_urgency: f64,
     /// The smoothed background traffic.
     recent_traffic: f64,
     /// The smoothed foreground traffic of the disk.
@@ -163,6 +167,7 @@ impl RateController {
             node_count: 1.0,
             disk_rate: SchedulerConfig::default().rate.as_u64() as f64,
             rate: 0.0,
+            space_urgency: 0.0,
             recent_traffic: 0.0,
             foreground_traffic: 0.0,
             floor_limit: CongestionLimit::new(3),
@@ -190,7 +195,13 @@ impl RateController {
 
     pub fn get_rate(&self) -> f64 {
         let limit = self.floor_limit.get_rate().min(self.surplus_limit.get_rate());
-        self.rate.min(limit).max(self.get_floor())
+        let urgent_rate =
+            self.space_urgency * URGENT_RATE_FACTOR * self.disk_rate / self.node_count;
+        self.rate.min(limit).max(self.get_floor()).max(urgent_rate)
+    }
+
+    pub fn set_space_urgency(&mut self, urgency: f64) {
+        self.space_urgency = if self.is_fixed { 0.0 } else { urgency };
     }
 
     pub fn get_admission(&mut self, now: Instant) -> Admission {

@@ -192,3 +192,13 @@ async fn cancelled_chunks_do_not_block_the_queue() {
     assert!(timeout(Duration::from_secs(1), work).await.unwrap().0.is_err());
     assert_eq!(scheduler.get_status().waiter_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn lack_of_space_raises_the_rate_until_it_ends() {
+    let scheduler = Scheduler::default();
+    let floor = scheduler.get_status().floor_bytes_per_second;
+    for (urgency, expected) in [(1.0, 3 * floor), (0.0, floor)] {
+        scheduler.set_space_urgency(urgency);
+        assert_eq!(scheduler.get_status().rate_bytes_per_second, expected, "urgency={urgency}");
+    }
+}

@@ -25,7 +25,8 @@ fn run_with_shards(
     shard_count: u32,
     script: impl AsyncFnOnce(&Scenario) -> Result<()>,
 ) -> Result<()> {
-    let mut options = ClusterOptions { shard_count, ..ClusterOptions::new(0) };
+    let mut options =
+        ClusterOptions { shard_count, ..ClusterOptions::new(0).with_inline_commits() };
     options.config.nvme.scrub_interval = Duration::from_hours(24);
     options.config.cluster.log_retention = ByteSize::mib(1);
     run_script_with_options(options, async |scenario| {
