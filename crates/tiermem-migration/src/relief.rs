@@ -36,6 +36,8 @@ type IndexResult<T> = tiermem_storage::Result<T>;
 /// What space relief keeps between its runs.
 pub(crate) struct ReliefState {
     monitor: MissedTargetMonitor,
+    /// Since when the holders have had data to evict.
+    excess_start_time: Option<Instant>,
     /// The earliest time of the next survey, and the class that the previous, empty one covered.
     survey_pause: Option<(Instant, EvictionClass)>,
 }
@@ -45,14 +47,18 @@ impl Engine {
         let mut state = self.task_states.relief.lock().await;
         let state = state.get_or_insert_with(|| ReliefState {
             monitor: MissedTargetMonitor::new(self.member.warnings.clone(), self.shard.id),
+            excess_start_time: None,
             survey_pause: None,
         });
         let view = self.take_view()?;
         state.monitor.update_warning(self, &view)?;
         if view.utilization < MIN_RELIEF_UTILIZATION || !view.policy.is_archive_durable() {
+            state.excess_start_time = None;
             return Ok(TaskReport::DONE.run_after(state.monitor.needs_update().then_some(TICK)));
         }
         drop(view);
+        // The eviction comes first, so that all shards see the excess and take their shares of it.
+        self.evict_data(state).await?;
         if self.estimate_utilization()?.needs_upload()
             && self.get_shard_record()?.usage.fresh_bytes > 0
         {
@@ -61,7 +67,6 @@ impl Engine {
             };
             self.migrate_groups(plan_job, false).await?;
         }
-        self.evict_data(state).await?;
         // The other shards of the holders change the estimate without an event for this one.
         Ok(TaskReport::DONE.run_after(RETRY_DELAY))
     }
@@ -79,7 +84,10 @@ impl Engine {
                 .is_none_or(|(time, surveyed)| time <= Instant::now() || surveyed < *class)
         };
         let (utilization, start_time) = (self.estimate_utilization()?, Instant::now());
-        let Some(class) = utilization.select_eviction_class().filter(is_due) else { return Ok(()) };
+        let excess_start_time = state.excess_start_time.unwrap_or(start_time);
+        let class = utilization.select_eviction_class(start_time - excess_start_time);
+        state.excess_start_time = class.map(|_| excess_start_time);
+        let Some(class) = class.filter(is_due) else { return Ok(()) };
         let plan = self.survey_groups(class, utilization.uploaded).await?;
         let pause = RETRY_DELAY.max(start_time.elapsed() * SCAN_PAUSE_FACTOR);
         state.survey_pause = Some((Instant::now() + pause, class));
@@ -98,7 +106,7 @@ impl Engine {
             tokio::time::sleep(TICK).await;
             // Writers may take the space as fast as it returns.
             let is_refilled = self.take_view()?.local_bytes > final_bytes.midpoint(initial_bytes);
-            let is_harmless = self.estimate_utilization()?.select_eviction_class()
+            let is_harmless = self.estimate_utilization()?.select_eviction_class(Duration::MAX)
                 <= Some(EvictionClass::Probation);
             if is_refilled || is_harmless {
                 break;

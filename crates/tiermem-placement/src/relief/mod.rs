@@ -7,6 +7,8 @@
 
 mod eviction;
 
+use std::time::Duration;
+
 pub use eviction::{EvictionClass, EvictionPlan, EvictionRank, EvictionSurvey};
 use tiermem_proto::GroupKey;
 use tiermem_shard::GroupRecord;
@@ -21,6 +23,10 @@ pub const MIN_RELIEF_UTILIZATION: f64 = 0.75;
 /// From this physical utilization on, compaction needs the space that an eviction frees. Relief
 /// overrides move budgets and holds only down to it.
 const CONGESTED_UTILIZATION: f64 = 0.9;
+/// The time that all shards get to evict their data on probation, before any evicts other data.
+const PROBATION_LEAD_TIME: Duration = Duration::from_secs(8);
+/// An upload that gains a smaller share of the capacity would only delay compaction and eviction.
+const MIN_UPLOAD_GAIN: f64 = 0.02;
 
 /// Shares of the NVMe capacity, each at most the previous one.
 #[derive(Clone, Copy, Debug)]
@@ -40,16 +46,20 @@ impl Utilization {
     pub fn needs_upload(&self) -> bool {
         Pressure::classify(self.physical) >= Pressure::High
             && Pressure::classify(self.live) > Pressure::Low
-            && self.live - self.uploaded > (1.0 - self.physical) / 4.0
+            && self.live - self.uploaded > MIN_UPLOAD_GAIN.max((1.0 - self.physical) / 4.0)
     }
 
-    /// The last class of data that may lose its local copies, if any must.
-    pub fn select_eviction_class(&self) -> Option<EvictionClass> {
+    /// The last class of data that may lose its local copies, if any must. `excess_duration` is the
+    /// time for which `uploaded` has been at least [`MIN_RELIEF_UTILIZATION`].
+    pub fn select_eviction_class(&self, excess_duration: Duration) -> Option<EvictionClass> {
         let Self { physical, uploaded, .. } = *self;
         let is_critical = Pressure::classify(physical) == Pressure::Critical;
         match () {
             () if uploaded < MIN_RELIEF_UTILIZATION => None,
             () if is_critical && uploaded > CONGESTED_UTILIZATION => Some(EvictionClass::Protected),
+            () if !is_critical && excess_duration < PROBATION_LEAD_TIME => {
+                Some(EvictionClass::Probation)
+            }
             () if Pressure::classify(uploaded) >= Pressure::High => Some(EvictionClass::Regular),
             () if physical >= CONGESTED_UTILIZATION => Some(EvictionClass::Regular),
             () => Some(EvictionClass::Probation),
@@ -89,8 +99,13 @@ mod tests {
         ];
         for (case_name, [physical, live, uploaded], needs_upload, class) in cases {
             let utilization = Utilization { physical, live, uploaded };
-            let actual = (utilization.needs_upload(), utilization.select_eviction_class());
+            let actual = (
+                utilization.needs_upload(),
+                utilization.select_eviction_class(PROBATION_LEAD_TIME),
+            );
             assert_eq!(actual, (needs_upload, class), "case: {case_name}");
         }
+        let sudden = Utilization { physical: 0.85, live: 0.85, uploaded: 0.85 };
+        assert_eq!(sudden.select_eviction_class(Duration::ZERO), Some(Probation));
     }
 }

@@ -62,7 +62,7 @@ fn relieve_space(shard: &mut TestShard, utilization: f64) {
                 .iter()
                 .flat_map(|(group, record)| plan_early_upload(group, record, &context).unwrap()),
         );
-    } else if let Some(class) = utilization.select_eviction_class() {
+    } else if let Some(class) = utilization.select_eviction_class(MINUTE) {
         let mut survey = EvictionSurvey::new(class, true, &context);
         for (group, record) in &groups {
             survey.add_group(&*snapshot, group, record, &context).unwrap();
