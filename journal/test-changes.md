@@ -152,3 +152,13 @@ are still compared exactly, and differ from each other. Format 3 keeps its short
 bound of 38,400. The test was wrong. Three of five replicas hold a payload, so the bytes on the replica that leaves depend
 on the seed; twelve offsets gave 19,500 to 38,500. The test now requires exactly ten new replicas, and exactly the bytes whose holder
 has left its shard. The same twelve offsets pass. This change has had no second reader.
+
+## The checks of backups
+
+`manifest_of_format_version_1_decodes` marked a backup object with bit 31 of its ordinal, as a draft of the format did.
+Its bytes now have bit 30, which is what every backup has.
+
+The check of a restore took each restored group for a read of the source. A TTL below one second correctly ends in the
+restored cluster, so an absent group is now accepted if such a TTL, or a deletion without a known outcome, precedes the
+loss. `list_stored_packs` of the scenarios leaves out backup objects; the search for erased bytes includes them. These changes
+have had no second reader.

@@ -112,7 +112,7 @@ mod tests {
     #[test]
     fn manifest_of_format_version_1_decodes() {
         let (object, expected) = create_manifest();
-        let object_bytes = [&[2, 7][..], &[3; 16], &[0x81, 0x80, 0x80, 0x80, 8]].concat();
+        let object_bytes = [&[2, 7][..], &[3; 16], &[0x81, 0x80, 0x80, 0x80, 4]].concat();
         // The version, the size, and one LZ4 sequence of 56 literals.
         let header = [1, 56, 0, 0, 0, 0xF0, 41, 5, 8, 1, b'a', 1, b'b', 4, 1];
         let block = [&header[..], &object_bytes, &[1], &object_bytes, &[9]].concat();
