@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -91,6 +91,8 @@ pub(crate) struct Engine {
     pub trigger: Arc<TaskTrigger>,
     pub task_states: TaskStates,
     pub silence_times: SilenceTimes,
+    /// The latest repair has found a file that is damaged or on a failed node.
+    pub is_restoring_redundancy: AtomicBool,
     /// The damaged files with live payloads, as of the last view.
     pub damaged_files: Mutex<BTreeSet<FileId>>,
 }
@@ -128,6 +130,7 @@ impl Engine {
             trigger,
             task_states: TaskStates::default(),
             silence_times: SilenceTimes::default(),
+            is_restoring_redundancy: AtomicBool::new(true),
             damaged_files: Mutex::default(),
         }
     }
@@ -193,13 +196,19 @@ impl Engine {
         }
     }
 
+    /// Whether work for `purpose` only moves intact copies, for a join or a drain.
+    fn is_rebalancing(&self, purpose: Purpose) -> bool {
+        purpose == Purpose::Repair && !self.is_restoring_redundancy.load(Ordering::Relaxed)
+    }
+
     /// Ends a step of index work: lets other tasks run, and charges the step to the scheduler if
-    /// only the cost of storage depends on it.
+    /// only the cost of storage, a join or a drain depends on it.
     pub async fn pace_step(&self, purpose: Purpose) {
         if matches!(
             purpose,
             Purpose::Demotion | Purpose::SegmentCompaction | Purpose::PackCompaction
-        ) {
+        ) || self.is_rebalancing(purpose)
+        {
             self.store.segments.scheduler().acquire_cpu_step().await;
         }
         tokio::task::yield_now().await;
@@ -211,6 +220,7 @@ impl Engine {
         let charge_bytes = match purpose {
             Purpose::Demotion | Purpose::PackCompaction => UPLOAD_CHANGE_CHARGE_BYTES,
             Purpose::SegmentCompaction => COMPACTION_CHANGE_CHARGE_BYTES,
+            _ if self.is_rebalancing(purpose) => COMPACTION_CHANGE_CHARGE_BYTES,
             _ => 0,
         } * change_count as u64;
         if charge_bytes > 0 {

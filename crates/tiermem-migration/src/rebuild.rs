@@ -83,7 +83,11 @@ impl Engine {
                 if view.policy.is_archive_durable() { Pressure::High } else { Pressure::Elevated };
             may_continue(view) && view.get_pressure() < limit
         };
-        self.replace_warm_copies(may_continue, Job::plan_rebuild, LOSS_CONCURRENCY).await
+        // A node that is only slow still serves its copies, so their rebuild is less urgent.
+        let Topology { silent, eligible, .. } = self.take_view()?.topology;
+        let is_only_slow = !silent.is_empty() && silent.is_subset(&eligible);
+        let concurrency = if is_only_slow { 1 } else { LOSS_CONCURRENCY };
+        self.replace_warm_copies(may_continue, Job::plan_rebuild, concurrency).await
     }
 
     /// Scans the groups, as a repair does, while `may_continue`. Returns whether all jobs have completed.

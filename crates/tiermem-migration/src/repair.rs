@@ -4,6 +4,7 @@
 //! redundancy. The members then rebuild the warm copies from the archive, which only restores latency.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
@@ -151,6 +152,12 @@ impl Engine {
         if files.is_empty() {
             return self.forget_restored_groups(&view).map(|()| (files, TaskReport::DONE));
         }
+        let is_draining = |file: &FileId| {
+            file.segment().is_some_and(|segment| view.topology.draining.contains(&segment.node))
+        };
+        let has_lost_copies =
+            files.iter().any(|(file, record)| record.is_damaged || !is_draining(file));
+        self.is_restoring_redundancy.store(has_lost_copies, Ordering::Relaxed);
         let work = Vec::from_iter(files.iter().map(|(file, record)| (*file, record.live_bytes)));
         Ok((files, self.report_remaining_work(&view, work)))
     }

@@ -63,6 +63,12 @@ pub enum Priority {
 }
 
 impl Priority {
+    /// The wait after which a chunk ranks with new foreground work. `Rebalance` ranks with
+    /// `SpaceRelief`, so that it does not lengthen the wait of the lower priorities.
+    fn get_queueing_penalty(self) -> Duration {
+        AGING_INTERVAL * (self as u32 - u32::from(self >= Self::Rebalance))
+    }
+
     /// Whether the work replaces the copies on a node that has failed or leaves a shard.
     pub fn replaces_copies(self) -> bool {
         matches!(self, Self::Repair | Self::Rebalance)
@@ -225,7 +231,7 @@ impl Scheduler {
         let waiter = {
             let mut state = self.state.lock();
             state.arrival_count += 1;
-            let rank = (Instant::now() + AGING_INTERVAL * priority as u32, state.arrival_count);
+            let rank = (Instant::now() + priority.get_queueing_penalty(), state.arrival_count);
             state.waiters.insert(rank, notify.clone());
             WaiterGuard { scheduler: self, rank }
         };
