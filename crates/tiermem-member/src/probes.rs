@@ -24,8 +24,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Without a slow node nearby, an idle node probes only in one of this many ticks. The count shares no
 /// factor with the four peers, so they still take turns.
 const IDLE_PROBE_TICKS: usize = 5;
-/// It takes 100 ms there and back at 20 Mbit/s, and 2 ms at 1 Gbit/s.
-static PADDING: [u8; 128 << 10] = [0; _];
+/// It takes 26 ms there and back at 20 Mbit/s, and 0.5 ms at 1 Gbit/s.
+static PADDING: [u8; 32 << 10] = [0; _];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Probe {

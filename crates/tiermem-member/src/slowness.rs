@@ -20,7 +20,7 @@ const CHUNK_BYTES: u64 = 64 << 10;
 pub struct ReplicaLoad {
     /// The sum of `TransferableShard::load` over the shards that the node leads.
     pub leader_load: f32,
-    /// The node leads a data shard whose preferred leader is slow.
+    /// The node leads a data shard whose preferred leader is slow or has failed.
     pub is_substitute: bool,
     /// Since the start of the node, all its voters that have a leader have been active once.
     pub has_caught_up: bool,

@@ -79,11 +79,12 @@ impl Succession {
             let rate = led.requests_per_second.unwrap_or(0.0);
             let load = if has_data { BASE_SHARD_LOAD + rate } else { 0.0 };
             totals.leader_load += load;
-            totals.is_substitute |= has_data && preferred.is_slow;
-            let may_balance = has_data
-                && voters[0] != member.id
-                && !preferred.can_lead()
-                && now < led.election_time + BALANCING_PERIOD;
+            // A node that has failed while it was idle still counts as responsive for some seconds.
+            let targets = replicas[&id].replica.list_transfer_targets();
+            let can_return = preferred.can_lead() && targets.contains(&voters[0]);
+            let is_substitute = has_data && voters[0] != member.id && !can_return;
+            totals.is_substitute |= is_substitute;
+            let may_balance = is_substitute && now < led.election_time + BALANCING_PERIOD;
             led.eviction_time = is_slow.then(|| led.eviction_time.unwrap_or(now));
             if led.eviction_time.is_some_and(|time| now >= time + FORCED_TRANSFER_DELAY) {
                 // Behind a saturated link, no peer appears responsive.
@@ -96,8 +97,7 @@ impl Succession {
                     (health.can_lead() && voters.contains(&node))
                         .then_some((node, health.leader_load))
                 };
-                let targets = replicas[&id].replica.list_transfer_targets().into_iter();
-                let candidates = targets.filter_map(describe_candidate).collect();
+                let candidates = targets.into_iter().filter_map(describe_candidate).collect();
                 shards.push(TransferableShard { id, load, candidates });
             }
         }

@@ -25,6 +25,9 @@ use crate::ClusterMap;
 pub const SLOWNESS_WINDOW: Duration = Duration::from_millis(500);
 /// A node becomes slow above this multiple of the reference score, plus the margin.
 const SLOW_RATIO: u32 = 3;
+/// Replaces `SLOW_RATIO` while the cluster may lack spare capacity. Near saturation, queues alone make
+/// nodes differ severalfold, and each eviction would overload the next node.
+const STRICT_SLOW_RATIO: u32 = 10;
 /// A slow node recovers only below this multiple of the reference score, plus the margin.
 const RECOVERY_RATIO: u32 = 2;
 /// The consecutive windows in which a node must exceed the limit. If the whole cluster slows down,
@@ -112,7 +115,7 @@ pub struct WindowContext<'a> {
     pub margin: Duration,
     /// The requests a second that the node serves as a leader.
     pub load: f32,
-    /// The node leads a shard in place of a slow node, whose load may have been the cause.
+    /// The node leads a shard in place of a slow or failed node.
     pub is_substitute: bool,
     /// Latencies to and from a slow peer say nothing about this node.
     pub is_peer_slow: &'a dyn Fn(NodeId) -> bool,
@@ -205,7 +208,11 @@ impl SlownessDetector {
             }
             return;
         }
-        let excess = self.find_excess(SLOW_RATIO, context.margin);
+        let may_lack_capacity = context.is_substitute
+            || context.load >= MIN_SATURATING_LOAD
+            || self.peer_reports.values().any(|(_, report)| report.is_slow);
+        let ratio = if may_lack_capacity { STRICT_SLOW_RATIO } else { SLOW_RATIO };
+        let excess = self.find_excess(ratio, context.margin);
         let is_exceeded = excess.is_some() && !self.is_overloaded(context);
         self.exceeded_window_count = if is_exceeded { self.exceeded_window_count + 1 } else { 0 };
         let required_count = match excess.is_some_and(|slowness| slowness.signal.is_indirect()) {

@@ -180,3 +180,25 @@ fn probe_peers_are_symmetric_and_at_most_four() {
         }
     }
 }
+
+#[test]
+fn queueing_causes_no_further_eviction_in_a_cluster_without_spare_capacity() {
+    let queueing = Condition { sync_ms: 12, ..SLOW_DISK };
+    let busy = Condition { load: 2000.0, ..Condition::default() };
+    // (name, the earlier conditions of nodes 1, 3 and 4, the condition of node 2, it is evicted)
+    let cases = [
+        ("spare capacity", vec![], queueing, true),
+        ("beside a slow node", vec![DELAY], queueing, false),
+        ("substitute", vec![], Condition { is_substitute: true, ..queueing }, false),
+        ("high load", vec![busy; 3], Condition { load: 2000.0, ..queueing }, false),
+        ("fault beside a slow node", vec![DELAY], SLOW_DISK, true),
+    ];
+    for (case_name, earlier, condition, expected) in cases {
+        let mut conditions: Vec<_> = [1, 3, 4].into_iter().zip(earlier).collect();
+        let mut model = Model::new(5);
+        model.run_windows(10, &conditions);
+        conditions.push((2, condition));
+        model.run_windows(10, &conditions);
+        assert_eq!(model.slow_nodes.contains(&2), expected, "case: {case_name}");
+    }
+}
