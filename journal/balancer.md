@@ -69,6 +69,6 @@ The necessary number is ten replicas for each new node.
 
 ## Not done
 
-Nodes of different sizes get equal shares. Bytes are counted as a fifth of the shard on each member,
+Bytes are counted as a fifth of the shard on each member,
 although the leader holds a third of the fresh ones. A moved replica leaves garbage in the shared
 segments of its old node, whose compaction is local I/O that the moved bytes do not include.

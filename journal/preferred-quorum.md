@@ -102,6 +102,4 @@ their reads. Random seeds catch the second bug in 16 of 200 runs, and the first 
 
 ## Open
 
-- A slow peer has no hysteresis beyond its moving average, keeps its leaderships, and is not named in `status`.
-- The hedges of payload writes and reads still use constants of 100 and 40 ms.
 - The real client does not run in the simulation.

@@ -28,7 +28,7 @@ traffic of one node at 20 Mbit/s for 90 s. Each cell is one run. "After" precede
 
 A steady cap did not reproduce the fault; it takes bursts. No run had a wrong answer.
 
-The second row is an open problem. The logged failures were timeouts of calls to the capped node. The likely
+The second row led to [the eviction of slow nodes](slow-nodes.md). The logged failures were timeouts of calls to the capped node. The likely
 cause is that it keeps its leaderships, because its heartbeats pass while its payload copies do not.
 
 ## Options for Raft
