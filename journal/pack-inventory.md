@@ -39,4 +39,4 @@ ended, and got 412. So MinIO locks the key, which is as safe as a check at compl
 A client cannot fence a plain PUT on a service that does neither. A multipart upload could be aborted, but
 takes three requests for each pack. A grace period would prove nothing. So erasure checks the newest
 tombstones with HEAD requests, which covers every PUT that has taken effect by then, and the leader repeats
-the check at doubling intervals for those that take effect later.
+the check at doubling intervals for those that take effect later. `archive-bill.md` extends that to deleted packs.
