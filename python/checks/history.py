@@ -44,6 +44,8 @@ class Commit:
     if_version: int | None = None
     if_object_versions: dict[str, int] = field(default_factory=dict)
     if_trace_lengths: dict[str, int] = field(default_factory=dict)
+    trim_before: dict[str, int] = field(default_factory=dict)
+    trim_to_last: dict[str, int] = field(default_factory=dict)
 
 
 @dataclass
@@ -74,6 +76,7 @@ class TraceView:
     length: int
     first_offset: int | None
     digests: list[str]
+    start_offset: int
 
 
 @dataclass

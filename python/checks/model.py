@@ -18,11 +18,16 @@ from tiermem import CommitResult, NameRange, ObjectRead, TraceRead
 
 @dataclass(frozen=True)
 class Entry:
-    """An object has one item in `values`, and a trace has one for each record."""
+    """An object has one item in `values`, and a trace has one for each untrimmed record."""
 
     version: int
     values: tuple[Value, ...]
     is_trace: bool
+    start_offset: int = 0
+
+    @property
+    def length(self) -> int:
+        return self.start_offset + len(self.values)
 
     @property
     def size(self) -> int:
@@ -47,8 +52,15 @@ def evaluate_conditions(state: State, commit: Commit) -> bool:
     return (
         commit.if_version in (None, state.version)
         and all(state.entries.get(name, absent).version == value for name, value in versions)
-        and all(len(state.entries.get(name, absent).values) == value for name, value in lengths)
+        and all(state.entries.get(name, absent).length == value for name, value in lengths)
     )
+
+
+def trim_trace(entry: Entry, offset: int, version: int) -> Entry:
+    offset = min(offset, entry.length)
+    if offset <= entry.start_offset:
+        return entry
+    return Entry(version, entry.values[offset - entry.start_offset :], True, offset)
 
 
 def apply_commit(state: State, commit: Commit, version: int) -> tuple[State, CommitResult] | None:
@@ -69,9 +81,14 @@ def apply_commit(state: State, commit: Commit, version: int) -> tuple[State, Com
         else:
             entries[name] = Entry(version, (value,), False)
     for name, records in commit.appends.items():
-        previous = entries[name].values if name in entries else ()
-        result.first_offsets[name] = len(previous)
-        entries[name] = Entry(version, (*previous, *records), True)
+        previous = entries.get(name, Entry(0, (), True))
+        result.first_offsets[name] = previous.length
+        entries[name] = Entry(version, (*previous.values, *records), True, previous.start_offset)
+    for name in commit.trim_before.keys() & entries.keys():
+        entries[name] = trim_trace(entries[name], commit.trim_before[name], version)
+    for name in commit.trim_to_last.keys() & entries.keys():
+        offset = entries[name].length - commit.trim_to_last[name]
+        entries[name] = trim_trace(entries[name], offset, version)
     is_absent = not entries and (commit.delete_group or state.version == 0)
     if (version == 0) != is_absent:
         return None
@@ -84,7 +101,7 @@ def describe_object(state: State, selection: ObjectRead) -> ObjectView | None:
         return None
     name, digest = selection.name, compute_digest(b"")
     if entry.is_trace:
-        return ObjectView(name, "trace", entry.version, entry.size, {}, digest, len(entry.values))
+        return ObjectView(name, "trace", entry.version, entry.size, {}, digest, entry.length)
     value = entry.values[0]
     if not selection.metadata_only:
         digest = compute_value_digest(value, selection.offset, selection.length)
@@ -92,14 +109,16 @@ def describe_object(state: State, selection: ObjectRead) -> ObjectView | None:
 
 
 def select_records(entry: Entry, selection: int | TraceRead | None) -> TraceView:
-    length = len(entry.values)
+    length, start_offset = entry.length, entry.start_offset
     offset, limit = 0, None
     if isinstance(selection, TraceRead):
         offset, limit = selection.offset, selection.limit
     elif selection is not None:
         offset = max(0, length - selection)
-    digests = [compute_value_digest(value) for value in entry.values[offset:][:limit]]
-    return TraceView(entry.version, length, offset if digests else None, digests)
+    offset = max(offset, start_offset)
+    values = entry.values[offset - start_offset :][:limit]
+    digests = [compute_value_digest(value) for value in values]
+    return TraceView(entry.version, length, offset if digests else None, digests, start_offset)
 
 
 def evaluate_read(state: State, read: Read) -> SnapshotView:

@@ -57,6 +57,15 @@ def duplicate_trace_record(event: Event) -> bool:
 
 
 @register_mutation
+def undo_trim(event: Event) -> bool:
+    trace = event.result.traces.get("log") if event.operation == "read" else None
+    if not trace or not trace.start_offset:
+        return False
+    event.result.traces["log"] = replace(trace, start_offset=0)
+    return True
+
+
+@register_mutation
 def replace_object_data(event: Event) -> bool:
     if event.operation != "read" or len(event.result.objects) < 2:
         return False

@@ -72,6 +72,8 @@ class Recorder:
             if_trace_lengths=commit.if_trace_lengths,
             delete_ranges=commit.delete_ranges,
             delete_group=commit.delete_group,
+            trim_before=commit.trim_before,
+            trim_to_last=commit.trim_to_last,
             request_id=event.request_id,
         )
 
@@ -127,6 +129,7 @@ class Recorder:
                         trace.length,
                         trace.first_offset if trace.records else None,
                         list(map(compute_digest, trace.records)),
+                        trace.start_offset,
                     )
                     for name, trace in snapshot.traces.items()
                 },

@@ -91,6 +91,12 @@ class Workload:
         for name in rng.sample(TRACE_NAMES, rng.randint(0, 2)):
             sizes = [rng.randint(8, 500) for _ in range(rng.randint(1, 4))]
             commit.appends[name] = [self.create_value(size) for size in sizes]
+        # Trims are frequent, because `stat` still counts the records of a long trim for a while.
+        for name in TRACE_NAMES:
+            if rng.random() < 0.1:
+                commit.trim_to_last[name] = rng.randrange(40)
+            elif rng.random() < 0.05:
+                commit.trim_before[name] = rng.randrange(100)
         return commit
 
     def create_read(self) -> Read:
