@@ -151,7 +151,7 @@ are still compared exactly, and differ from each other. Format 3 keeps its short
 `join_and_drain_move_only_the_necessary_bytes` still failed at seed offset 15: it moved 38,500 bytes against an upper
 bound of 38,400. The test was wrong. Three of five replicas hold a payload, so the bytes on the replica that leaves depend
 on the seed; twelve offsets gave 19,500 to 38,500. The test now requires exactly ten new replicas, and exactly the bytes whose holder
-has left its shard. The same twelve offsets pass. This change has had no second reader.
+has left its shard. The same twelve offsets pass.
 
 ## The checks of backups
 
@@ -160,5 +160,25 @@ Its bytes now have bit 30, which is what every backup has.
 
 The check of a restore took each restored group for a read of the source. A TTL below one second correctly ends in the
 restored cluster, so an absent group is now accepted if such a TTL, or a deletion without a known outcome, precedes the
-loss. `list_stored_packs` of the scenarios leaves out backup objects; the search for erased bytes includes them. These changes
-have had no second reader.
+loss. `list_stored_packs` of the scenarios leaves out backup objects; the search for erased bytes includes them.
+
+## Seventh review: commits b42c621 to bb23349
+
+The reader wrote none of these changes, and ran none of these tests. The verdicts rest on the diffs.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| `join_and_drain_move_only_the_necessary_bytes`, as above | Yes. Its range depended on the seed. | Stricter. Two equalities replace a range: the count of replicas bounds what may move, and every displaced byte moves once. |
+| `scrub_replaces_a_truncated_segment` turns inline commits off | The product changed: the segment that it truncates did not exist yet. | Yes. Its fault and assertions are unchanged. It does not cover a segment of a write-back. |
+| `ClusterOptions::new` turns inline commits off, and has a restart hold of 5 s | No. Scripts aim faults at the holders of a commit, and wait 35 s for deletions. | Yes, but **most scripted scenarios no longer run the default commit path**. That path has `inline_commits`, one more crash in the step tests, an erasure, `space_pressure` and four of five random seeds. |
+| `concurrent_scans_neither_displace_groups_nor_force_a_third_move` stops writing at a wait of 100 ms, not at `TIER_FULL` | The product changed: a commit waits for relief. | Slightly weaker. Any slow commit ends a round, so it does not prove that each round filled the tier. The exact move count still needs one relief. |
+| `relief_takes_coldest_first_and_aging_does_not_undo_it` expects ten early uploads, not three | The product changed, as `docs/placement.md` states. | Yes. All states are still exact, and the order of eviction is unchanged. Its helper now repeats the driver's choice of the step. |
+| `skewed_bytes_and_load_are_balanced_after_the_interval` starts from a maximum of 68, not 84 | The product changed: wider copysets. | The final bounds are unchanged, from a somewhat easier start. |
+| `restarted_node_deletes_its_segments_without_unrelated_shards` has 40 nodes, not 16 | The same; with 16, no shard was unrelated. | Yes. |
+| `shed_commits_have_no_effect_and_spare_another_tenant` sends 9,000 commits, not 2,000 | The product changed: calls queue first. | Yes. It still needs a shed commit and the exact length. |
+| `shared_pack_is_compacted_only_after_it_has_garbage` turns backups off; `list_stored_packs` omits backups | The product changed: a backup pins packs. | Yes, for packs. These tests do not notice a leaked backup. |
+| `pack_whose_upload_completes_after_the_sweep_is_collected` | No. | Stricter: default settings, and 30 s instead of 700 s. |
+| The two tests of `LoadLimiter` are removed with it | Its interface is gone. | Yes. Tests of the admission crate assert the same half share and hard limits. |
+| `advance_time` allows two further passes; the random shard test allows a larger size; the auditor skips inline payloads | New features. | Yes. The first needs a group with parts, the second a trimmed trace and pending garbage, and `check_inline_payloads` covers the third. |
+| `slow_archive_gets_a_bounded_number_of_requests`, the export version, the idle intervals, port reservations, renamed interfaces | The interfaces changed. | Yes. The archive limits are still 128 and 64. |
+| The check of a restore accepts an absent group after a short TTL; `manifest_of_format_version_1_decodes` | Yes, both, as above. | The first is weaker than necessary: any earlier deletion with an unknown outcome excuses an absent group, even if it was written again later. Other groups are checked as before. |
