@@ -347,8 +347,13 @@ impl<W> Queue<W> {
         used_cost < capacity || used_cost < self.limits.hard_limit && flow_cost < get_share()
     }
 
+    /// A limited flow still gets 1.5 times the mean usage of the others. In a slowdown with another
+    /// cause all usages rise, and the limit alone would starve a tenant that is only slightly busier.
     fn is_at_flow_limit(&self, flow: &Flow<W>, is_light: bool) -> bool {
-        self.flow_limit.is_some_and(|limit| flow.used_cost >= limit) && !is_light
+        let other_cost = self.status.used_cost - flow.used_cost;
+        self.flow_limit.is_some_and(|limit| flow.used_cost >= limit)
+            && !is_light
+            && 2 * flow.used_cost * (self.flows.len() as u64 - 1) >= 3 * other_cost
     }
 
     fn grant(&mut self, request: Request, now: Instant) -> Grant {

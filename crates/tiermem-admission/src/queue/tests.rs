@@ -136,3 +136,11 @@ fn waiter_that_would_be_late_yields_to_the_next_arrival() {
         assert_eq!(queue.status.queued_cost, 1);
     }
 }
+
+#[test]
+fn limited_tenant_keeps_more_than_the_others_use() {
+    let (mut queue, now) = (Queue::<()>::new(Limits::new(1000)), Instant::now());
+    queue.set_flow_limit(Some(10));
+    queue.try_admit(Request { is_flow_light: true, ..create_request("light", 40) }, now).unwrap();
+    assert_eq!(admit_all(&mut queue, create_request("busy", 1), now).len(), 60);
+}
