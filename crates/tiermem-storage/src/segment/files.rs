@@ -168,10 +168,7 @@ impl SegmentFiles {
             let durability =
                 if remaining_bytes == 0 { Durability::Synced } else { Durability::Deferred };
             let write = self.disk.write(name, offset, chunk, durability);
-            // Promotions get twice the rate. Their bytes wait in DRAM, and must be fetched from the
-            // archive again if later reads evict them first.
-            let divisor = if priority == Priority::Promotion { 2 } else { 1 };
-            self.scheduler.run_chunk(priority, chunk_bytes / divisor, write).await?;
+            self.scheduler.run_chunk(priority, chunk_bytes, write).await?;
             offset += chunk_bytes;
         }
         Ok(())
