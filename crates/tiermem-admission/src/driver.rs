@@ -46,7 +46,8 @@ impl Admission {
     /// Admits a new call. It waits until the deadline of the call, or for the delay limit of `resource`.
     ///
     /// A call with a short deadline is kept until then, even if it will probably not be served: a
-    /// client that retries at once would otherwise send its request again and again.
+    /// client that retries at once would otherwise send its request again and again. A call that
+    /// need not wait is never rejected, because that would hide why its earlier attempts have failed.
     pub async fn admit(
         &self,
         resource: Resource,
@@ -54,9 +55,6 @@ impl Admission {
         cost: u64,
     ) -> Result<Permit, Rejection> {
         let (now, deadline) = (Instant::now(), get_deadline());
-        if deadline.is_some_and(|deadline| deadline <= now) {
-            return Err(self.reject(resource, RejectionReason::Deadline));
-        }
         let request = Request::new(flow, cost, deadline);
         let mut queued = match self.admit_or_enqueue(resource, request, true, now) {
             Ok(permit) if permit.grant.start_time <= now => return Ok(permit),
@@ -124,7 +122,9 @@ impl Admission {
         let delay = self.0.lock().get_queue(resource, now).get_flow_delay(flow, now);
         if delay > resource.get_limits().max_delay {
             Err(self.reject(resource, RejectionReason::Delay))
-        } else if get_deadline().is_some_and(|deadline| deadline <= now + 2 * delay) {
+        } else if !delay.is_zero()
+            && get_deadline().is_some_and(|deadline| deadline <= now + 2 * delay)
+        {
             Err(self.reject(resource, RejectionReason::Deadline))
         } else {
             Ok(())

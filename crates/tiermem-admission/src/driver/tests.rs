@@ -125,8 +125,11 @@ async fn rejections_have_their_reason_and_leak_nothing() {
         (result.err().map(|rejection| rejection.reason), start_time.elapsed())
     };
     use RejectionReason::{Deadline, Delay, Full};
-    assert_eq!(admit(Some(Duration::ZERO), 1).await, (Some(Deadline), Duration::ZERO));
+    assert_eq!(admit(Some(Duration::ZERO), 1).await, (None, Duration::ZERO));
+    let check_delay = async { admission.check_delay(Resource::Calls, flow) };
+    assert_eq!(run_with_deadline(Some(Instant::now()), check_delay).await, Ok(()));
     let permit = admission.try_admit(Resource::Calls, flow, 512).unwrap();
+    assert_eq!(admit(Some(Duration::ZERO), 1).await, (Some(Deadline), Duration::ZERO));
     assert_eq!(admit(Some(SECOND / 5), 1).await, (Some(Deadline), SECOND / 5));
     let results = tokio::join!(biased; admit(None, 8192), admit(None, 1));
     assert_eq!(results, ((Some(Delay), SECOND), (Some(Full), Duration::ZERO)));
@@ -139,7 +142,7 @@ async fn rejections_have_their_reason_and_leak_nothing() {
     drop(unread_step);
     let expected = QueueStatus {
         capacity: 512,
-        admitted_count: 2,
+        admitted_count: 3,
         total_delay: 2 * SECOND,
         rejected_counts: [1, 2, 2],
         ..QueueStatus::default()
