@@ -141,12 +141,11 @@ impl Admission {
     fn admit_or_enqueue(
         &self,
         resource: Resource,
-        mut request: Request,
+        request: Request,
         is_bounded: bool,
         now: Instant,
     ) -> Result<Permit, Option<QueuedRequest<'_>>> {
         let mut controller = self.0.lock();
-        controller.record_arrival(resource, &mut request, now);
         let queue = controller.get_queue(resource, now);
         if let Some(grant) = queue.try_admit(request, now) {
             return Ok(self.create_permit(resource, grant));
@@ -238,7 +237,7 @@ impl Permit {
         work.await
     }
 
-    /// Ends a small call that has succeeded. Its latency steers the throttles.
+    /// Ends a small call that has succeeded. Its latency steers the throttle.
     pub fn finish_call(mut self, kind: CallKind) {
         self.call_kind = Some(kind);
     }

@@ -5,9 +5,8 @@
 //! |---|---|
 //! | `resource` | The table of resources and their limits |
 //! | `queue` | The fair queue of one resource, without I/O or a clock |
-//! | `rates` | Tells light tenants from busy ones |
 //! | `throttle` | Lowers a capacity while its work delays small calls, without I/O or a clock |
-//! | `controller` | Connects the queues with the throttles, without I/O or a clock |
+//! | `controller` | Connects the queues with the throttle, without I/O or a clock |
 //! | `driver` | Futures and permits, on Tokio time |
 //! | `deadline` | The deadline of the current call |
 //!
@@ -18,7 +17,6 @@ mod controller;
 mod deadline;
 mod driver;
 mod queue;
-mod rates;
 mod rejection;
 mod resource;
 mod throttle;

@@ -85,13 +85,11 @@ pub(crate) struct Request {
     /// At least 1.
     pub cost: u64,
     pub deadline: Option<Instant>,
-    /// Whether the flow is exempt from [`Queue::set_flow_limit`].
-    pub is_flow_light: bool,
 }
 
 impl Request {
     pub fn new(flow: FlowId, cost: u64, deadline: Option<Instant>) -> Self {
-        Self { flow, cost: cost.max(1), deadline, is_flow_light: false }
+        Self { flow, cost: cost.max(1), deadline }
     }
 }
 
@@ -101,14 +99,12 @@ pub(crate) struct Grant {
     pub request: Request,
     /// The work must not start earlier.
     pub start_time: Instant,
-    /// [`Queue::get_demand`] just after the admission.
-    pub total_demand: u64,
 }
 
 /// The state of one queue, for metrics. Costs are in the unit of the resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct QueueStatus {
-    /// The capacity for a busy tenant, which a throttle may have lowered.
+    /// The current capacity, which a throttle may have lowered.
     pub capacity: u64,
     /// The cost of the running work.
     pub used_cost: u64,
@@ -185,8 +181,6 @@ pub(crate) struct Queue<W> {
     ranks: BTreeSet<Rank>,
     /// The end of the pause that follows work above the capacity.
     resume_time: Option<Instant>,
-    /// The limit on the cost of each flow that is not light.
-    flow_limit: Option<u64>,
     ticket_count: u64,
     /// Its `delay` is computed on demand.
     status: QueueStatus,
@@ -196,17 +190,12 @@ impl<W> Queue<W> {
     pub fn new(limits: Limits) -> Self {
         let status = QueueStatus { capacity: limits.capacity, ..QueueStatus::default() };
         let (flows, ranks) = Default::default();
-        Self { limits, flows, ranks, resume_time: None, flow_limit: None, ticket_count: 0, status }
+        Self { limits, flows, ranks, resume_time: None, ticket_count: 0, status }
     }
 
     /// Lowers the capacity, or with `None` restores it. Call [`Self::admit_waiter`] afterwards.
     pub fn set_throttle(&mut self, capacity: Option<u64>) {
         self.status.capacity = capacity.unwrap_or(self.limits.capacity);
-    }
-
-    /// Limits each flow that is not light. Call [`Self::admit_waiter`] afterwards.
-    pub fn set_flow_limit(&mut self, flow_limit: Option<u64>) {
-        self.flow_limit = flow_limit;
     }
 
     /// Admits `request` if it need not wait.
@@ -217,7 +206,6 @@ impl<W> Queue<W> {
                 (flow.waiters.is_empty() || flow.is_overloaded(now))
                     && flow.is_below_deadline_limit()
                     && self.has_room(flow.used_cost)
-                    && !self.is_at_flow_limit(flow, request.is_flow_light)
             }
         };
         is_admitted.then(|| self.grant(request, now))
@@ -252,12 +240,7 @@ impl<W> Queue<W> {
         let mut skipped_flows = Vec::new();
         loop {
             let mut ranks = self.ranks.iter().take_while(|(cost, ..)| self.has_room(*cost));
-            let &(_, _, flow) = ranks.find(|(.., id)| {
-                let flow = &self.flows[id];
-                let is_light =
-                    flow.waiters.values().next_back().is_some_and(|w| w.request.is_flow_light);
-                !skipped_flows.contains(id) && !self.is_at_flow_limit(flow, is_light)
-            })?;
+            let &(_, _, flow) = ranks.find(|(.., id)| !skipped_flows.contains(id))?;
             let Flow { used_cost, mean_duration, .. } = self.flows[&flow];
             let ticket = self.flows[&flow].select_ticket(now).expect("a ranked flow has a waiter");
             let waiter = self.remove_waiter(flow, ticket).expect("the ticket is queued");
@@ -335,8 +318,7 @@ impl<W> Queue<W> {
 
     pub fn get_status(&self, now: Instant) -> QueueStatus {
         let delay = self.flows.values().map(|flow| flow.get_delay(now)).max().unwrap_or_default();
-        let capacity = self.flow_limit.unwrap_or(self.status.capacity);
-        QueueStatus { delay, capacity, ..self.status }
+        QueueStatus { delay, ..self.status }
     }
 
     /// Whether a flow that uses `flow_cost` may start more work. The cost of that work does not
@@ -345,15 +327,6 @@ impl<W> Queue<W> {
         let QueueStatus { capacity, used_cost, .. } = self.status;
         let get_share = || (capacity / self.flows.len().max(1) as u64).max(self.limits.min_share);
         used_cost < capacity || used_cost < self.limits.hard_limit && flow_cost < get_share()
-    }
-
-    /// A limited flow still gets 1.5 times the mean usage of the others. In a slowdown with another
-    /// cause all usages rise, and the limit alone would starve a tenant that is only slightly busier.
-    fn is_at_flow_limit(&self, flow: &Flow<W>, is_light: bool) -> bool {
-        let other_cost = self.status.used_cost - flow.used_cost;
-        self.flow_limit.is_some_and(|limit| flow.used_cost >= limit)
-            && !is_light
-            && 2 * flow.used_cost * (self.flows.len() as u64 - 1) >= 3 * other_cost
     }
 
     fn grant(&mut self, request: Request, now: Instant) -> Grant {
@@ -366,8 +339,7 @@ impl<W> Queue<W> {
         });
         let resume_time = self.resume_time.filter(|time| *time > now);
         self.status.total_delay += resume_time.map_or(Duration::ZERO, |time| time - now);
-        let (start_time, total_demand) = (resume_time.unwrap_or(now), self.get_demand());
-        Grant { request, start_time, total_demand }
+        Grant { request, start_time: resume_time.unwrap_or(now) }
     }
 
     fn remove_waiter(&mut self, flow: FlowId, ticket: u64) -> Option<Waiter<W>> {

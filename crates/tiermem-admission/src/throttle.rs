@@ -103,7 +103,7 @@ impl Throttle {
     }
 
     /// Whether a small call has recently run beside competing work.
-    pub fn is_contended(&self, now: Instant) -> bool {
+    fn is_contended(&self, now: Instant) -> bool {
         is_recent(self.contention_time, ACTIVITY_TIMEOUT, now)
     }
 

@@ -87,20 +87,6 @@ async fn clients_that_retry_at_their_deadline_keep_the_peak_rate() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn busy_tenant_is_throttled_only_beside_a_quiet_one() {
-    let server = Server::new();
-    let (undisturbed_latency, _) = server.measure_quiet_tenant().await;
-    let _clients = server.spawn_loops(800, |server, _| async move {
-        let _ = server.serve_call("busy").await;
-    });
-    server.measure_quiet_tenant().await;
-    let (latency, busy_rate) = server.measure_quiet_tenant().await;
-    assert!(latency <= 3 * undisturbed_latency && busy_rate >= 900.0, "{latency:?}, {busy_rate}");
-    sleep(2 * SECOND).await;
-    assert_eq!(server.admission.get_status(Resource::Calls).used_cost, 512);
-}
-
-#[tokio::test(start_paused = true)]
 async fn bulk_work_yields_to_small_calls_and_keeps_half_of_its_rate() {
     let server = Server::new();
     let (undisturbed_latency, _) = server.measure_quiet_tenant().await;

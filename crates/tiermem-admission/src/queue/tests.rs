@@ -106,20 +106,6 @@ fn work_above_a_lowered_capacity_is_followed_by_a_pause() {
 }
 
 #[test]
-fn flow_limit_spares_a_light_tenant() {
-    let (mut queue, now) = (Queue::new(Limits::new(1000)), Instant::now());
-    queue.set_flow_limit(Some(10));
-    assert_eq!(admit_all(&mut queue, create_request("busy", 1), now).len(), 10);
-    queue.enqueue(create_request("busy", 290), (), now);
-    assert_eq!(
-        admit_all(&mut queue, Request { is_flow_light: true, ..create_request("light", 1) }, now)
-            .len(),
-        990
-    );
-    assert!(queue.admit_waiter(now).is_none());
-}
-
-#[test]
 fn waiter_that_would_be_late_yields_to_the_next_arrival() {
     for is_late_work_useful in [false, true] {
         let (mut queue, start_time) =
@@ -135,12 +121,4 @@ fn waiter_that_would_be_late_yields_to_the_next_arrival() {
         assert_eq!(queue.try_admit(create_request("a", 1), now).is_some(), !is_late_work_useful);
         assert_eq!(queue.status.queued_cost, 1);
     }
-}
-
-#[test]
-fn limited_tenant_keeps_more_than_the_others_use() {
-    let (mut queue, now) = (Queue::<()>::new(Limits::new(1000)), Instant::now());
-    queue.set_flow_limit(Some(10));
-    queue.try_admit(Request { is_flow_light: true, ..create_request("light", 40) }, now).unwrap();
-    assert_eq!(admit_all(&mut queue, create_request("busy", 1), now).len(), 60);
 }
