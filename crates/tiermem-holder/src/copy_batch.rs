@@ -13,6 +13,7 @@ use tiermem_storage::segment::SegmentWrite;
 use tokio::sync::oneshot;
 
 use crate::replicate::{get_copy_count, measure_writes};
+use crate::space_wait::ReportedSpace;
 use crate::store::PayloadStore;
 
 /// A larger commit gains nothing from a batch, and could make a nearly full tier refuse the others.
@@ -48,17 +49,23 @@ impl PayloadStore {
             self.member.policy.get_config().archive.is_durable()
                 && [ArchiveOperation::Read, ArchiveOperation::Write].into_iter().all(is_working)
         };
-        let has_space = || {
-            let required_bytes = measure_writes(writes) + FRAME_OVERHEAD_BYTES;
+        let has_space = |margin_bytes| {
+            let required_bytes = measure_writes(writes) + margin_bytes;
             let healths =
                 self.list_holders(shard).into_iter().map(|id| self.member.get_peer_health(id));
             let usable = healths
                 .filter(|health| health.is_responsive && health.available_bytes >= required_bytes);
             usable.count() >= get_copy_count()
         };
-        let write = || self.try_write_copies(shard, writes);
+        let get_space = || match () {
+            () if !has_space(FRAME_OVERHEAD_BYTES) => ReportedSpace::Insufficient,
+            () if !has_space(self.segments.used_bytes() / 8) => ReportedSpace::Low,
+            () => ReportedSpace::Ample,
+        };
+        // The retries of all waiting commits would form a batch that the freed space cannot hold.
+        let write = |is_retry: bool| self.try_write_copies(shard, writes, !is_retry);
         self.space_waiters
-            .retry_while_full(write, can_free_space, has_space, before_space_wait)
+            .retry_while_full(write, can_free_space, get_space, before_space_wait)
             .await
     }
 
@@ -66,8 +73,9 @@ impl PayloadStore {
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         writes: &[SegmentWrite],
+        allows_batch: bool,
     ) -> Result<Copies> {
-        if measure_writes(writes) > MAX_BATCHED_BYTES {
+        if !allows_batch || measure_writes(writes) > MAX_BATCHED_BYTES {
             return self.replicate(shard, writes, get_copy_count(), &[]).await;
         }
         let (reply, copies) = oneshot::channel();

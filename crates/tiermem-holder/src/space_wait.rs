@@ -17,10 +17,19 @@ use crate::pins::HOLD_PERIOD;
 const MAX_WAIT: Duration = HOLD_PERIOD.saturating_mul(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Holders report their free space with each heartbeat. If they refuse writes for this long although
-/// they report space, their devices have a limit that relief does not see.
+/// they report ample space, their devices have a limit that relief does not see.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(300);
 /// A waiting commit has returned its admission slots, so this limit bounds the memory of all of them.
 const MAX_WAITER_COUNT: usize = 256;
+
+/// The free space of the holders by their latest reports, in relation to one write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReportedSpace {
+    Insufficient,
+    /// Concurrent writes may take it first.
+    Low,
+    Ample,
+}
 
 /// The commits of one node that wait for space.
 pub(crate) struct SpaceWaiters {
@@ -42,15 +51,16 @@ fn is_full<T>(result: &Result<T>) -> bool {
 
 impl SpaceWaiters {
     /// Runs `write`. While that fails with `TierFull` and relief `can_free_space`, it runs again as
-    /// soon as `has_space` holds. A blind retry would fill the freed space with orphaned copies.
+    /// soon as `get_space` permits. A blind retry would fill the freed space with orphaned copies.
+    /// The argument of `write` says whether the call is a retry.
     pub async fn retry_while_full<T, F: Future<Output = Result<T>>>(
         &self,
-        write: impl Fn() -> F,
+        write: impl Fn(bool) -> F,
         can_free_space: impl Fn() -> bool,
-        has_space: impl Fn() -> bool,
+        get_space: impl Fn() -> ReportedSpace,
         before_wait: impl FnOnce(),
     ) -> Result<T> {
-        let mut result = write().await;
+        let mut result = write(false).await;
         if is_full(&result) && !self.has_timed_out.load(Relaxed) && can_free_space() {
             let _slot = self.slots.try_acquire().map_err(|_| {
                 Error::unavailable(format!(
@@ -69,9 +79,10 @@ impl SpaceWaiters {
                 && can_free_space()
             {
                 tokio::time::sleep(POLL_INTERVAL).await;
-                match has_space() {
-                    true => result = Box::pin(write()).await,
-                    false => is_shortage_reported = true,
+                let space = get_space();
+                is_shortage_reported |= space != ReportedSpace::Ample;
+                if space != ReportedSpace::Insufficient {
+                    result = Box::pin(write(true)).await;
                 }
             }
             if is_full(&result) && start_time.elapsed() + POLL_INTERVAL > MAX_WAIT {
@@ -98,8 +109,9 @@ mod tests {
         let start_time = Instant::now();
         let has_space = || start_time.elapsed().as_secs() >= full_seconds;
         let write =
-            || async { has_space().then_some(()).ok_or(Error::new(ErrorKind::TierFull, "full")) };
-        let result = waiters.retry_while_full(write, || can_free_space, has_space, || ()).await;
+            |_| async { has_space().then_some(()).ok_or(Error::new(ErrorKind::TierFull, "full")) };
+        let result =
+            waiters.retry_while_full(write, || can_free_space, || ReportedSpace::Low, || ()).await;
         (result.is_ok(), start_time.elapsed())
     }
 
