@@ -34,6 +34,10 @@ therefore copy payloads before the snapshot, as a live migration copies pages, a
 | 2: the last rows share the object of the manifest (chosen) | $86 |
 | 1 | A restored shard would keep the object for its payloads, and with it names that erasure cannot find |
 
+All other requests project to $125, so the total of about 1.1% misses the target. An interval of 13.5 minutes would
+just meet it, but leave 90 s for a backup and its retries, while a full one of 10 million objects took 63 s on an
+overloaded machine. The limit of 15 minutes has priority.
+
 ## Pinning packs
 
 A grace period fails when backups stall for longer than it, or when a clock jumps. A list of packs for each backup
