@@ -1,5 +1,7 @@
 # Overload, tenants and the slowest calls
 
+The slots of a node that this page describes have since been replaced; see [admission.md](admission.md).
+
 ## Problem
 
 A node sheds calls beyond 512 slots, but the only overload run had one client. Its 256 calls in flight never filled a

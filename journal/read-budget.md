@@ -1,5 +1,7 @@
 # The memory of a read
 
+Plans now reserve their memory through the [admission control](admission.md).
+
 ## Problem
 
 A read of 206 bytes with 40 ranges took 3.6 GB on the leader, and a larger one 12 GB after its client had
