@@ -25,6 +25,7 @@ use crate::run_arguments::RunArguments;
 
 /// The size of each object of the large cold group.
 const OBJECT_BYTES: usize = 1_000_000;
+const MAX_READ_PASS_COUNT: usize = 8;
 
 /// The options of `lifetime`.
 #[derive(Debug, clap::Args)]
@@ -94,14 +95,7 @@ async fn measure_lifetime(
     eprintln!("reading the recently used objects, and then all objects");
     let uploaded_bytes = wait_for_quiet_archive(client).await?.uploaded_bytes;
     let min_access_time = end_time.saturating_sub(config.policy.recall_window);
-    // These reads promote nothing, so a cold object takes a GET in both passes. The GETs of a scrub or
-    // of a pack compaction do not repeat.
-    let mut recent_read_gets = count_read_gets(client, &agents, min_access_time).await?;
-    if recent_read_gets > 0 {
-        eprintln!("the archive had {recent_read_gets} GETs; reading the same objects again");
-        recent_read_gets =
-            recent_read_gets.min(count_read_gets(client, &agents, min_access_time).await?);
-    }
+    let recent_read_gets = count_read_gets(client, &agents, min_access_time).await?;
     for agents in agents.chunks(4) {
         try_join_all(agents.iter().map(|agent| agent.verify_items(Duration::ZERO))).await?;
     }
@@ -128,17 +122,31 @@ async fn measure_lifetime(
     })
 }
 
-/// Counts the GETs while all objects that were used at or after `min_access_time` are verified.
+/// Counts the GETs for reading all objects that were used at or after `min_access_time`.
+///
+/// The counter includes pack compactions. These reads promote nothing, so a cold object takes a GET in
+/// every pass, and the result is the minimum of several.
 async fn count_read_gets(
     client: &Client,
     agents: &[Agent],
     min_access_time: Duration,
 ) -> Result<u64> {
-    let start = wait_for_quiet_archive(client).await?;
-    for agent in agents {
-        agent.verify_items(min_access_time).await?;
+    let mut min_get_count = u64::MAX;
+    for _ in 0..MAX_READ_PASS_COUNT {
+        let start = wait_for_quiet_archive(client).await?;
+        for agent in agents {
+            agent.verify_items(min_access_time).await?;
+        }
+        let end = wait_for_quiet_archive(client).await?;
+        let (get_count, put_count) =
+            (count_gets(start, end), end.put_requests.saturating_sub(start.put_requests));
+        eprintln!("the archive had {get_count} GETs and {put_count} PUTs during these reads");
+        min_get_count = min_get_count.min(get_count);
+        if min_get_count == 0 {
+            break;
+        }
     }
-    Ok(count_gets(start, wait_for_quiet_archive(client).await?))
+    Ok(min_get_count)
 }
 
 fn compute_ideal_placement(agents: &[Agent], now: Duration, policy: &PolicyConfig) -> Placement {
