@@ -89,7 +89,8 @@ out in two of three clusters with fe0edb6, and in one of three before.
 ## Mistakes
 
 - **Evictions cascaded in those runs.** Queues alone made saturated nodes differ by 3 to 15 times, and three or four healthy nodes of each cluster were evicted in turn. The injected
-  disk faults had ratios above 70. The ratio is now 10 instead of 3 wherever spare capacity is in doubt. Only a unit test checks that.
+  disk faults had ratios above 70. The ratio is now 10 instead of 3 wherever spare capacity is in doubt. A unit test checks that. One run of 34379fa on a heavily
+  loaded machine killed a node at 70% of saturation without an error or an eviction. In its delay case, one shard changed its leader three times, where the benchmark allows two.
 - Three nodes that became slow together got a healthy fourth one evicted, through its appends to them. Signals that depend on peers now need two more windows.
 - With payloads in the entries, a leader behind a saturated link could never send its log to a successor, and commits took 36 s in the simulation. After 500 ms it now tells the voter
   with the longest log to campaign.
