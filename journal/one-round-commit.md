@@ -5,8 +5,8 @@
 A commit took two rounds: three nodes fsynced its payloads, and then Raft committed an entry with their locations.
 On separate machines its median was 4.5 times a plain TCP exchange, against a target of 2.7.
 
-**Kept: a small payload travels inside its entry, and is written back to segments in batches.** The median fell to 3.2
-times the exchange. The path loses at high rates, so a busy leader still writes its payloads first.
+**Kept: a small payload travels inside its entry, and is written back to segments in batches.** The median fell to 3.2 and 3.4
+times the exchange in two series. The path loses at high rates, so a busy leader still writes its payloads first.
 
 ## Options
 
@@ -55,7 +55,19 @@ a rate limit of 16 MiB/s, several worker threads, and none of the later correcti
 
 The waves say nothing: the archive shared the generator's VM, and the TCP exchange itself had a p99 above 250 ms.
 
-The floor is two exchanges and one fsync. The leader waits for the slower of two voters, which probably explains much of the rest.
+The floor is two exchanges and one fsync. The leader waits for the slower of two voters, which explains much of the rest.
+
+A second series ran commit 606d975, with all corrections and with one worker thread, on other VMs beside 125 busy ones. It used
+`--wave-size 1000MB --warmup 8 --quiet 12`. In the last column, `send_leader_messages` has one lazy voter instead of two.
+
+| Figure | Two rounds | One round | One round to three voters |
+|---|---|---|---|
+| Commit p50 over TCP | 5.4 (5.0 to 5.9) | 3.4 (2.6 to 4.3) | 2.9 (2.1 to 3.3) |
+| Commit p50, ms | 13.6 (12.1 to 16.6) | 9.8 (8.8 to 11.6) | 8.2 (7.0 to 9.0) |
+| Commit p99, ms | 30 (25 to 34) | 22 (20 to 29) | 21 (16 to 27) |
+| Cores of all nodes | 3.9 (3.2 to 4.9) | 3.9 (3.1 to 4.3) | 3.7 (3.4 to 3.9) |
+
+The third voter had the lower ratio in each of the three rounds. It is not in the product, and its cost on one machine was not measured.
 
 ## One machine
 
@@ -76,6 +88,21 @@ The same build on 8-vCPU VMs that also ran the generator; `turn --groups 3000 --
 I expected a third of the durable writes to bring the CPU time near PostgreSQL's. It saved 10% at 300 turns/s and nothing at 100.
 Each byte is now copied about ten times on each of five nodes, and the log passes through the page cache. One round lost at 2,000 turns/s,
 about 6 MiB/s for each leader, so **the limit is 4 MiB/s**. That is nearly twice the stress target of a machine.
+
+The second series used `--groups 2000 --warmup 22 --duration 10`, and a limit of 16 MiB/s from 1,000 turns/s. Runs of one variant
+differed by up to 1.8 times in CPU time and 6 times in latency, as other VMs came and went. Medians of three:
+
+| Turns/s | Path | CPU us a turn | Device KiB | Commit p50, p99 ms |
+|---|---|---|---|---|
+| 100 | Two rounds; one round | 5,800; 7,280 | 217; 208 | 2.5, 5.2; 2.3, 7.7 |
+| 300 | Two rounds; one round | 5,900; 4,570 | 176; 176 | 7.2, 20; 2.1, 7.7 |
+| 300 | PostgreSQL 15 | 3,180 | 132 | 2.2, 125 |
+| 1,000 | Two rounds; one round | 2,930; 3,010 | 146; 153 | 7.0, 25; 2.9, 12 |
+| 2,000 | Two rounds; one round | 2,140; 1,970 | 104; 136 | 12.3, 40; 8.1, 53 |
+| 2,000 | Two rounds without padding | 2,140 | 80 | 17.1, 59 |
+
+At 100 turns/s, one round cost more CPU time in all six pairs of both series; I do not know why. At 2,000 it no longer lost clearly,
+so the limit may now be too low. PostgreSQL's p99 is unexplained. Saturation was not measured.
 
 Counts for one turn at 300 turns/s, from one run of the final code on a busy host, whose delays increase batching:
 
