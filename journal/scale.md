@@ -263,3 +263,21 @@ requests, because at this rate nothing is batched. I did not change that. A read
 
 In two bursts of load, `status` reported 16 and 33 running nodes as unreachable. It now waits for up to 5 s in a large cluster.
 The run has not been repeated with that change, or with the limit on concurrent uploads.
+
+## A wave on 50 machines
+
+docs/scaling.md has the figures of commit 9842e17. `scale` first needed the month-old reads and the TCP exchanges of `wave`.
+
+- The rehearsal on ten machines was wasted: I guessed 110 s for a preload of 40 GB, and it took 177 s, so most of the run had
+  passed. One generator imports about 80 MB/s. Generators now agree on their start through a trace in the cluster (`--run-name`).
+  In its last 5 s window, that rehearsal demoted 122 MB/s a node.
+- Fifty nodes archived 24.7 to 26.3 GB in each of six 5 s windows. So the rate is a limit of each node, and not of the cluster or
+  the archive. The busiest node used 2.1 of 8 cores. Two suspects remain: the floor of the scheduler, and the 96 MiB for uploads,
+  since one connection through the tunnel carries only about 40 MB/s. A run on five machines with `scheduler.rate = "400 MB"` was meant to
+  decide that. Its uploads began during the preload, probably as space relief, and peaked at 115 MB/s, so it decides nothing.
+- The last tenth of the wave took as long as a third of it, presumably because shards have unequal shares.
+- During the preload, three healthy nodes were evicted as slow (47 ms a copy against 2.6 ms), and 1.1 GB of warm copies moved.
+  I do not know whether their VMs were slow or the detection was wrong.
+- Recall p99 was 15 to 24 ms in the 5 s windows before the wave, 22 to 23 ms at its full rate, and 14 to 24 ms after it.
+- I killed a node 20 s before the end, so only the rebuild of its warm copies ran under load. Its ten replicas and 0.9 GiB of
+  fresh copies were replaced within 8 s after `failure_timeout`.
