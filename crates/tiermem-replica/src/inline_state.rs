@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 /// No guarantee depends on it.
 #[derive(Default)]
@@ -11,8 +11,9 @@ pub struct InlineState {
     pub proposed_bytes: AtomicU64,
     /// The size of the entries that the slowest member lacked at the last tick.
     pub lag_bytes: AtomicU64,
-    /// Notified when the replica has applied entries.
-    pub apply_signal: watch::Sender<()>,
+    /// Notified when the replica has applied entries. A `watch` channel would wake its receivers in a
+    /// random order, with which a seed of the simulation does not replay.
+    pub apply_signal: Notify,
     /// Notified by a task that waits for the next write-back.
     pub write_back_request: Notify,
 }

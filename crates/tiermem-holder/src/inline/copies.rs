@@ -77,14 +77,14 @@ async fn write_copies(store: &PayloadStore, call: WriteBack) -> Result<Vec<Optio
 async fn wait_for_version(store: &PayloadStore, id: ShardId, version: u64) -> Result<Arc<Shard>> {
     let (member, deadline) = (&store.member, Instant::now() + APPLY_TIMEOUT);
     while let Some(shard) = store.replicas.get_shard(id) {
-        let mut applies = shard.inline.apply_signal.subscribe();
+        let next_apply = shard.inline.apply_signal.notified();
         if shard.get_view().applied.index == 0 {
             break;
         }
         if member.check_index(query::get_shard(&shard.take_snapshot().rows))?.counter >= version {
-            return Ok(shard);
+            return Ok(shard.clone());
         }
-        if timeout_at(deadline, applies.changed()).await.is_err() {
+        if timeout_at(deadline, next_apply).await.is_err() {
             break;
         }
     }

@@ -31,11 +31,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub async fn run_write_backs(store: Arc<PayloadStore>, shard: Arc<Shard>) {
     let mut writer = Writer { store: &store, shard: &shard, first_slot: Slot::default() };
     let mut schedule = WriteBackSchedule::default();
-    let mut applies = shard.inline.apply_signal.subscribe();
     let mut is_requested = false;
     loop {
         let next_poll = Instant::now() + POLL_INTERVAL;
-        applies.mark_unchanged();
+        let next_apply = shard.inline.apply_signal.notified();
         let (version, inline_bytes) = writer.observe_shard().unwrap_or_default();
         if schedule.handle_poll(inline_bytes, is_requested, Instant::now().into_std())
             && let Err(error) = writer.write_back_through(version).await
@@ -44,7 +43,7 @@ pub async fn run_write_backs(store: Arc<PayloadStore>, shard: Arc<Shard>) {
             tokio::time::sleep(RETRY_DELAY).await;
         }
         if inline_bytes == 0 {
-            let _ = applies.changed().await;
+            next_apply.await;
         }
         is_requested =
             timeout_at(next_poll, shard.inline.write_back_request.notified()).await.is_ok();
@@ -54,9 +53,9 @@ pub async fn run_write_backs(store: Arc<PayloadStore>, shard: Arc<Shard>) {
 /// Asks for a write-back of the led `shard` without the usual delay, and waits until the shard has
 /// applied any entry. The caller repeats it while its payloads are inline.
 pub async fn request_write_back(shard: &Shard) {
-    let mut applies = shard.inline.apply_signal.subscribe();
+    let next_apply = shard.inline.apply_signal.notified();
     shard.inline.write_back_request.notify_one();
-    let _ = tokio::time::timeout(POLL_INTERVAL, applies.changed()).await;
+    let _ = tokio::time::timeout(POLL_INTERVAL, next_apply).await;
 }
 
 struct Writer<'a> {
