@@ -97,7 +97,10 @@ async fn lifetime_demotes_unread_objects_of_active_groups_and_keeps_the_others()
     let options = ["lifetime", "--agents", "2", "--days", "150", "--day", "100ms"];
     let (report, error) = run_command(&[&options, &["--cold-objects", "30"], &LOCAL_CLUSTER]).await;
     assert_eq!(error, None);
-    assert!(report["cold_share"].as_f64().unwrap() > 0.3, "{report}");
+    // The ideal share depends on the random seed, and is usually about a half.
+    let ideal_cold_share = report["ideal_cold_share"].as_f64().unwrap();
+    assert!(ideal_cold_share > 0.1, "{report}");
+    assert!(report["cold_share"].as_f64().unwrap() > 0.8 * ideal_cold_share, "{report}");
     assert!(report["live_cost_ratio"].as_f64().unwrap() <= 1.15, "{report}");
     assert_eq!(report["recent_read_gets"], 0, "{report}");
     assert!(report["extra_download_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
