@@ -434,3 +434,88 @@ capped too, and 6 to 9 while a third node was down. None failed, and the rate re
 - The byte limits of queues: at about 1,400 calls/s, nothing was overloaded on purpose.
 - A copy of a cluster with a second claim, wrong clocks at `init` or on clients, and the upgrade from format 3.
 - Tenants, quotas, erasure, export, drains, corruption, failed fsyncs, the adapters and a real S3 service. The scenarios on one machine were not repeated.
+
+## Seventh check: commits in one round, parts, trims and backups
+
+The reader wrote none of the code. The server was an optimized build of 82f9740. **No call had a wrong answer, no write was lost,
+and every shard recovered without an operator. Six of nine erasures were not confirmed in time**; see the findings.
+
+### Method
+
+Eleven virtual machines of 4 cores ran with TLS: seven nodes, the archive, two for the clients of `python/checks` with a tenant each, and one for
+`tiermem-verify record`, splits, erasures and TTLs. The Python model now has trims. A driver that is not kept added values that are never
+overwritten, on both sides of the inline limit, and active groups whose old parts age and are read again. The Python client was an earlier build of that day.
+
+The settings made every background task run all the time: `time_scale = 1000000`, two warm copies, a `failure_timeout` and a `backup.max_age` of 15 s,
+a retention of 5 s and a restart hold of 2 s. The nodes counted at least 49,000 migrations and 6,700 DELETE requests.
+
+The faults, in 385 s:
+
+- Power loss of one node, of two, and of the archive.
+- Power loss of all nodes, twice: two disks were rolled back after the first, and two wiped after the second. The nodes lose power
+  one by one, so all were first cut off from each other. That keeps the last inline payloads from being written back.
+- Cuts of 2 against 5 and 3 against 4, a one-way cut, and two paused nodes.
+- A link of 200 ms, 20 Mbit/s and 2% loss, overlapping with a disk of 40 operations/s and a power loss.
+- All filesystems full for about 14 s, and two destroyed machines, which were not replaced.
+
+After the final read, 16 writers ran for 32 s. The five remaining nodes then lost power and their disks, and `tiermem restore` ran on them.
+The run was made once. A rehearsal of 270 s on an earlier build had 267,000 calls and no violation.
+
+### Promises
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| P1 | 129,060 acknowledged commits; a final read of 1,848 groups | Holds |
+| P2 and P3; conditions, listings, holds, separate tenants | 257,470 calls | Holds |
+| P4 | 3,519 explicit moves, besides the automatic ones | Holds |
+| P5; a refusal has no effect | 1,054 commits with `TIER_FULL`, 3,992 conflicts, 182 unavailable | Holds |
+| P6 | Two rolled-back and two wiped disks, judged by the answers only | Holds |
+| The same by `record` | 59,600 answered commits and 56,238 reads | Holds |
+| Failover without a client error | No read of `record` failed. Ten commits did, on full disks, two with an unknown outcome | Holds |
+| A retry applies once | 820 commits resolved by request ID, and 2,005 repeated | Holds |
+| A trim keeps offsets and the length, and hides its records at once | 7,456 commits with a trim; 30,885 reads of a trimmed trace | Holds |
+| A partly cold group reads as one version | 1,005 of 1,134 `stat` calls found those groups partly cold | Holds |
+| A slow node is evicted within about five seconds | `node_slow` 7 s after the scheduled start of the slow link, and of the capped disk | Roughly |
+| No TTL ends early, and no expired group returns | 349 groups; two that were due around a power loss of all ended 5 and 7 s late | Holds |
+| After `erase`, no file has the name or the bytes, backups included | Three confirmed calls, each found on six machines before | Holds for those three |
+| Healthy without an operator | About 3 s after each restart of all, and 18 s after the destruction was first reported | Holds |
+| A restore has each group at one version, and lacks only writes within `backup.max_age` | It took 6 s. 1,848 idle groups equal their final read, and 75 active ones a prefix of their commits. The oldest lost commit was 11.1 s old | Holds |
+| The checker can fail | 15 mutations, an early expiry, a returned group and a restored group without one object | 18 of 18 rejected |
+
+No server logged an error or exited by itself.
+
+### Findings
+
+**`erase` was slow to confirm.** Three calls returned after 83 to 172 s. The other six reached their `--max-wait` 45 s after the end of the load and
+31 s after `declare-lost`, the oldest after 280 s. All six waited for the pack erasure of shard 1, which still reported new steps. Their markers had left
+all files within 35 s. `docs/erasure.md` allows minutes under load, but whether these calls would have ended was not observed. In the rehearsal, all six returned, after 53 to 170 s.
+
+**`archive_read_failing` appeared twice for 10 s while the archive was healthy.** A GET of a pack failed eight times with `Received non-partial response when range
+requested`, 11 and about 30 s after a power loss. The probable cause is a range GET of a pack that an empty tombstone has replaced. That is neither confirmed nor fixed.
+
+**Backups were overdue for up to 27 s on a healthy cluster.** A limit of 15 s leaves 5 s for a backup. `status` warned, as documented.
+
+**An idle node called itself overloaded.** A read of a missing pack ended with a rejection for its deadline, which hid the real cause. f4fa770 addresses that.
+
+### Variations on one machine
+
+These followed the documents, on builds of the hour before 82f9740.
+
+| Variation | Result |
+|---|---|
+| A released original of format 3 restarts twice and erases beside a new copy | The copy reads all 8 of its new cold groups. With b42c621 as the copy, it lost 2. |
+| That original erases groups that it shares with the copy | The copy loses them and names the packs, as the changelog states. |
+| Two nodes of a drill replace those of the original | Both exit. The original keeps its data, and has no write of the drill. |
+| A copy overwrites the directories in place, deletes and erases | The original is intact. After `forget`, no pack has data of the drill. |
+| A clone deletes, erases, restarts, and tries `backup`, `take-ownership` and `forget` of its source | The three commands are refused, and both clusters keep their data. |
+| `restore` on or beside a running source, or with a wrong time or ID | Each is refused with its reason. |
+| `restore --at` before a deletion and a split, on seven nodes, with the command and two nodes killed | The repeated command restores that state. |
+| The old cluster returns after a restore, and the restored one is then restored again | The old one counts as a copy, and nothing of the new one is lost. |
+| `shard repair` of a healthy, the control or an absent shard | Refused |
+| `shard repair` with one node down, after a build with a planted bug had stored a wrong garbage queue | The shard resumes, and all 40 groups are intact after a restart. |
+
+### Not checked
+
+- Wrong clocks, corruption, drains, quotas, export, the adapters, a real S3 service, and overload on purpose.
+- One warm copy, which is the default, and the default backup intervals.
+- Readers on different sides of a cut, and the loss of unsynced direct writes.

@@ -162,7 +162,7 @@ The check of a restore took each restored group for a read of the source. A TTL 
 restored cluster, so an absent group is now accepted if such a TTL, or a deletion without a known outcome, precedes the
 loss. `list_stored_packs` of the scenarios leaves out backup objects; the search for erased bytes includes them.
 
-## Seventh review: commits b42c621 to bb23349
+## Seventh review: commits b42c621 to 82f9740
 
 The reader wrote none of these changes, and ran none of these tests. The verdicts rest on the diffs.
 
@@ -182,3 +182,5 @@ The reader wrote none of these changes, and ran none of these tests. The verdict
 | `advance_time` allows two further passes; the random shard test allows a larger size; the auditor skips inline payloads | New features. | Yes. The first needs a group with parts, the second a trimmed trace and pending garbage, and `check_inline_payloads` covers the third. |
 | `slow_archive_gets_a_bounded_number_of_requests`, the export version, the idle intervals, port reservations, renamed interfaces | The interfaces changed. | Yes. The archive limits are still 128 and 64. |
 | The check of a restore accepts an absent group after a short TTL; `manifest_of_format_version_1_decodes` | Yes, both, as above. | The first is weaker than necessary: any earlier deletion with an unknown outcome excuses an absent group, even if it was written again later. Other groups are checked as before. |
+| `cost_stays_near_ideal_under_steady_churn` turns backups off | Yes. Its clock made an hour of retention 75 days of churn. | Yes. Its bounds are unchanged, and omit the cost of backups. |
+| Two new tests of the throttle of small calls are removed with it; `rejections_have_their_reason_and_leak_nothing` admits a late call on an idle node | The product changed. | The second is stricter: it also needs the rejection on a busy node. The bound on a quiet tenant's latency beside small calls has no replacement in that file. |
