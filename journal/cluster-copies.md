@@ -69,3 +69,17 @@ Three further changes shrink or expose what is left:
   that at doubling intervals, and every five minutes while the original has no claim.
 - The packs of a copy have the suffix `-copy`. Format 3 ignores a name that it would not format itself, so its sweep
   leaves them alone. Giving all packs the suffix would cost four bytes in each payload row, for the ordinal that encodes it.
+
+## Open: needless exits
+
+Seven of 101,000 seeds fail at commit 82f9740.
+
+- In 28565, 36949, 63732, 70034, 71092 and 80404, a node exits because its directory "has run in a copy", although five of them
+  have no copy at all. Each has at least two power losses of all nodes, and a slow or unreliable network. The likely cause, which is not
+  confirmed: messages from before the last recorded start reach a later boot, and three of them make it `Exit`. TCP delivers nothing
+  to a later process, but a running sender may still have such frames in its queue. The fix to try is a random number for each boot in
+  `StartReport`, which the peer echoes; only a report with the echo would count toward `Exit`. The error advises moving the directory
+  aside, which is wrong in this case.
+- In 71600, a node of a copy exits because a node with its name runs in the original. It is not analyzed.
+
+That commit did not replay every seed exactly, because a `watch` channel woke tasks in a random order. Seed 36949 fails only sometimes.

@@ -72,3 +72,7 @@ The run of 2,000 s has not been completed.
 The kernels at hand had no netem. The network cases therefore route the TCP ports of one process through the TUN device of
 `delay`, and all other traffic stays on loopback. The neighbor runs on its own threads at the lowest priority, so that its tasks do not
 queue before the victim's. On the build before slow-node eviction, `slow-disk` took recall p99 from 18 to 333 ms.
+
+The untested fix for evictions during a backfill: in `relief/node_space.rs`, take `warm_bytes` without `fresh_bytes` for the utilization
+after uploads, since the payloads of a backfill go cold and not warm. Its scenario fills 65% of the tier with month-old files, imports half a
+tier of year-old files without pauses, and expects no cold month-old file.
