@@ -1,9 +1,115 @@
 # Measurements of the data path
 
-This measurement compares the sum of the changes to the data path,
-commit 9cd72c0 ("new"), with the release 0840034 ("old") on an idle machine. It also includes every other change between the two.
+Two series compare the sum of the changes to the data path ("new") with the release 0840034 ("old") on an idle machine. They also include
+every other change between the commits. The second series is the source of the `turn` figures in `docs/benchmarks.md`.
 
-## Result
+## Second series: commit 0d33019
+
+Median and range of three runs:
+
+| Load | Figure | Old | New | Change of the median |
+|---|---|---|---|---|
+| 300 turns/s | Server CPU a turn, us | 4,946 (4,654 to 5,268) | 3,219 (3,126 to 3,485) | -35% |
+| 300 turns/s | Recall p50, ms | 0.82 (0.77 to 0.87) | 0.81 (0.79 to 0.86) | -1%; the ranges overlap |
+| 300 turns/s | Recall p99, ms | 1.67 (1.60 to 1.69) | 2.25 (2.10 to 2.26) | +35% |
+| 300 turns/s | Commit p50, ms | 2.63 (2.42 to 2.81) | 1.94 (1.90 to 2.18) | -26% |
+| 300 turns/s | Commit p99, ms | 4.56 (4.24 to 4.61) | 4.47 (4.37 to 5.12) | -2%; the ranges overlap |
+| 300 turns/s | Device writes a turn, KiB | 151 (151 to 154) | 180 (179 to 180) | +19% |
+| 2,000 turns/s | Server CPU a turn, us | 2,516 (2,491 to 2,539) | 2,510 (2,484 to 2,512) | 0%; the ranges overlap |
+| 2,000 turns/s | Recall p50, ms | 0.99 (0.96 to 1.00) | 0.85 (0.85 to 0.86) | -14% |
+| 2,000 turns/s | Recall p99, ms | 3.00 (2.94 to 3.60) | 2.80 (2.73 to 3.05) | -7%; the ranges overlap |
+| 2,000 turns/s | Commit p50, ms | 7.61 (7.38 to 7.62) | 4.35 (4.33 to 4.40) | -43% |
+| 2,000 turns/s | Commit p99, ms | 11.57 (10.99 to 12.73) | 10.56 (10.42 to 76.61) | -9%; the ranges overlap |
+| 2,000 turns/s | Device writes a turn, KiB | 86 (85 to 87) | 143 (141 to 154) | +67% |
+| Saturation | Turns/s | 14,992 (13,135 to 15,095) | 12,460 (12,284 to 12,986) | -17% |
+| Saturation | Server CPU a turn, us | 457 (453 to 477) | 521 (495 to 526) | +14% |
+| Saturation | Recall p50, ms | 18.1 (16.1 to 18.8) | 14.8 (14.7 to 14.9) | -18% |
+| Saturation | Recall p99, ms | 59.9 (51.9 to 67.3) | 90.7 (84.6 to 96.2) | +51% |
+| Saturation | Commit p50, ms | 47.7 (46.5 to 53.2) | 51.0 (50.4 to 53.4) | +7%; the ranges overlap |
+| Saturation | Commit p99, ms | 84.5 (82.5 to 135.3) | 179.8 (150.7 to 193.0) | +113% |
+| Saturation | Device writes a turn, KiB | 56 (55 to 56) | 66 (65 to 67) | +19% |
+| Idle | Cores | 0.060 (0.057 to 0.063) | 0.008 (0.007 to 0.013) | -87% |
+
+**Throughput at saturation has regressed.** Every new run was slower than every old run, and the first series had nearly the same
+difference. Recall p99 at 300 turns/s, both p99 latencies at saturation and the device writes are also worse. Idle CPU, CPU at
+300 turns/s and commit p50 at both fixed rates improved. No experiment here attributes a difference to one change.
+
+### Method and limits of the second series
+
+The type of VM, the builds and the alternation are those of the first series. Each run summed the CPU ticks of an empty `tiermem up`
+and its six children over 10 s, from 10 s after the start, and then ran:
+
+```sh
+tiermem-bench turn --peers=postgresql --install-peers --groups 5000 --duration 12 --rate 300 --json
+tiermem-bench turn --peers=postgresql --install-peers --groups 5000 --duration 12 --rate 2000 --json
+tiermem-bench turn --groups 10000 --duration 15 --json    # new: also --peers --install-peers
+```
+
+- No run was repeated or dropped. The vCPUs waited 0.25 to 0.69 s for the host in each run.
+- The windows, the groups at saturation and the VM differ from the first series, so compare old with new only within a series.
+- At saturation, the peers ran after tiermem, with their default client and shard counts. Valkey used 6.9, 4.9 and 3.2 of the 8 vCPUs, and
+  PostgreSQL 4.9 to 5.6, so the ratios may flatter tiermem.
+- In new run 2, PostgreSQL had a commit p99 of 89 ms at 300 turns/s, and directly afterwards tiermem had 77 ms at 2,000. Both had more
+  device writes than usual. A stall of the disk would explain both, but the cause is unknown.
+- One CPU tick is 0.001 cores. The wave and the tag `baseline` were not measured.
+
+### Every run of the second series
+
+No run had an error, a wrong answer or an unsent turn. Latencies are in ms, and CPU time in us a turn. The row of a peer belongs to the run above it.
+Idle cores were 0.060, 0.063 and 0.057 in the old runs, and 0.008, 0.013 and 0.007 in the new runs.
+
+At 300 turns/s:
+
+| Run | Turns/s | Server CPU | Machine CPU | Context switches a turn | Device bytes a turn | Recall p50, p99, p99.9 | Commit p50, p99, p99.9 |
+|---|---|---|---|---|---|---|---|
+| Old 1 | 295 | 4,654 |  |  | 157,348 | 0.77, 1.60, 2.38 | 2.42, 4.24, 6.08 |
+| PostgreSQL | 295 | 2,516 |  |  | 97,979 | 0.59, 4.03, 12.77 | 2.31, 6.72, 10.44 |
+| New 1 | 304 | 3,126 | 3,151 | 58.4 | 184,629 | 0.79, 2.10, 3.15 | 1.90, 4.47, 6.66 |
+| PostgreSQL | 304 | 2,061 | 1,979 | 39.6 | 100,710 | 0.60, 1.56, 3.59 | 2.03, 4.57, 9.59 |
+| Old 2 | 300 | 4,946 |  |  | 155,038 | 0.82, 1.67, 2.66 | 2.63, 4.56, 6.24 |
+| PostgreSQL | 300 | 1,735 |  |  | 99,737 | 0.47, 1.14, 2.33 | 1.68, 3.85, 7.82 |
+| New 2 | 299 | 3,219 | 3,291 | 57.2 | 182,940 | 0.81, 2.25, 3.79 | 1.94, 4.37, 5.97 |
+| PostgreSQL | 299 | 1,825 | 1,780 | 40.0 | 191,410 | 0.50, 26.16, 86.46 | 1.75, 89.22, 122.11 |
+| Old 3 | 300 | 5,268 |  |  | 154,869 | 0.87, 1.69, 2.36 | 2.81, 4.61, 7.08 |
+| PostgreSQL | 300 | 1,861 |  |  | 99,575 | 0.51, 1.29, 2.77 | 1.82, 3.71, 5.61 |
+| New 3 | 299 | 3,485 | 3,585 | 59.1 | 184,777 | 0.86, 2.26, 3.97 | 2.18, 5.12, 8.78 |
+| PostgreSQL | 299 | 1,955 | 1,863 | 39.6 | 98,160 | 0.56, 1.34, 2.04 | 1.91, 4.04, 5.08 |
+
+At 2,000 turns/s:
+
+| Run | Turns/s | Server CPU | Machine CPU | Context switches a turn | Device bytes a turn | Recall p50, p99, p99.9 | Commit p50, p99, p99.9 |
+|---|---|---|---|---|---|---|---|
+| Old 1 | 1,998 | 2,516 |  |  | 87,584 | 0.99, 3.60, 28.18 | 7.61, 12.73, 20.18 |
+| PostgreSQL | 1,998 | 1,752 |  |  | 82,803 | 0.52, 84.03, 115.14 | 2.29, 57.12, 122.50 |
+| New 1 | 2,008 | 2,510 | 2,604 | 53.0 | 146,186 | 0.85, 2.80, 4.93 | 4.35, 10.56, 14.84 |
+| PostgreSQL | 1,999 | 1,303 | 1,271 | 26.6 | 81,184 | 0.49, 15.50, 100.35 | 1.90, 12.73, 45.82 |
+| Old 2 | 1,993 | 2,491 |  |  | 89,273 | 0.96, 2.94, 18.24 | 7.38, 10.99, 14.57 |
+| PostgreSQL | 1,993 | 1,487 |  |  | 83,431 | 0.57, 6.54, 24.56 | 2.25, 8.25, 32.21 |
+| New 2 | 2,008 | 2,484 | 2,593 | 52.9 | 157,283 | 0.85, 3.05, 17.65 | 4.33, 76.61, 100.42 |
+| PostgreSQL | 2,008 | 1,429 | 1,406 | 25.8 | 94,760 | 0.56, 41.79, 110.33 | 2.17, 31.09, 57.98 |
+| Old 3 | 1,983 | 2,539 |  |  | 87,277 | 1.00, 3.00, 24.14 | 7.62, 11.57, 20.05 |
+| PostgreSQL | 1,983 | 1,443 |  |  | 82,078 | 0.55, 3.67, 19.50 | 2.19, 6.43, 27.18 |
+| New 3 | 1,976 | 2,512 | 2,586 | 53.5 | 143,887 | 0.86, 2.73, 4.95 | 4.40, 10.42, 14.71 |
+| PostgreSQL | 1,976 | 1,348 | 1,374 | 26.4 | 83,939 | 0.52, 2.40, 18.27 | 2.04, 5.74, 25.55 |
+
+At saturation:
+
+| Run | Turns/s | Server CPU | Machine CPU | Context switches a turn | Device bytes a turn | Recall p50, p99, p99.9 | Commit p50, p99, p99.9 |
+|---|---|---|---|---|---|---|---|
+| Old 1 | 14,992 | 477 |  |  | 57,096 | 18.75, 59.87, 79.68 | 46.53, 84.48, 101.89 |
+| New 1 | 12,986 | 495 | 492 | 3.4 | 68,021 | 14.70, 90.69, 115.78 | 51.01, 150.66, 203.39 |
+| PostgreSQL | 3,990 | 1,395 | 1,416 | 17.5 | 74,806 | 0.41, 1.68, 7.23 | 2.86, 10.81, 124.03 |
+| Valkey | 16,490 | 417 | 411 | 1.5 | 53,776 | 12.41, 39.68, 57.18 | 43.36, 120.64, 174.46 |
+| Old 2 | 15,095 | 457 |  |  | 56,940 | 18.08, 51.87, 85.89 | 47.71, 82.50, 115.39 |
+| New 2 | 12,284 | 526 | 518 | 3.4 | 68,212 | 14.94, 96.25, 136.06 | 50.37, 179.84, 268.29 |
+| PostgreSQL | 5,004 | 1,001 | 1,004 | 17.5 | 86,890 | 0.38, 1.25, 2.06 | 2.35, 9.79, 32.00 |
+| Valkey | 18,143 | 268 | 255 | 1.6 | 53,268 | 11.10, 43.68, 62.37 | 34.69, 132.61, 274.18 |
+| Old 3 | 13,135 | 453 |  |  | 56,751 | 16.12, 67.26, 110.78 | 53.18, 135.29, 181.38 |
+| New 3 | 12,460 | 521 | 520 | 3.3 | 66,561 | 14.77, 84.61, 110.27 | 53.44, 193.02, 293.38 |
+| PostgreSQL | 4,951 | 992 | 974 | 17.4 | 85,219 | 0.38, 1.25, 2.04 | 2.41, 9.49, 33.63 |
+| Valkey | 12,823 | 249 | 239 | 1.6 | 53,392 | 14.54, 49.63, 68.29 | 43.13, 140.16, 158.97 |
+
+## First series: commit 9cd72c0
 
 Median and range of three runs:
 
@@ -28,7 +134,7 @@ Median and range of three runs:
 Latency below saturation improved, and throughput did not. The new commit was slower at saturation in two of the three pairs, so a
 regression is likely but not established. No experiment here attributes a difference to one change.
 
-## Method and limits
+## Method and limits of the first series
 
 One 32-vCPU AMD EPYC VM ran nothing else, with all servers on 8 vCPUs. Each commit was built with `cargo build --release` and used its own
 `tiermem-bench`. The runs alternated, old first, without a warm-up run. Each run summed the CPU ticks of an empty `tiermem up` and
@@ -52,7 +158,7 @@ tiermem-bench turn --duration 30 --json
   the reduced history ran out of unread files.
 - PostgreSQL's p99 at 2,000 turns/s varied from 15 to 119 ms for recalls, with the default of 16 connections. No other count was tried.
 
-## Every run
+## Every run of the first series
 
 No run had an error, a wrong answer or an unsent turn. Latencies are in ms, and CPU time in us a turn. A PostgreSQL row belongs to the run above it.
 
