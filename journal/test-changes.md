@@ -184,3 +184,21 @@ The reader wrote none of these changes, and ran none of these tests. The verdict
 | The check of a restore accepts an absent group after a short TTL; `manifest_of_format_version_1_decodes` | Yes, both, as above. | The first is weaker than necessary: any earlier deletion with an unknown outcome excuses an absent group, even if it was written again later. Other groups are checked as before. |
 | `cost_stays_near_ideal_under_steady_churn` turns backups off | Yes. Its clock made an hour of retention 75 days of churn. | Yes. Its bounds are unchanged, and omit the cost of backups. |
 | Two new tests of the throttle of small calls are removed with it; `rejections_have_their_reason_and_leak_nothing` admits a late call on an idle node | The product changed. | The second is stricter: it also needs the rejection on a busy node. The bound on a quiet tenant's latency beside small calls has no replacement in that file. |
+
+## Eighth review: commits 6cfd020 to e61e3b0, and selected earlier changes
+
+The reader wrote none of these changes, and ran none of these tests. The verdicts rest on the diffs.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| `lifetime_demotes_unread_objects_of_active_groups_and_keeps_the_others` needs 80% of the ideal cold share, not a share of 0.3 | Yes. One random seed had an ideal of 0.298. | Stricter for an ideal above 0.375, such as the usual half, and looser below. The ideal must exceed 0.1, so the check cannot be vacuous, and the cost limit is unchanged. |
+| Its `recent_read_gets` is the minimum of eight passes, not of two, and at first of one | Partly. The counter includes background GETs, but nothing shows that the observed ones were such. | **Weaker.** An object that stays cold still fails. One that returns to NVMe within seven passes does not, nor does an occasional fallback to the archive. A counter of the GETs of client reads would allow one pass. |
+| The GET count of `recall` and `lifetime` excludes HEAD requests | Yes. The checks of deleted packs counted as reads of a group. | Yes for GETs: `send_head` increments both counters under one lock, and the limits are unchanged. A HEAD that a read itself sent would go unnoticed. |
+| `idle_node_wakes_rarely_until_a_demand` expects 4 s, not 3 s | The product changed: idle loops wake less often. | Yes. The time is exact, the new constant is also 20 ticks, and the checks after a demand are unchanged. |
+| `lowest_priority_is_not_starved` | It has not changed since b42c621. | It is identical. |
+| `busy_tenant_is_throttled_only_beside_a_quiet_one` and two tests of the queue are removed, which makes three | No. The throttle is gone. | **No.** The bound of three times the undisturbed latency went with the feature. The README states that limit. |
+
+A second reading confirms the verdicts of the seventh review on `cost_stays_near_ideal_under_steady_churn`,
+`shared_pack_is_compacted_only_after_it_has_garbage`, `restarted_node_deletes_its_segments_without_unrelated_shards`,
+`skewed_bytes_and_load_are_balanced_after_the_interval`, `manifest_of_format_version_1_decodes` and
+`rejections_have_their_reason_and_leak_nothing`. The first two keep their assertions, but no longer run the default, which has backups.
