@@ -83,3 +83,10 @@ Their object targets are not in the payload rows, and commands of format 3 must 
 A trim raises a start offset in the object row, cuts the one chunk that holds it, and queues the earlier chunks as garbage. A payload is immutable and may span the
 offset, so a chunk may begin with bytes of trimmed records; their number is the difference of two sums that the chunk already has. Rewriting that payload would
 make a trim a write of data, which a full tier could refuse. A read below the start offset is clamped, as one above the end already was; an error would break readers that start at 0.
+
+## Open: uploads that stop
+
+The test of `lifetime` failed once beside the whole suite, with seed 3602250095387618. No migration was pending, yet 12 of 42 MB were
+still fresh, about the last 40 days, and the cost ratio was 1.71. Ten runs on an idle machine had ratios of at most 1.04. The cause is
+not known. Two guesses: a slow attempt stores a due time that ignores the commits since its plan, or a deferred upload waits for an
+aging clock that the benchmark has stopped. The data keeps its three copies. The test is unchanged.
