@@ -145,3 +145,5 @@ The same seed passed in isolation. 100,000 simulation seeds passed at commit 824
 Lazy voters did not visibly slow failover. At 147d0cb, the longest of 117 samples over five kinds of fault was 743 ms. At 7e6097b, 125 trials had
 a p99 of 605 to 659 ms, and three of 916 samples took 1.0 to 1.1 s. In a PID namespace without its own `/proc`, the pause trials hang:
 `freeze_node` waits on `/proc/PID/task` of an unrelated process. A network namespace alone is enough isolation.
+
+The `chaos` and `failover` figures of docs/guarantees.md are from commit 147d0cb.

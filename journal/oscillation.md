@@ -134,3 +134,15 @@ scenario tests both.
 
 An existing test promoted a group with a period of six minutes under permanent pressure, which
 admission now refuses, since the period exceeds the window. That case now has a period of four minutes.
+
+## Before aging within a group
+
+Three default runs of commit 7e6097b with each setting, on an 8-vCPU AMD EPYC VM that ran one of both at once:
+
+| Figure | `--damping on` | `--damping off` |
+|---|---|---|
+| `max_archive_moves_per_day` | 2, 2, 2 | 228, 228, 230 |
+| `max_dram_moves_per_day` | 23, 23, 23 | 685, 692, 698 |
+| `upload_ratio` | 1.07 to 1.08 | 1.11 to 1.15 |
+| `archive_gets` | 2,107 to 2,133 | 87,031 to 94,658 |
+| Heated; cooled | 5 of 5; 5 of 5 | 5 of 5; 5 of 5 |

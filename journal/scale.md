@@ -281,3 +281,14 @@ docs/scaling.md has the figures of commit 9842e17. `scale` first needed the mont
 - Recall p99 was 15 to 24 ms in the 5 s windows before the wave, 22 to 23 ms at its full rate, and 14 to 24 ms after it.
 - I killed a node 20 s before the end, so only the rebuild of its warm copies ran under load. Its ten replicas and 0.9 GiB of
   fresh copies were replaced within 8 s after `failure_timeout`.
+
+## Rows of earlier builds
+
+The 10- and 300-machine rows of docs/scaling.md are from 18a61f5 with the thread limit of 936c4ee. These are older, with the same method.
+One core is saturated at this rate.
+
+| Machines | Turns/s | Turns for each CPU second | Recall p50; p99 | Recall p99 with the wave |
+|---|---|---|---|---|
+| 50 with 2 cores | 6,666 | 192 (102% of 10 machines on that build) | 8.5 ms; 59 ms | 65 ms, with two machines destroyed |
+| 10 with 1 core | 1,330 | 316 | 58 ms; 271 ms | 1,246 ms |
+| 50 with 1 core | 6,577 | 325 (103%) | 65-76 ms; 344-369 ms | 590-640 ms |
