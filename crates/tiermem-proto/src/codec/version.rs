@@ -12,11 +12,16 @@ use serde::{Deserialize, Serialize};
 pub const NEXT_VERSION_VARIABLE: &str = "TIERMEM_DEBUG_NEXT_VERSION";
 
 /// The versions that this build implements.
-const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 4);
+const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 5);
 
 /// A cluster version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterVersion(pub u32);
+
+impl ClusterVersion {
+    /// Version 5. Its rows and commands may be stored or proposed only where it is active.
+    pub const V5: Self = Self(5);
+}
 
 /// State that names no version is at version 4, also if format 3 wrote it: nodes of format 3 and of
 /// later formats refuse each other's connections, so that step needs no activation.
