@@ -236,6 +236,7 @@ fn create_cargo_command() -> Command {
 fn create_python_command(program: &str) -> Command {
     let mut command = create_command(get_python_directory().join(".venv/bin").join(program));
     command.current_dir(get_python_directory());
+    command.env("PIP_CONSTRAINT", get_python_directory().join("constraints.txt"));
     command
 }
 

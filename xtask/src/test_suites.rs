@@ -18,6 +18,11 @@ use crate::{
 
 /// Each suite runs its own tests in parallel too, so a machine with fewer cores runs one at a time.
 const CORES_PER_SUITE: usize = 8;
+/// A script of a known issue runs one cluster.
+const SCRIPTS_PER_SUITE: usize = 4;
+/// Each of their tests starts a cluster without a permit, so the thread count is the limit.
+const UNLIMITED_CLUSTER_SUITES: [&str; 2] =
+    ["tiermem/tests/benchmarks.rs", "tiermem/tests/chaos.rs"];
 
 /// Commands that run in order, up to the first failure.
 struct Suite {
@@ -26,20 +31,30 @@ struct Suite {
 }
 
 pub fn run_all_suites() -> Result<()> {
-    let job_count = (std::thread::available_parallelism()?.get() / CORES_PER_SUITE).max(1);
-    let queue = Mutex::new(build_suites(job_count)?.into_iter());
-    let take_suite = || queue.lock().expect("no thread panics with the lock").next();
-    let run_suites = || Vec::from_iter(std::iter::from_fn(take_suite).filter_map(run_suite));
-    let failures: Vec<String> = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..job_count).map(|_| scope.spawn(run_suites)).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("no suite panics")).collect()
-    });
+    let core_count = std::thread::available_parallelism()?.get();
+    let job_count = (core_count / CORES_PER_SUITE).max(1);
+    let (suites, known_issues) = build_suites(core_count, job_count)?;
+    let mut failures = run_suites(suites, job_count);
+    // These scripts exhaust disks, memory and threads, so no other suite runs beside them.
+    failures.extend(run_suite(known_issues));
     ensure!(failures.is_empty(), "these test suites failed:\n{}", failures.join("\n"));
     Ok(())
 }
 
-/// Builds the tests, and lists their suites with the slowest ones first.
-fn build_suites(job_count: usize) -> Result<Vec<Suite>> {
+/// Runs `job_count` of `suites` at a time, and returns the causes of the failures.
+fn run_suites(suites: Vec<Suite>, job_count: usize) -> Vec<String> {
+    let queue = Mutex::new(suites.into_iter());
+    let take_suite = || queue.lock().expect("no thread panics with the lock").next();
+    let run_queue = || Vec::from_iter(std::iter::from_fn(take_suite).filter_map(run_suite));
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..job_count).map(|_| scope.spawn(run_queue)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("no suite panics")).collect()
+    })
+}
+
+/// Builds the tests, and lists their suites with the slowest ones first. The second result runs the
+/// scripts of the known issues.
+fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suite)> {
     create_virtual_environment()?;
     let artifacts =
         build_artifacts(create_cargo_command().args(["test", "--workspace", "--no-run"]))?;
@@ -52,6 +67,11 @@ fn build_suites(job_count: usize) -> Result<Vec<Suite>> {
     pytest.env("TIERMEM_BINARY", &binary.executable);
     let commands = vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), pytest];
     let mut suites = vec![Suite { name: "python/tests".to_owned(), commands }];
+    let mut pytest = create_python_command("pytest");
+    pytest.args(["regressions", "-rsX", "--maxschedchunk=1"]);
+    pytest.arg(format!("--numprocesses={}", (SCRIPTS_PER_SUITE * job_count).min(core_count)));
+    pytest.env("TIERMEM_BINARY", &binary.executable);
+    let known_issues = Suite { name: "python/regressions".to_owned(), commands: vec![pytest] };
 
     // The package `tiermem`, whose tests start clusters of processes, sorts first.
     tests.sort_by(|left, right| left.target.src_path.cmp(&right.target.src_path));
@@ -59,13 +79,16 @@ fn build_suites(job_count: usize) -> Result<Vec<Suite>> {
         let package_directory = test.manifest_path.parent().unwrap_or(Path::new("."));
         let mut command = create_command(&test.executable);
         command.current_dir(package_directory).env("CARGO_MANIFEST_DIR", package_directory);
+        if UNLIMITED_CLUSTER_SUITES.iter().any(|path| test.target.src_path.ends_with(path)) {
+            command.arg(format!("--test-threads={job_count}"));
+        }
         let name = test.target.src_path.display().to_string();
         suites.push(Suite { name, commands: vec![command] });
     }
     let mut command = create_cargo_command();
     command.args(["test", "--workspace", "--doc", "--no-fail-fast"]);
     suites.push(Suite { name: "documentation tests".to_owned(), commands: vec![command] });
-    Ok(suites)
+    Ok((suites, known_issues))
 }
 
 /// Prints the output of `suite` in one piece after its end, and returns the cause of a failure.

@@ -1,0 +1,73 @@
+"""Idle uploads of some tenants take all `call_memory` of a node, so another tenant gets no share.
+
+Promise: A9 (under overload, tenants get equal shares) and B6 (a file is recalled).
+Trigger: three tenants each open 200 `CommitStream` calls at one node, send the header, and then
+send nothing. `--control` cancels these calls. `--long` waits 11 minutes, which is above the idle
+timeout of an upload.
+Expected: a fourth tenant, which uses nothing, can read its 2 MiB file and commit 300 KiB with the
+Python client.
+"""
+
+import sys
+import threading
+import time
+
+from _cluster import MIB, api, run_main, start_cluster
+
+import tiermem
+
+
+def generate_parts(namespace, stop_event):
+    yield api.CommitPart(
+        header=api.CommitRequest(namespace=namespace, group="g", puts=[api.Put(name="file")])
+    )
+    stop_event.wait()
+
+
+def show_bug(is_control):
+    with start_cluster(has_credentials=True) as cluster:
+        token = cluster.create_tenant("light")
+        leader = cluster.find_leader("n", "g", token)
+        client = tiermem.Client(
+            cluster.endpoints[0], token=token, ca_certificate=str(cluster.credentials / "ca.pem")
+        )
+        group = client.group("n", "g")
+        group.commit(puts={"file": bytes(2 * MIB)})
+        calls, stop_event = [], threading.Event()
+        for name in ["first", "second", "third"]:
+            token = cluster.create_tenant(name, max_bytes=MIB)
+            namespace = next(
+                f"n{i}" for i in range(200) if cluster.find_leader(f"n{i}", "g", token) == leader
+            )
+            memory = cluster.open_memory_stub(leader, token)
+            calls += [
+                memory.CommitStream.future(generate_parts(namespace, stop_event))
+                for _ in range(200)
+            ]
+            time.sleep(2)
+        for call in calls if is_control else []:
+            call.cancel()
+        time.sleep(660 if "--long" in sys.argv else 70)
+        errors = []
+        for operation in [
+            lambda: group.get("file"),
+            lambda: group.commit(puts={"image": bytes(300 << 10)}),
+        ]:
+            try:
+                operation()
+            except tiermem.TiermemError as error:
+                errors.append(error)
+        metrics = cluster.fetch_http(leader, "/metrics")[1].splitlines()
+        print(
+            *[
+                line
+                for line in metrics
+                if line.startswith('tiermem_admission_used{resource="call_memory"}')
+            ]
+        )
+        print(f"expected: both calls succeed\nactual: {len(errors)} fail", *errors, sep="\n")
+        stop_event.set()
+        return errors
+
+
+run_main(show_bug)

@@ -1,0 +1,36 @@
+"""Promise X2: `restore` refuses while a node of the old cluster answers.
+
+Trigger: the old cluster was itself restored, on new addresses, and has not backed up a shard yet,
+which takes 5 to 10 minutes. `restore` without --clone then runs on five other nodes.
+
+Expected: the second restore is refused, and the running cluster stays the owner of the archive.
+With --control, `tiermem backup` runs on the restored cluster first.
+"""
+
+import time
+
+from _deployment import run_scenario, start_deployment
+
+
+def check_refusal(is_control: bool) -> bool:
+    with start_deployment() as deployment:
+        source = deployment.create_cluster()
+        source.run_command("put", "bela/chat/state", "--value", "first")
+        source.run_command("backup")
+        source.kill_all_nodes()
+
+        running = deployment.restore_cluster()
+        running.run_command("put", "bela/chat/state", "--value", "second")
+        if is_control:
+            running.run_command("backup")
+        time.sleep(20)
+        result = deployment.start_empty_nodes().try_command("restore")
+        print("expected: restore exits with 1, because the nodes of the cluster answer")
+        print(f"actual:   it exits with {result.returncode}: {result.stderr.splitlines()[-1]}")
+        time.sleep(15)
+        backup = running.try_command("backup", "--max-wait", "30s")
+        print("tiermem backup on the running cluster:", (backup.stdout or backup.stderr).strip())
+        return result.returncode == 0
+
+
+run_scenario(check_refusal)

@@ -1,0 +1,51 @@
+"""Promises X1 and X2: a restore has every write that `tiermem backup` confirmed.
+
+Trigger: a tenant is deleted and created again after the last backup of the shards, and the cluster
+is restored. The new tenant writes to the restored cluster, `tiermem backup` succeeds, and the
+cluster is restored a second time.
+
+Expected: the second restore has all groups of the new tenant.
+With --control, the shards are backed up between the deletion and the first restore.
+"""
+
+import time
+
+from _deployment import run_scenario, start_deployment
+
+NAMESPACE_COUNT = 40
+
+
+def check_second_restore(is_control: bool) -> bool:
+    with start_deployment() as deployment:
+        source = deployment.create_cluster()
+        source.run_command("tenant", "create", "acme")
+        source.run_command("put", "trial/chat/state", "--value", "trial", "--tenant", "acme")
+        source.run_command("backup")
+        source.run_command("tenant", "delete", "acme", "--recursive")
+        source.run_command("tenant", "create", "acme")
+        if is_control:
+            source.run_command("backup")
+        # The cluster map is backed up within about 10 s.
+        time.sleep(15)
+        source.kill_all_nodes()
+
+        first = deployment.restore_cluster()
+        addresses = [f"user-{index}/chat/state" for index in range(NAMESPACE_COUNT)]
+        for address in addresses:
+            first.run_command("put", address, "--value", address, "--tenant", "acme")
+        print("tiermem backup:", first.run_command("backup").strip())
+        first.kill_all_nodes()
+
+        second = deployment.restore_cluster()
+        values = [
+            second.try_command("get", address, "--tenant", "acme").stdout for address in addresses
+        ]
+        present_count = sum(
+            value == address for value, address in zip(values, addresses, strict=False)
+        )
+        print(f"expected: {NAMESPACE_COUNT} objects of tenant acme after the second restore")
+        print(f"actual:   {present_count}")
+        return present_count != NAMESPACE_COUNT
+
+
+run_scenario(check_second_restore)

@@ -1,0 +1,79 @@
+"""`status` is healthy while two voters have full disks, so the documented rolling restart stops the
+shards.
+
+Promise: M1 (`healthy` only with five active voters), O3, and docs/monitoring.md ("Replication is
+complete, so a node may be restarted").
+
+Trigger: other files fill the disks of two of five nodes. The operator sees `"healthy": true` and
+restarts a third node with SIGTERM. The settings are the defaults.
+
+Expected: `healthy` is false, or the reads succeed after the restart.
+
+With --control, no disk is full. The script needs root for its mounts.
+"""
+
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from _cluster import is_running, run_scenario, start_cluster, wait_until
+
+
+def restart_third_node(cluster, is_control):
+    for node in [] if is_control else cluster.nodes[3:]:
+        subprocess.run(
+            ["cp", "/dev/zero", f"{node['data_dir']}/other-file", "--sparse=never"],
+            capture_output=True,
+        )
+    time.sleep(3)
+    values = {f"user-{index}": {"chat": os.urandom(100_000)} for index in range(100)}
+    for namespace, groups in values.items():
+        cluster.client.group(namespace, "chat").commit(puts={"state": groups["chat"]})
+    time.sleep(15)
+    status = cluster.get_status()
+    print("expected: healthy is false, or the reads succeed after the restart")
+    print(
+        f"actual: healthy={status['healthy']}, conditions={[item['code'] for item in status['conditions']]}"
+    )
+    print(
+        "applied entries:",
+        [sum(replica["applied_index"] for replica in node["replicas"]) for node in status["nodes"]],
+    )
+    if not status["healthy"]:
+        return False
+    node = cluster.nodes[0]
+    os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: not is_running(node["pid"]), 90, "the node has exited")
+    cluster.start_process(node)
+    time.sleep(20)
+    with ThreadPoolExecutor(len(values)) as executor:
+        error_count = sum(
+            executor.map(lambda item: len(cluster.list_unreadable_groups(*item)), values.items())
+        )
+    print(
+        f"actual: {error_count} of {len(values)} reads fail; health={cluster.get_status()['health']}"
+    )
+    return error_count > 0
+
+
+def run(is_control):
+    with start_cluster() as cluster:
+        try:
+            for node in cluster.nodes[3:]:
+                cluster.kill_process(node)
+                subprocess.run(
+                    ["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs", node["data_dir"]],
+                    check=True,
+                )
+                cluster.start_process(node)
+            cluster.wait_until_healthy()
+            time.sleep(5)
+            return restart_third_node(cluster, is_control)
+        finally:
+            for node in cluster.nodes[3:]:
+                subprocess.run(["umount", "--lazy", node["data_dir"]])
+
+
+run_scenario(run)

@@ -1,0 +1,47 @@
+"""The metadata scrub discards a replica while two other voters are down, which stops the shard.
+
+Promise: docs/guarantees.md: "A node sets its metadata aside only while all voters of its shards are
+active, so a scrub never costs a shard its quorum." Also G2.
+
+Trigger: two followers of an idle cluster are killed. One second later, a byte in an old record of
+the Raft log of a third is flipped. `scrub.metadata_interval` is 1 s, so that the scrub finds it
+within seconds.
+
+Expected: the third node reports the damage and keeps its metadata, and the shard serves.
+
+With --control, the byte is flipped 15 s after the kills.
+"""
+
+import time
+
+from _cluster import Cluster, read_value, run_main, write_value
+
+
+def main(is_control):
+    with Cluster(5, '[scrub]\nmetadata_interval = "1s"\n') as cluster:
+        cluster.start(shard_count=1)
+        assert write_value(cluster.endpoints, "bela", "trip", b"value")
+        time.sleep(3)
+        leaders = [members[0] for members in cluster.get_voters().values()]
+        damaged_node, *killed_nodes = [node for node in cluster.nodes if node not in leaders][:3]
+        time.sleep(20)
+        for node in killed_nodes:
+            node.stop()
+        time.sleep(15 if is_control else 1)
+        with open(min((damaged_node.data_directory / "log").glob("*.raftlog")), "r+b") as log_file:
+            log_file.seek(100)
+            flipped_byte = log_file.read(1)[0] ^ 0xFF
+            log_file.seek(100)
+            log_file.write(bytes([flipped_byte]))
+        time.sleep(10)
+        log = damaged_node.read_log()
+        assert "the scrub found corrupt metadata" in log, "the scrub did not find the damage"
+        value = read_value(cluster.endpoints, "bela", "trip", 10)
+        print("expected: read b'value', is_metadata_discarded=False")
+        print(
+            f"actual:   read {value}, is_metadata_discarded={'set corrupt metadata aside' in log}"
+        )
+        return value != b"value"
+
+
+run_main(main)

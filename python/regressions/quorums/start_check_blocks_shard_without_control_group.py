@@ -1,0 +1,76 @@
+"""After two power losses, a shard stays down although all five of its voters run with intact disks.
+
+Promise: G5 (reads and commits work without a control quorum), and docs/operations.md: after a power
+loss, "each shard resumes once all five of its members run".
+
+Trigger, with default settings, on ten nodes:
+1. All nodes are killed. Only the five nodes of the control group start, for 5 s, and are killed
+again.
+2. All nodes start, except three of the control group.
+
+Expected: each data shard whose five voters run serves reads within 30 s.
+
+With --control, all nodes take part in the start of step 1.
+"""
+
+import time
+
+from _cluster import Cluster, read_value, run_main, wait_until, write_value
+
+
+def main(is_control):
+    with Cluster(10) as cluster:
+        cluster.start()
+        time.sleep(3)
+        voters = cluster.get_voters()
+        control_voters = voters.pop(0)
+        members = next(
+            members for members in voters.values() if len(set(members) & set(control_voters)) == 2
+        )
+        running_nodes = [
+            node for node in cluster.nodes if node in members or node not in control_voters
+        ]
+        shard_ids = {
+            shard_id for shard_id, members in voters.items() if set(members) <= set(running_nodes)
+        }
+
+        def count_groups():
+            replicas = [
+                replica for node in cluster.get_status()["nodes"] for replica in node["replicas"]
+            ]
+            return sum(
+                replica["group_count"] for replica in replicas if replica["shard_id"] in shard_ids
+            )
+
+        namespaces = []
+        for index in range(60):
+            assert write_value(cluster.endpoints, f"user-{index}", "trip", b"value")
+            if count_groups() > len(namespaces):
+                namespaces.append(f"user-{index}")
+        assert namespaces, f"no namespace is in the shards {shard_ids}"
+        for nodes in [cluster.nodes if is_control else control_voters, running_nodes]:
+            for node in cluster.nodes:
+                node.stop()
+            for node in nodes:
+                node.start()
+            time.sleep(5)
+
+        def count_readable():
+            return sum(
+                read_value(cluster.endpoints, name, "trip", 1) == b"value" for name in namespaces
+            )
+
+        wait_until(lambda: count_readable() == len(namespaces), 30)
+        readable_count = count_readable()
+        print(f"expected: {len(namespaces)} readable values in the shards {sorted(shard_ids)}")
+        print(f"actual:   {readable_count}; shards with a leader: {sorted(cluster.get_voters())}")
+        if readable_count < len(namespaces):
+            next(node for node in control_voters if node not in running_nodes).start()
+            time.sleep(8)
+            print(
+                f"after the start of a control voter that is in none of these shards: {count_readable()}"
+            )
+        return readable_count < len(namespaces)
+
+
+run_main(main)

@@ -1,0 +1,109 @@
+"""After a failed fsync, a restarted node builds on log bytes that exist only in the page cache, and
+a reboot loses all data.
+
+Promise: B1 and G4. A failed fsync stops the node, and any number of machines may restart together.
+
+Trigger: the nodes are on ext4 on thinly provisioned volumes, with default settings. Their pools are
+exhausted for a few seconds, so the fsync of one unacknowledged commit fails and the nodes exit. The
+pools are enlarged, and the supervisor restarts the nodes. The cluster is healthy and acknowledges
+further commits. Then all nodes stop with SIGTERM, and their machines reboot (the script unmounts
+and mounts the file systems).
+
+Linux marks the pages of a failed writeback as clean. The restarted node reads them, and its fsync
+succeeds without writing them.
+
+Expected: every value is readable after the reboot.
+
+With --control, the fsync fails too, but the machines reboot before the first restart. With
+--one-at-a-time, the fault hits one node after another, and the cluster is healthy in between. The
+script needs root.
+"""
+
+import os
+import signal
+import sys
+
+from _cluster import Cluster, run_checked, run_main, wait_until
+
+import tiermem
+
+VALUE_COUNT, VOLUME_MIB = 50, 1024
+
+
+def create_thin_volume(node):
+    """Only the blocks that ext4 has not used yet take space from the pool when they are written."""
+    pool = node.cluster.directory / f"{node.name}-pool"
+    pool.mkdir()
+    run_checked("mount", "-t", "tmpfs", "-o", "size=2g", "tmpfs", pool)
+    node.image_path = pool / node.image_path.name
+    run_checked("truncate", "-s", f"{VOLUME_MIB}M", node.image_path)
+    run_checked("mkfs.ext4", "-q", "-F", "-b", "4096", "-E", "lazy_itable_init=0", node.image_path)
+    run_checked("fallocate", "-l", f"{VOLUME_MIB}M", node.image_path)
+    mount_volume(node)
+    run_checked("fstrim", node.mount_point)
+
+
+def mount_volume(node):
+    run_checked("mount", "-o", "loop", node.image_path, node.mount_point)
+    node.is_mounted = True
+
+
+def reboot_machines(cluster):
+    for node in cluster.nodes:
+        node.stop(signal.SIGTERM)
+    for node in cluster.nodes:
+        run_checked("umount", node.mount_point)
+        mount_volume(node)
+
+
+def exhaust_pools_and_restart(cluster, nodes, needs_reboot):
+    pools = [node.image_path.parent for node in nodes]
+    for pool in pools:
+        statistics = os.statvfs(pool)
+        run_checked(
+            "mount",
+            "-o",
+            f"remount,size={(statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize}",
+            pool,
+        )
+    try:
+        tiermem.Client(cluster.endpoints, timeout=2.0).group("bela", "trip").commit(
+            puts={"photo": os.urandom(100_000)}
+        )
+    except tiermem.TiermemError as error:
+        print("commit during the fault:", type(error).__name__)
+    wait_until(lambda: not any(node.is_running() for node in nodes), 3)
+    for pool in pools:
+        run_checked("mount", "-o", "remount,size=2g", pool)
+    print(
+        "exit codes:",
+        {node.name: node.process.poll() for node in nodes},
+        *nodes[0].list_log_lines("fdatasync")[:1],
+    )
+    if needs_reboot:
+        reboot_machines(cluster)
+    for node in cluster.nodes:
+        if not node.is_running():
+            node.start()
+    assert cluster.wait_until_healthy(60), "the cluster is not healthy after the restart"
+
+
+def main(is_control):
+    with Cluster() as cluster:
+        for node in cluster.nodes:
+            create_thin_volume(node)
+        cluster.start()
+        cluster.write_values(VALUE_COUNT // 2)
+        for nodes in (
+            [[node] for node in cluster.nodes] if "--one-at-a-time" in sys.argv else [cluster.nodes]
+        ):
+            exhaust_pools_and_restart(cluster, nodes, needs_reboot=is_control)
+        cluster.write_values(VALUE_COUNT)
+        print(f"after the restart: healthy, and {VALUE_COUNT} commits were acknowledged")
+        reboot_machines(cluster)
+        for node in cluster.nodes:
+            node.start()
+        return cluster.check_values(VALUE_COUNT)
+
+
+run_main(main)

@@ -1,0 +1,44 @@
+"""Runs the script of each open bug as an expected failure, or with --fixed those of fixed bugs.
+
+A script starts its own cluster from `TIERMEM_BINARY`, and exits with 1 if its bug shows, with 0 if
+not, and with 2 if its set-up failed. With `--control`, it leaves the trigger out. Scripts use fixed
+ports, mount file systems and add firewall rules, so they must run in their own namespaces.
+"""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+TIMEOUT_S = 1000
+ISOLATION_COMMAND = [
+    *("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"),
+    *("bash", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?', "bash"),
+]
+ENVIRONMENT = {
+    "AWS_EC2_METADATA_DISABLED": "true",
+    "LANGSMITH_TRACING": "false",
+    "OPENAI_AGENTS_DISABLE_TRACING": "1",
+    "PYTHONDONTWRITEBYTECODE": "1",
+    "TMPDIR": "/dev/shm",
+}
+
+
+def test_script(script, is_fixed, is_deterministic, checkout):
+    if subprocess.run([*ISOLATION_COMMAND, "true"]).returncode != 0:
+        pytest.skip("network, mount and PID namespaces need root and iproute2")
+    timeout_command = ["timeout", "--signal=KILL", str(TIMEOUT_S)]
+    exit_code = subprocess.run(
+        [*timeout_command, *ISOLATION_COMMAND, sys.executable, script],
+        stdin=subprocess.DEVNULL,
+        env={**os.environ, **ENVIRONMENT, "TIERMEM_CHECKOUT": str(checkout)},
+    ).returncode
+    if is_fixed:
+        assert exit_code == 0
+    elif exit_code == 1:
+        pytest.xfail("a known issue in README.md")
+    elif is_deterministic:
+        pytest.fail(f"exit code {exit_code}, expected 1; if the bug is fixed, update README.md")
+    else:
+        pytest.skip(f"{script.name} depends on timing, and exited with {exit_code} instead of 1")
