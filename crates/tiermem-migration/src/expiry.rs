@@ -1,17 +1,29 @@
 //! Proposes the deletion of groups whose TTL has ended. The shard decides: a commit or a change of
-//! the TTL that precedes the entry in the log keeps the group.
+//! the TTL that precedes the entry in the log keeps the group. A TTL that was copied from the first
+//! shard of a namespace deletes only after that shard has confirmed it.
 
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{AgingTime, Result};
-use tiermem_shard::{Command, query};
+use tiermem_proto::{AgingTime, GroupKey, Result};
+use tiermem_shard::{Command, OverrideAddress, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
 
 impl Engine {
     pub(crate) async fn expire_groups(&self) -> Result<TaskReport> {
+        // The entries up to this one include groups whose TTL cannot be confirmed.
+        let (mut cursor, mut unconfirmed) = (None, Vec::new());
         while let Some(time) = self.get_expiry_time() {
-            if self.expire_page(time).await? < PAGE_LENGTH {
+            let rows = self.shard.take_snapshot().rows;
+            let page = query::list_expired_groups_after(&rows, cursor.as_ref(), time, PAGE_LENGTH);
+            drop(rows);
+            let page = self.member.check_index(page)?;
+            self.expire_page(&page, time, &mut unconfirmed).await?;
+            cursor = page.last().filter(|_| !unconfirmed.is_empty()).cloned();
+            if page.len() < PAGE_LENGTH {
+                if !unconfirmed.is_empty() {
+                    return Ok(TaskReport::FAILED);
+                }
                 let delay = self.find_next_delay(|| {
                     let rows = self.shard.take_snapshot().rows;
                     let next = query::list_expired_groups(&rows, AgingTime::NEVER, 1)?;
@@ -30,18 +42,48 @@ impl Engine {
         (map.has_ttl_clock() || map.clock.scale <= 1.0).then(|| map.convert_to_ttl_time(time_us))
     }
 
-    /// Returns the number of proposed deletions.
-    async fn expire_page(&self, time: AgingTime) -> Result<usize> {
-        let rows = self.shard.take_snapshot().rows;
-        let mut groups = Vec::new();
-        for (_, group) in
-            self.member.check_index(query::list_expired_groups(&rows, time, PAGE_LENGTH))?
-        {
-            groups.extend(self.get_group(&rows, &group)?.map(|record| (group, record.version)));
+    /// Returns the groups of `page` with their versions, without those that inherit their TTL from a
+    /// namespace in `unconfirmed`. Adds each namespace whose first shard does not answer to that list.
+    async fn confirm_ttls(
+        &self,
+        page: &[(AgingTime, GroupKey)],
+        unconfirmed: &mut Vec<OverrideAddress>,
+    ) -> Result<Vec<(GroupKey, u64)>> {
+        let (mut groups, mut confirmed) = (Vec::new(), None);
+        for (_, group) in page {
+            let Some(record) = self.get_group(&self.shard.take_snapshot().rows, group)? else {
+                continue;
+            };
+            let address = OverrideAddress::of_namespace(group);
+            if record.overrides.own.ttl.is_none()
+                && !self.shard.owns(&address.encode_prefix())
+                && confirmed.as_ref() != Some(&address)
+            {
+                if unconfirmed.contains(&address) {
+                    continue;
+                }
+                if let Err(error) = self.refresh_override_copy(&address).await {
+                    tracing::debug!(shard = %self.shard.id, %error, "cannot confirm a TTL");
+                    unconfirmed.push(address);
+                    continue;
+                }
+                confirmed = Some(address);
+            }
+            groups.push((group.clone(), record.version));
         }
-        drop(rows);
+        Ok(groups)
+    }
+
+    /// `time` precedes the confirmations, so a TTL that ends by then was in force until its end.
+    async fn expire_page(
+        &self,
+        page: &[(AgingTime, GroupKey)],
+        time: AgingTime,
+        unconfirmed: &mut Vec<OverrideAddress>,
+    ) -> Result<()> {
+        let groups = self.confirm_ttls(page, unconfirmed).await?;
         if groups.is_empty() {
-            return Ok(0);
+            return Ok(());
         }
         reach_failpoint(self.member.id, "Expiry.before_proposal").await;
         self.shard.propose(&Command::Expire { groups: groups.clone(), time }).await?;
@@ -51,6 +93,6 @@ impl Engine {
                 self.store.dram.evict_group(group);
             }
         }
-        Ok(groups.len())
+        Ok(())
     }
 }

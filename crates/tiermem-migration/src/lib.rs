@@ -17,6 +17,7 @@
 //! | `pins` | Clients | Refuses a pin to a full tier |
 //! | `dram_targets` | The index of DRAM targets | Keeps those groups in DRAM |
 //! | `expiry` | The expiry index | Deletes groups whose TTL has ended |
+//! | `override_copies` | Changes, expiry and a timer | Copies overrides from the first shard of a namespace |
 //! | `evacuation` | Holders | Empties sparse files, and those with erased groups |
 //! | `relief` | Nearly full holders | Uploads and demotes early |
 //! | `repair` | The file table | Repair and drain |
@@ -50,6 +51,7 @@ mod leadership;
 mod lineage;
 mod migrator;
 mod moves;
+mod override_copies;
 mod ownership;
 mod pack_erasure;
 mod pack_scrub;
@@ -77,4 +79,5 @@ pub use description::{create_absent_group_error, describe_group, get_serving_tie
 pub use leadership::Leadership;
 pub use migrator::Migrator;
 pub use ownership::ClaimManager;
+pub use prefetch::PrefetchCandidates;
 pub use resources::Counters;

@@ -57,6 +57,7 @@ impl Migrator {
     /// Serves the calls of other nodes, and starts the reconciler.
     pub fn start(self: &Arc<Self>) {
         crate::lineage::register_calls(self);
+        crate::override_copies::register_calls(self);
         self.member.calls.register(self, |migrator, Evacuate { shard, file, groups }| async move {
             migrator
                 .get_leadership(&*migrator.replicas.get_led_shard(shard)?)?

@@ -26,16 +26,12 @@ impl Leadership {
         let engine = &self.engine;
         let mut reservation = None;
         let check = async {
-            match target {
-                Some(Target::PinDram) => {
-                    let loaded = engine.dram_targets.lock().await;
-                    reservation = Some((loaded, engine.check_dram_space(address).await?));
-                    engine.check_nvme_space(address, false).await
-                }
-                Some(Target::PinNvme) => engine.check_nvme_space(address, true).await,
-                Some(Target::PinArchive) => engine.check_archive_space(address).await,
-                Some(Target::Latency(_)) | None => Ok(()),
-            }
+            let loaded = match target {
+                Some(Target::PinDram) => Some(engine.dram_targets.lock().await),
+                _ => None,
+            };
+            reservation = loaded.zip(Some(engine.check_space(address, target, 0).await?.0));
+            Ok(())
         };
         self.tasks.bind(check).await.unwrap_or_else(|| Err(Error::not_leader(None)))?;
         propose.await?;
@@ -44,6 +40,18 @@ impl Leadership {
             self.tasks.bind(engine.reconcile_dram_groups(&mut loaded, groups)).await;
         }
         Ok(())
+    }
+
+    /// Fails if `target` at `address` is a pin to a full tier, given that other shards of this node
+    /// need `planned_bytes` of DRAM for it. Returns the DRAM that this shard needs.
+    pub async fn check_target(
+        &self,
+        address: &OverrideAddress,
+        target: Target,
+        planned_bytes: u64,
+    ) -> Result<u64> {
+        let check = self.tasks.bind(self.engine.check_space(address, Some(target), planned_bytes));
+        Ok(check.await.unwrap_or_else(|| Err(Error::not_leader(None)))?.1)
     }
 }
 
@@ -66,6 +74,14 @@ impl Engine {
             }
         };
         self.visit_groups(&prefix, visit_affected).await
+    }
+
+    /// Reserves DRAM for the groups that a pin at `address` covers, so that the next pin sees them.
+    pub(crate) async fn reserve_pinned_groups(&self, address: &OverrideAddress) -> Result<()> {
+        let mut groups = Vec::new();
+        self.visit_affected_groups(address, |group, _| groups.push(group)).await?;
+        self.reconcile_dram_groups(&mut *self.dram_targets.lock().await, groups).await;
+        Ok(())
     }
 
     /// The size of the object that `address` names, if it names one.
@@ -93,11 +109,34 @@ impl Engine {
         Ok(Some(estimate_payload_bytes(&pinned) + added_bytes))
     }
 
-    /// Returns the groups to load.
-    async fn check_dram_space(&self, address: &OverrideAddress) -> Result<Vec<GroupKey>> {
+    /// Returns the groups to load into DRAM, and the bytes that they add there.
+    async fn check_space(
+        &self,
+        address: &OverrideAddress,
+        target: Option<Target>,
+        planned_bytes: u64,
+    ) -> Result<(Vec<GroupKey>, u64)> {
+        let mut loads = Default::default();
+        match target {
+            Some(Target::PinDram) => {
+                loads = self.check_dram_space(address, planned_bytes).await?;
+                self.check_nvme_space(address, false).await?;
+            }
+            Some(Target::PinNvme) => self.check_nvme_space(address, true).await?,
+            Some(Target::PinArchive) => self.check_archive_space(address).await?,
+            Some(Target::Latency(_)) | None => {}
+        }
+        Ok(loads)
+    }
+
+    async fn check_dram_space(
+        &self,
+        address: &OverrideAddress,
+        planned_bytes: u64,
+    ) -> Result<(Vec<GroupKey>, u64)> {
         let (dram, capacity_bytes) = (&self.store.dram, self.member.config.dram.capacity.as_u64());
-        let free_bytes =
-            compute_reservation_limit(capacity_bytes, true).saturating_sub(dram.reserved_bytes());
+        let free_bytes = compute_reservation_limit(capacity_bytes, true)
+            .saturating_sub(dram.reserved_bytes() + planned_bytes);
         let object_bytes = self.estimate_object_pin(address)?;
         let (mut groups, mut required_bytes, mut largest_bytes) = (Vec::new(), 0, 0);
         let add_group = |group, record: GroupRecord| {
@@ -124,7 +163,7 @@ impl Engine {
             );
             return Err(create_full_error("DRAM", detail));
         }
-        Ok(groups)
+        Ok((groups, required_bytes))
     }
 
     /// Unless NVMe `is_pinned_tier`, it needs space only for payloads without a local copy.

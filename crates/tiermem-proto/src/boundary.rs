@@ -64,6 +64,12 @@ pub fn resolve_in_namespace(boundary: &[u8], key: &[u8]) -> Option<Vec<u8>> {
     (scope == key_scope && !bound.is_empty()).then(|| [scope, namespace, bound].concat())
 }
 
+/// If `boundary` is inside a namespace, returns the hash and the tenant with which its keys start.
+pub fn get_divided_scope(boundary: &[u8]) -> Option<&[u8]> {
+    let [scope, _, bound] = split_key(boundary);
+    (!bound.is_empty()).then_some(scope)
+}
+
 /// Returns bytes that are, in byte order, above all keys that are below `boundary`.
 pub fn compute_scan_end(boundary: &[u8]) -> Vec<u8> {
     match split_key(boundary) {

@@ -28,6 +28,12 @@ impl Overrides {
 }
 
 impl OverrideAddress {
+    /// The address of the namespace of `group`.
+    pub fn of_namespace(group: &GroupKey) -> Self {
+        let [tenant, namespace, _] = group.decode_names();
+        Self::Namespace { tenant, namespace }
+    }
+
     /// The common prefix of the keys of its groups.
     pub fn encode_prefix(&self) -> Vec<u8> {
         match self {

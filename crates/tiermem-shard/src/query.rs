@@ -1,5 +1,6 @@
 //! Reads of one snapshot of a shard. An error means that the index is damaged.
 
+use tiermem_proto::boundary::{compute_namespace_end, get_divided_scope};
 use tiermem_proto::{AgingTime, BootId, FileId, GroupKey, NodeId, PackId, SegmentId, api, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Rows};
@@ -148,12 +149,38 @@ pub fn list_expired_groups(
     now: AgingTime,
     limit: usize,
 ) -> Result<Vec<(AgingTime, GroupKey)>> {
+    list_expired_groups_after(index, None, now, limit)
+}
+
+/// As [`list_expired_groups`], for the entries above `after`.
+pub fn list_expired_groups_after(
+    index: &dyn IndexRead,
+    after: Option<&(AgingTime, GroupKey)>,
+    now: AgingTime,
+    limit: usize,
+) -> Result<Vec<(AgingTime, GroupKey)>> {
     let collector = get_shard_row(index)?.collector;
     if collector.expiry_cursor.time >= now {
         return Ok(Vec::new());
     }
     let end = Key::new(Table::ExpiryTimes).with_integer(now.0);
-    list_time_entries(index, &collector, &collector.select_expiry_times().ending_before(end), limit)
+    let after = after.map(|(time, group)| keys::encode_time(Table::ExpiryTimes, *time, group));
+    let range = collector.select_expiry_times().starting_after(after).ending_before(end);
+    list_time_entries(index, &collector, &range, limit)
+}
+
+/// Lists the namespaces that begin in an earlier shard and have a group row in this one. There are
+/// several only if their hashes collide.
+pub fn list_continued_namespaces(index: &dyn IndexRead) -> Result<Vec<OverrideAddress>> {
+    let (start, mut addresses) = (get_shard(index)?.range.start, Vec::new());
+    let Some(scope) = get_divided_scope(&start) else { return Ok(addresses) };
+    let mut range = Key::new(Table::Groups).with_bytes(scope).into_prefix_range();
+    while let Some((key, _)) = { range.scan(index).next().transpose()? } {
+        let group = KeyReader::new(&key).read_group()?;
+        range.start = Key::new(Table::Groups).with_bytes(&compute_namespace_end(group.as_bytes()));
+        addresses.push(OverrideAddress::of_namespace(&group));
+    }
+    Ok(addresses)
 }
 
 /// Reads up to `limit` groups above `after` that need DRAM at every idle time, in key order.

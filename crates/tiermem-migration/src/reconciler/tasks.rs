@@ -11,6 +11,7 @@ use tokio::sync::Mutex;
 
 use crate::engine::{Engine, TICK};
 use crate::housekeeping::HousekeepingState;
+use crate::override_copies::OverrideCopies;
 use crate::pack_erasure::DirectoryContents;
 use crate::packs::{FIRST_LISTING_DELAY, PackState};
 use crate::rebuild::RebuiltNodes;
@@ -30,6 +31,8 @@ pub(crate) struct TaskStates {
     pub upload_batcher: Mutex<UploadBatcher>,
     pub packs: Mutex<PackState>,
     pub pack_erasure: Mutex<DirectoryContents>,
+    /// Calls and expiry also hold it, while they refresh a copy.
+    pub override_copies: Mutex<OverrideCopies>,
     /// The applied index and the map version at which a status last found nothing to repair.
     pub repaired_position: parking_lot::Mutex<Option<(u64, u64)>>,
     /// The applied index at which a status last found no due group, and the time until which none is due.
@@ -47,6 +50,7 @@ impl Engine {
             Task::WarmRebuild,
             Task::SpaceRelief,
             Task::DramTargets,
+            Task::OverrideCopies,
             Task::Expiry,
             Task::DueGroups,
             Task::PackErasure,
@@ -89,6 +93,7 @@ impl Engine {
             Task::SpaceRelief => self.reconcile_space().boxed(),
             Task::SegmentCompaction => self.compact_segments().boxed(),
             Task::DramTargets => self.reconcile_dram_targets().boxed(),
+            Task::OverrideCopies => self.refresh_override_copies().boxed(),
             Task::Expiry => self.expire_groups().boxed(),
             Task::DueGroups => self.reconcile_due_groups(blocked_fingerprint).boxed(),
             Task::PackErasure => self.erase_packs().boxed(),

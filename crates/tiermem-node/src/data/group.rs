@@ -73,10 +73,10 @@ pub(crate) async fn prefetch(
     }
     drop(rows);
     let max_bytes = request.max_bytes.unwrap_or(DEFAULT_PREFETCH_BYTES);
-    let mut response =
-        node.migrator.get_leadership(&shard)?.prefetch_groups(&prefix, max_bytes).await?;
-    node.prefetch_from_later_shards(&shard, &prefix, max_bytes, &mut response).await?;
-    Ok(response)
+    match request.group {
+        Some(_) => node.migrator.get_leadership(&shard)?.prefetch_groups(&prefix, max_bytes).await,
+        None => node.prefetch_namespace(&shard, &prefix, max_bytes).await,
+    }
 }
 
 pub(crate) async fn move_group(

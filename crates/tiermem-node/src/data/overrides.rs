@@ -76,11 +76,17 @@ pub(crate) async fn set_overrides(
         propose_write(node, &shard, id, &command).await.map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;
-    if let Err(error) = leadership.admit_target(&address, target.flatten(), propose).await {
+    let admit = async {
+        node.check_pin_in_all_shards(&shard, &address, target.flatten()).await?;
+        leadership.admit_target(&address, target.flatten(), propose).await
+    };
+    if let Err(error) = admit.await {
         resolve_failure(node, &shard, key, guard, error)?;
     }
-    let result = node.write_to_later_shards(&shard, &prefix, &command).await;
-    result.map_err(|error| error.with_request_id(id))?;
+    if request.group.is_none() {
+        let result = node.write_to_later_shards(&shard, &prefix, &command).await;
+        result.map_err(|error| error.with_request_id(id))?;
+    }
     Ok(api::SetOverridesResponse {})
 }
 

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::resolve_in_namespace;
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
-use tiermem_shard::{Command, Outcome, WriteOutcome};
+use tiermem_shard::{Command, Outcome, OverrideAddress, Receipt, WriteOutcome};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use crate::node::Node;
@@ -80,13 +82,48 @@ pub(super) fn register_calls(node: &Arc<Node>) {
     });
 }
 
-/// Whether `end`, the end of a shard, is inside the namespace with the encoded `prefix`.
-fn is_inside_namespace(end: &[u8], prefix: &[u8]) -> bool {
-    resolve_in_namespace(end, prefix).is_some()
+/// Returns `end`, the end of a shard, if it is inside the namespace with the encoded `prefix`.
+pub(super) fn find_next_key(end: Bytes, prefix: &[u8]) -> Option<Bytes> {
+    resolve_in_namespace(&end, prefix).map(|_| end)
+}
+
+/// The key at which a call for the namespace with the encoded `prefix` continues after `first_shard`
+/// has served it. If a split has taken `prefix` away since, that shard no longer knows the end of the
+/// served range, so the call is repeated from `prefix`.
+pub(super) fn find_second_key(first_shard: &Shard, prefix: &[u8]) -> Option<Bytes> {
+    let range = first_shard.get_range();
+    match range.contains(prefix) {
+        true => find_next_key(range.end, prefix),
+        false => Some(Bytes::copy_from_slice(prefix)),
+    }
 }
 
 impl Node {
+    /// Serves a write that the first shard of its namespace has applied, or a commit.
     async fn serve_write(&self, shard: &Shard, command: &Command) -> Result<WriteOutcome> {
+        let address = match command {
+            Command::SetOverridesAt { change, .. } => change.address.clone(),
+            Command::DeleteNamespace { tenant, namespace, .. } => {
+                OverrideAddress::Namespace { tenant: tenant.clone(), namespace: namespace.clone() }
+            }
+            _ => return self.propose_write(shard, command).await,
+        };
+        let leadership = self.migrator.get_leadership(shard)?;
+        leadership.wait_for_override_refreshes().await;
+        // The leader of the first shard may run a build that cannot serve a refresh.
+        if self.member.get_map().extension.cluster_version < ClusterVersion::V5 {
+            return self.propose_write(shard, command).await;
+        }
+        // Concurrent writes arrive in any order, so the overrides come from the first shard.
+        let outcome = match command {
+            Command::DeleteNamespace { .. } => self.propose_write(shard, command).await?,
+            _ => WriteOutcome::Duplicate(Receipt::default()),
+        };
+        leadership.refresh_override_copy(&address).await?;
+        Ok(outcome)
+    }
+
+    async fn propose_write(&self, shard: &Shard, command: &Command) -> Result<WriteOutcome> {
         let mut outcome = Outcome::Done;
         let propose = async {
             outcome = shard.propose(command).await?;
@@ -156,10 +193,11 @@ impl Node {
         prefix: &[u8],
         command: &Command,
     ) -> Result<()> {
-        let mut key = first_shard.get_range().end;
-        while is_inside_namespace(&key, prefix) {
-            let outcome;
-            (outcome, key) = self.write_to_owner(&key, command).await?;
+        reach_failpoint(self.member.id, "NamespaceWrite.after_first_shard").await;
+        let mut next_key = find_second_key(first_shard, prefix);
+        while let Some(key) = next_key {
+            let (outcome, end) = self.write_to_owner(&key, command).await?;
+            next_key = find_next_key(end, prefix);
             if let WriteOutcome::Refused(error) = outcome {
                 let message =
                     format!("only some shards of the namespace applied the write: {error}");
@@ -196,17 +234,19 @@ impl Node {
         max_bytes: u64,
         response: &mut api::PrefetchResponse,
     ) -> Result<()> {
-        let mut key = first_shard.get_range().end;
-        while is_inside_namespace(&key, prefix) && response.logical_bytes < max_bytes {
-            let (prefix, max_bytes) = (prefix.to_vec(), max_bytes - response.logical_bytes);
+        let mut next_key = find_next_key(first_shard.get_range().end, prefix);
+        while let Some(key) = next_key
+            && response.logical_bytes < max_bytes
+        {
+            let max_bytes = max_bytes - response.logical_bytes;
             let reply = self
                 .replicas
-                .call_owner(&key, Prefetch { prefix, max_bytes }, SCAN_TIMEOUT)
+                .call_owner(&key, Prefetch { prefix: prefix.to_vec(), max_bytes }, SCAN_TIMEOUT)
                 .await?;
             let (groups, logical_bytes) = reply.result;
             response.groups.extend(groups);
             response.logical_bytes += logical_bytes;
-            key = reply.end;
+            next_key = find_next_key(reply.end, prefix);
         }
         Ok(())
     }

@@ -7,6 +7,8 @@
 
 mod calls;
 mod key;
+mod pins;
+mod prefetch;
 mod spread;
 
 use std::collections::BTreeMap;
@@ -38,6 +40,8 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn start(node: &Arc<Node>) {
     calls::register_calls(node);
+    pins::register_calls(node);
+    prefetch::register_calls(node);
     node.member.tasks.spawn(run_requests(node.clone()));
     node.member.tasks.spawn(run_triggers(node.clone()));
 }

@@ -43,6 +43,8 @@ pub enum Task {
     SegmentCompaction,
     /// Keeps the groups with a DRAM target in DRAM.
     DramTargets,
+    /// Copies the overrides of a namespace that begins in an earlier shard.
+    OverrideCopies,
     /// Deletes the groups whose TTL has ended.
     Expiry,
     /// Uploads and demotes the groups that the due-time index lists.
@@ -79,7 +81,7 @@ impl Task {
             | Self::Expiry
             | Self::PackErasure
             | Self::TimeRepair => &[Apply, Cluster],
-            Self::RemovalCheck => &[Apply],
+            Self::RemovalCheck | Self::OverrideCopies => &[Apply],
             _ => &[],
         }
     }
@@ -89,7 +91,7 @@ impl Task {
         match self {
             _ if self.list_triggers().is_empty() => Duration::ZERO,
             Self::TimeRepair | Self::RemovalCheck => Duration::from_secs(5),
-            Self::PackErasure => Duration::from_secs(1),
+            Self::PackErasure | Self::OverrideCopies => Duration::from_secs(1),
             _ => Duration::from_millis(200),
         }
     }
@@ -116,6 +118,7 @@ impl Task {
                 | Self::DramEntries
                 | Self::Housekeeping
                 | Self::DramTargets
+                | Self::OverrideCopies
                 | Self::Expiry
         )
     }

@@ -41,6 +41,25 @@ impl SimulatedClient {
         self.call(call).await.0.map(drop)
     }
 
+    /// Reads what is set for `namespace`, or for its `group`.
+    pub async fn get_overrides(
+        &self,
+        namespace: &str,
+        group: Option<&str>,
+    ) -> Result<api::Overrides> {
+        let (namespace, group) = (namespace.into(), group.map(String::from));
+        let request = api::GetOverridesRequest { namespace, group, object: None };
+        self.call(|service| async move { service.get_overrides(DEFAULT_TENANT, &request).await })
+            .await
+            .0
+    }
+
+    /// Explains the placement of `group`.
+    pub async fn explain(&self, namespace: &str, group: &str) -> Result<api::ExplainResponse> {
+        let request = api::ExplainRequest { namespace: namespace.into(), group: group.into() };
+        self.call(|service| async move { service.explain(DEFAULT_TENANT, &request).await }).await.0
+    }
+
     fn create_request_id(&self) -> api::RequestId {
         let (nonce_high, nonce_low) = self.cluster.random.lock().random();
         // As a real client does, it adopts the time of a node, and continues it while there is none.

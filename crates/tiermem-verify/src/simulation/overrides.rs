@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tiermem_proto::Tier;
 use tiermem_proto::api::{SetOverridesRequest, Target};
+use tiermem_proto::{ErrorKind, Tier};
+use tokio::time::Instant;
 
 use super::SimulatedClient;
 use crate::history::{Call, Commit, CommitOutcome};
@@ -20,6 +22,7 @@ use crate::workload::Workload;
 const LONG_TTL_US: u64 = 1000 * 365 * 86_400 * 1_000_000;
 /// Each could hide the loss of a whole group, so a run has few.
 const MAX_SHORT_TTL_COUNT: usize = 2;
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(45);
 const MAX_PAUSE: Duration = Duration::from_millis(1500);
 
 /// Changes overrides of the groups, their namespaces and their objects, until
@@ -59,4 +62,33 @@ pub(super) async fn run_override_client(workload: &Workload, client: &SimulatedC
         }
         tokio::time::sleep(random.random_range(Duration::ZERO..MAX_PAUSE)).await;
     }
+}
+
+/// Checks that all groups without overrides of their own follow the overrides that their namespace
+/// reports, whichever shard they are in. The copies of an interrupted change may lag for 30 s.
+pub(super) async fn audit_overrides(workload: &Workload, client: &SimulatedClient) -> Result<()> {
+    let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
+    for (namespace, group) in (0..workload.get_group_count()).map(|i| workload.name_group(i)) {
+        loop {
+            let inherited = client.get_overrides(&namespace, None).await?;
+            let own = client.get_overrides(&namespace, Some(&group)).await;
+            let (own, actual) = match (own, client.explain(&namespace, &group).await) {
+                (Err(error), _) | (_, Err(error)) if error.kind() == ErrorKind::NotFound => break,
+                (own, actual) => (own?, actual?),
+            };
+            let has_ttl = own.ttl_us.or(inherited.ttl_us).is_some();
+            if actual.expiry_delay_us.is_some() == has_ttl
+                && (actual.target_scope == "object"
+                    || actual.target == own.target.or(inherited.target))
+            {
+                break;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "group {group} has {actual:?}, but own={own:?} and inherited={inherited:?}"
+            );
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+    Ok(())
 }

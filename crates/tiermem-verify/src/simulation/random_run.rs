@@ -16,7 +16,7 @@ use tiermem_proto::{Tier, api};
 use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults};
 use super::copies::RestoreDrill;
 use super::nemesis::Nemesis;
-use super::overrides::run_override_client;
+use super::overrides::{audit_overrides, run_override_client};
 use super::{Cluster, ClusterOptions, Disaster, SimulatedClient, run_scenario};
 use crate::history::{Call, Event, check_history};
 use crate::workload::{Workload, WorkloadOptions};
@@ -115,6 +115,11 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
         disaster = Some(tokio::spawn(capture));
     }
     let sets_overrides = cluster.options.seed % 2 == 1;
+    // The first namespace then spans two shards for the whole run.
+    if cluster.options.seed % 4 == 3 {
+        let (namespace, group) = workload.name_group(0);
+        cluster.start_split(0, api::SplitShardRequest { namespace, group, ..Default::default() });
+    }
     let clients: Vec<_> = (0..CLIENT_COUNT + 2 + usize::from(sets_overrides))
         .map(|index| {
             let (workload, seed) = (workload.clone(), cluster.draw_seed());
@@ -157,6 +162,9 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     clock_audit.await?;
     for client in clients {
         client.await?;
+    }
+    if sets_overrides {
+        audit_overrides(&workload, &client).await?;
     }
     workload.read_all_groups(&client).await?;
     let mut events = workload.recorder.take_events();

@@ -36,11 +36,16 @@ impl Cluster {
             }
         };
         if shard_count < MAX_SHARD_COUNT {
-            let cluster = self.clone();
-            let split = |service: Arc<tiermem_node::NodeService>| async move {
-                service.split_shard(&request).await
-            };
-            tokio::spawn(async move { cluster.call_node(None, machine, split).await });
+            self.start_split(machine, request);
         }
+    }
+
+    /// Sends `request` to `machine`, without waiting.
+    pub(super) fn start_split(self: &Arc<Self>, machine: usize, request: SplitShardRequest) {
+        let cluster = self.clone();
+        let split = |service: Arc<tiermem_node::NodeService>| async move {
+            service.split_shard(&request).await
+        };
+        tokio::spawn(async move { cluster.call_node(None, machine, split).await });
     }
 }

@@ -22,6 +22,7 @@ mod fixture;
 mod inline_commits;
 mod known_faults;
 mod membership;
+mod namespace_overrides;
 mod open_loop;
 mod overload;
 mod overrides;

@@ -34,7 +34,7 @@ const MIGRATION_STEPS: [&str; 5] = [
 
 impl Scenario {
     /// Calls the running machines in turn, as a client would, until one gives a final answer.
-    async fn call_any_node<T>(
+    pub async fn call_any_node<T>(
         &self,
         call: impl AsyncFn(Arc<NodeService>) -> tiermem_proto::Result<T>,
     ) -> Result<T> {
@@ -58,7 +58,7 @@ impl Scenario {
         api::SplitShardRequest { namespace, group, ..Default::default() }
     }
 
-    async fn split(&self, request: &api::SplitShardRequest) -> Result<u32> {
+    pub async fn split(&self, request: &api::SplitShardRequest) -> Result<u32> {
         Ok(self.call_any_node(async |service| service.split_shard(request).await).await?.shard_id)
     }
 
@@ -100,7 +100,12 @@ impl Scenario {
         wait_until("every node has two shards in its map", 30, is_recorded).await
     }
 
-    async fn list_groups(&self, namespace: &str, prefix: &str, limit: u32) -> Result<Vec<String>> {
+    pub async fn list_groups(
+        &self,
+        namespace: &str,
+        prefix: &str,
+        limit: u32,
+    ) -> Result<Vec<String>> {
         let (namespace, prefix) = (namespace.to_owned(), prefix.to_owned());
         let mut request = api::ListGroupsRequest { namespace, prefix, limit, ..Default::default() };
         let mut names = Vec::new();
@@ -132,7 +137,7 @@ impl Scenario {
     }
 
     /// Creates groups that the history does not cover, and returns their names in order.
-    async fn create_groups(&self, namespace: &str, count: usize) -> Result<Vec<String>> {
+    pub async fn create_groups(&self, namespace: &str, count: usize) -> Result<Vec<String>> {
         let names: Vec<String> = (0..count).map(|index| format!("g{index:03}")).collect();
         let commits = names.iter().map(|group| self.client.commit(build_append(namespace, group)));
         futures::future::try_join_all(commits).await?;
@@ -156,7 +161,7 @@ fn build_append(namespace: &str, group: &str) -> api::CommitRequest {
     api::CommitRequest { namespace, group, appends: vec![append], ..Default::default() }
 }
 
-fn build_split_after(namespace: &str, group: &str) -> api::SplitShardRequest {
+pub fn build_split_after(namespace: &str, group: &str) -> api::SplitShardRequest {
     api::SplitShardRequest {
         namespace: namespace.into(),
         group: group.into(),

@@ -1,0 +1,184 @@
+//! Keeps the overrides of a namespace equal in all its shards.
+//!
+//! The first shard of a namespace has the authoritative overrides, and each later shard a copy. The
+//! leader of a later shard reads them linearizably and then commits them, one read at a time, so a
+//! copy never returns to an older value. It does so after each change, before each expiry by the TTL
+//! of the namespace, at the start of its term, and every `REFRESH_INTERVAL`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_placement::reconciler::TaskReport;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{Error, Result};
+use tiermem_shard::{
+    Command, Outcome, OverrideAddress, OverrideChange, Overrides, RequestKey, Target, WriteGuard,
+    WriteOutcome, query,
+};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+use tokio::time::Instant;
+
+use crate::engine::Engine;
+use crate::leadership::Leadership;
+use crate::migrator::Migrator;
+
+/// Bounds the time for which a copy lags after a change whose call was interrupted.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Reads the overrides of a namespace in its first shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ReadOverrides(OverrideAddress);
+
+impl PeerCall for ReadOverrides {
+    const NAME: &str = "ReadOverrides";
+    type Reply = Overrides;
+}
+
+pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
+    let Migrator { member, replicas, .. } = &**migrator;
+    replicas.register_owner_call(member, |member, shard, ReadOverrides(address)| async move {
+        let rows = shard.take_owning_snapshot(&address.encode_prefix()).await?.rows;
+        Ok(member.check_index(query::get_overrides(&rows, &address))?.unwrap_or_default())
+    });
+}
+
+/// The refreshes of one term. Its lock orders them.
+#[derive(Default)]
+pub(crate) struct OverrideCopies {
+    /// By the encoded prefix of a namespace, the time and the result of its last refresh.
+    refreshes: BTreeMap<Bytes, (Instant, OverrideAddress, Overrides)>,
+    /// A refresh was interrupted, so its entry may still be applied.
+    has_pending_entry: bool,
+}
+
+impl Leadership {
+    /// Gives the namespace `address` every change that its first shard applied before this call.
+    pub async fn refresh_override_copy(&self, address: &OverrideAddress) -> Result<()> {
+        let refresh = async {
+            if self.engine.refresh_override_copy(address).await?.target == Some(Target::PinDram) {
+                self.engine.reserve_pinned_groups(address).await?;
+            }
+            Ok(())
+        };
+        self.tasks.bind(refresh).await.unwrap_or_else(|| Err(Error::not_leader(None)))
+    }
+
+    /// Afterwards, no refresh that has read the first shard before this call proposes an entry.
+    pub async fn wait_for_override_refreshes(&self) {
+        drop(self.engine.task_states.override_copies.lock().await);
+    }
+}
+
+impl Engine {
+    /// Refreshes the copies of the namespaces that have groups here, unless all are recent.
+    pub(crate) async fn refresh_override_copies(&self) -> Result<TaskReport> {
+        let mut copies = self.task_states.override_copies.lock().await;
+        let mut delays = Vec::new();
+        for (time, address, overrides) in copies.refreshes.values() {
+            delays.push(match self.get_stored_overrides(address)? == *overrides {
+                true => REFRESH_INTERVAL.saturating_sub(time.elapsed()),
+                false => Duration::ZERO,
+            });
+        }
+        if let Some(delay) = delays.into_iter().min().filter(|delay| !delay.is_zero()) {
+            return Ok(TaskReport::DONE.run_after(delay));
+        }
+        copies.refreshes.clear();
+        drop(copies);
+        let addresses = query::list_continued_namespaces(&self.shard.take_snapshot().rows);
+        let addresses = self.member.check_index(addresses)?;
+        for address in &addresses {
+            self.refresh_override_copy(address).await?;
+        }
+        Ok(TaskReport::DONE.run_after((!addresses.is_empty()).then_some(REFRESH_INTERVAL)))
+    }
+
+    /// See [`Leadership::refresh_override_copy`]. Returns the overrides.
+    pub(crate) async fn refresh_override_copy(
+        &self,
+        address: &OverrideAddress,
+    ) -> Result<Overrides> {
+        let OverrideAddress::Namespace { tenant, .. } = address else {
+            return Err(Error::internal("the address of an override copy is not a namespace"));
+        };
+        let prefix = Bytes::from(address.encode_prefix());
+        if self.shard.owns(&prefix) {
+            return self.get_stored_overrides(address);
+        }
+        let mut copies = self.task_states.override_copies.lock().await;
+        // The guard keeps the overrides of a deleted tenant from the next tenant of that name.
+        let map = self.member.get_map();
+        map.access.get_quota(tenant).map_err(|error| Error::unavailable(error.message))?;
+        let guard = WriteGuard { map_version: map.version, ..WriteGuard::default() };
+        let term = self.shard.get_view().term;
+        if copies.has_pending_entry {
+            // This entry has no effect, and is applied after the pending one.
+            self.shard.propose(&Command::CloseAttempts(Vec::new())).await?;
+            copies.has_pending_entry = false;
+        }
+        let read = ReadOverrides(address.clone());
+        let overrides =
+            self.migrator.replicas.call_owner(&prefix, read, CALL_TIMEOUT).await?.result;
+        reach_failpoint(self.member.id, "OverrideCopy.after_read").await;
+        // The leader of another term may have committed the result of a later read.
+        self.shard.take_linearizable_snapshot().await?;
+        if self.shard.get_view().term != term {
+            return Err(Error::not_leader(None));
+        }
+        for step in plan_copy(self.get_stored_overrides(address)?, overrides) {
+            copies.has_pending_entry = true;
+            self.store_overrides(address, step, guard).await?;
+        }
+        copies.has_pending_entry = false;
+        let stored = self.get_stored_overrides(address)?;
+        copies.refreshes.insert(prefix, (Instant::now(), address.clone(), stored));
+        Ok(stored)
+    }
+
+    fn get_stored_overrides(&self, address: &OverrideAddress) -> Result<Overrides> {
+        let overrides = query::get_overrides(&self.shard.take_snapshot().rows, address);
+        Ok(self.member.check_index(overrides)?.unwrap_or_default())
+    }
+
+    async fn store_overrides(
+        &self,
+        address: &OverrideAddress,
+        Overrides { target, ttl }: Overrides,
+        guard: WriteGuard,
+    ) -> Result<()> {
+        let nonce = u128::from(self.member.draw_random()).to_be_bytes();
+        let issue_time_us = self.get_shard_record()?.request_floor_us;
+        let change = OverrideChange {
+            request: RequestKey { issue_time_us, nonce },
+            address: address.clone(),
+            target: Some(target),
+            ttl: Some(ttl.map(|ttl| ttl.duration)),
+            time: self.member.get_aging_time(),
+        };
+        let ttl_time = ttl.map(|ttl| ttl.start_time).unwrap_or_default();
+        let command = Command::SetOverridesAt { change, ttl_time, guard: guard.into() };
+        match self.shard.propose(&command).await? {
+            Outcome::Write(WriteOutcome::Refused(error)) => Err(Error::unavailable(format!(
+                "shard {} cannot copy the overrides of a namespace: {error}",
+                self.shard.id
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The values to set in turn, so that a copy that is `stored` becomes `authoritative`.
+fn plan_copy(stored: Overrides, authoritative: Overrides) -> Vec<Overrides> {
+    let get_settings = |value: Overrides| (value.target, value.ttl.map(|ttl| ttl.duration));
+    match stored.ttl.zip(authoritative.ttl) {
+        // Setting an equal duration keeps the start time, so the TTL is removed first.
+        Some((old, new)) if old.duration == new.duration && old.start_time < new.start_time => {
+            vec![Overrides { ttl: None, ..authoritative }, authoritative]
+        }
+        _ if get_settings(stored) == get_settings(authoritative) => Vec::new(),
+        _ => vec![authoritative],
+    }
+}

@@ -1,0 +1,269 @@
+//! Overrides and prefetches of a namespace that spans shards. Its groups are outside the history.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
+use tiermem_verify::simulation::ClusterOptions;
+use tiermem_verify::workload::Store;
+
+use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::splits::build_split_after;
+
+const NAMESPACE: &str = "wide";
+const GROUPS: [&str; 2] = ["g000", "g001"];
+const SECOND_SHARD: u32 = 2;
+const TTL_SECONDS: u64 = 10;
+const AFTER_FIRST_SHARD: &str = "NamespaceWrite.after_first_shard";
+
+/// Creates one of `GROUPS` in each of two shards.
+async fn create_namespace(scenario: &Scenario) -> Result<()> {
+    scenario.create_groups(NAMESPACE, GROUPS.len()).await?;
+    scenario.split(&build_split_after(NAMESPACE, GROUPS[0])).await?;
+    sleep_seconds(3).await;
+    Ok(())
+}
+
+async fn set_overrides(scenario: &Scenario, request: api::SetOverridesRequest) -> Result<()> {
+    let request = api::SetOverridesRequest { namespace: NAMESPACE.into(), ..request };
+    let call =
+        scenario.call_any_node(async |node| node.set_overrides(DEFAULT_TENANT, &request).await);
+    call.await.map(drop)
+}
+
+/// A TTL of 0 removes it.
+async fn set_ttl(scenario: &Scenario, group: Option<&str>, ttl_seconds: u64) -> Result<()> {
+    let (group, ttl_us) = (group.map(String::from), Some(ttl_seconds * 1_000_000));
+    set_overrides(scenario, api::SetOverridesRequest { group, ttl_us, ..Default::default() }).await
+}
+
+async fn delete_namespace(scenario: &Scenario) -> Result<()> {
+    let request = NAMESPACE.into();
+    let call =
+        scenario.call_any_node(async |node| node.delete_namespace(DEFAULT_TENANT, &request).await);
+    call.await.map(drop)
+}
+
+async fn put_value(scenario: &Scenario, group: &str, size: usize) -> Result<()> {
+    let puts =
+        vec![api::Put { name: "state".into(), data: vec![0; size].into(), ..Default::default() }];
+    let (namespace, group) = (NAMESPACE.into(), group.into());
+    scenario
+        .client
+        .commit(api::CommitRequest { namespace, group, puts, ..Default::default() })
+        .await?;
+    Ok(())
+}
+
+/// The time until the group in the second shard expires.
+async fn get_expiry_delay(scenario: &Scenario) -> Result<Option<Duration>> {
+    let request = api::ExplainRequest { namespace: NAMESPACE.into(), group: GROUPS[1].into() };
+    let call = scenario.call_any_node(async |node| node.explain(DEFAULT_TENANT, &request).await);
+    Ok(call.await?.expiry_delay_us.map(Duration::from_micros))
+}
+
+/// Runs `inner` while `outer` is suspended at `failpoint`.
+async fn interleave(
+    scenario: &Scenario,
+    failpoint: &str,
+    outer: impl Future<Output = Result<()>>,
+    inner: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let breakpoint = scenario.breakpoints.set(failpoint);
+    let inner = async {
+        let _hit = breakpoint.wait_for_hit().await?;
+        inner.await
+    };
+    tokio::try_join!(biased; outer, inner).map(drop)
+}
+
+/// Changes the TTL in the first shard alone, as an interrupted call or a restore does.
+async fn set_ttl_in_first_shard(scenario: &Scenario, ttl_seconds: u64) -> Result<()> {
+    let breakpoint = scenario.breakpoints.set(AFTER_FIRST_SHARD);
+    tokio::select! {
+        biased;
+        hit = breakpoint.wait_for_hit() => hit.map(drop),
+        result = set_ttl(scenario, None, ttl_seconds) => anyhow::bail!("the call ended: {result:?}"),
+    }
+}
+
+async fn expect_no_expiry(scenario: &Scenario) -> Result<()> {
+    sleep_seconds(TTL_SECONDS + 5).await;
+    let names = scenario.list_groups(NAMESPACE, "", 0).await?;
+    ensure!(names == GROUPS, "the remaining groups are {names:?}");
+    Ok(())
+}
+
+#[test]
+fn group_in_first_shard_accepts_a_ttl() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        set_ttl(scenario, Some(GROUPS[0]), 1).await?;
+        sleep_seconds(5).await;
+        ensure!(scenario.list_groups(NAMESPACE, "", 0).await? == GROUPS[1..]);
+        Ok(())
+    })
+}
+
+#[test]
+fn write_reaches_all_shards_although_the_first_splits_before_the_namespace() -> Result<()> {
+    for is_deletion in [false, true] {
+        run_script(async |scenario| {
+            create_namespace(scenario).await?;
+            let split = async { scenario.split(&build_split_after(NAMESPACE, "")).await.map(drop) };
+            if is_deletion {
+                interleave(scenario, AFTER_FIRST_SHARD, delete_namespace(scenario), split).await?;
+                ensure!(scenario.list_groups(NAMESPACE, "", 0).await?.is_empty());
+            } else {
+                interleave(scenario, AFTER_FIRST_SHARD, set_ttl(scenario, None, 60), split).await?;
+                ensure!(get_expiry_delay(scenario).await?.is_some());
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn overtaken_change_leaves_no_ttl_in_a_later_shard() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        let [change, removal] = [TTL_SECONDS, 0].map(|seconds| set_ttl(scenario, None, seconds));
+        interleave(scenario, AFTER_FIRST_SHARD, change, removal).await?;
+        ensure!(get_expiry_delay(scenario).await?.is_none());
+        expect_no_expiry(scenario).await
+    })
+}
+
+#[test]
+fn overtaken_deletion_keeps_the_next_ttl_in_a_later_shard() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        let change = set_ttl(scenario, None, 60);
+        interleave(scenario, AFTER_FIRST_SHARD, delete_namespace(scenario), change).await?;
+        put_value(scenario, GROUPS[1], 1).await?;
+        ensure!(get_expiry_delay(scenario).await?.is_some());
+        Ok(())
+    })
+}
+
+#[test]
+fn deposed_leader_does_not_commit_the_overrides_that_it_has_read() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        let remove_under_next_leader = async {
+            let leader = scenario.cluster.find_leader(SECOND_SHARD).context("no leader")?;
+            scenario.cluster.partition(&[leader]);
+            sleep_seconds(3).await;
+            set_ttl(scenario, None, 0).await?;
+            scenario.wait_until_healthy().await
+        };
+        // The outcome of this call may be unknown.
+        let change = async { set_ttl(scenario, None, 600).await.or(Ok(())) };
+        interleave(scenario, "OverrideCopy.after_read", change, remove_under_next_leader).await?;
+        sleep_seconds(1).await;
+        ensure!(get_expiry_delay(scenario).await?.is_none());
+        Ok(())
+    })
+}
+
+#[test]
+fn ttl_that_the_first_shard_has_replaced_deletes_nothing() -> Result<()> {
+    for new_ttl_seconds in [0, 3600] {
+        run_script(async |scenario| {
+            create_namespace(scenario).await?;
+            set_ttl(scenario, None, TTL_SECONDS).await?;
+            set_ttl_in_first_shard(scenario, new_ttl_seconds).await?;
+            expect_no_expiry(scenario).await
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn interrupted_change_reaches_a_later_shard_with_its_start_time() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        set_ttl_in_first_shard(scenario, 600).await?;
+        sleep_seconds(35).await;
+        ensure!(get_expiry_delay(scenario).await?.is_some_and(|delay| delay.as_secs() < 570));
+        set_ttl_in_first_shard(scenario, 0).await?;
+        set_ttl(scenario, None, 600).await?;
+        ensure!(get_expiry_delay(scenario).await?.is_some_and(|delay| delay.as_secs() > 590));
+        Ok(())
+    })
+}
+
+#[test]
+fn unconfirmed_ttl_delays_no_other_expiry() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    // A node that is marked as down would give up its leadership.
+    options.config.cluster.failure_timeout = Duration::from_secs(120);
+    run_script_with_options(options, async |scenario| {
+        create_namespace(scenario).await?;
+        put_value(scenario, "own", 1).await?;
+        let find_leader = |shard| scenario.cluster.find_leader(shard);
+        wait_until("the leaders differ", 120, async || {
+            find_leader(1)
+                .zip(find_leader(SECOND_SHARD))
+                .is_some_and(|(first, second)| first != second)
+        })
+        .await?;
+        set_ttl(scenario, None, 2).await?;
+        set_ttl(scenario, Some("own"), 3).await?;
+        scenario.cluster.network.lock().call_cuts.extend(0..5);
+        sleep_seconds(15).await;
+        let names = scenario.list_groups(NAMESPACE, "", 0).await?;
+        let leaders = [1, SECOND_SHARD].map(find_leader);
+        ensure!(names == GROUPS[1..], "names={names:?}, leaders={leaders:?}");
+        scenario.cluster.heal();
+        let is_empty = async || {
+            scenario.list_groups(NAMESPACE, "", 0).await.is_ok_and(|names| names.is_empty())
+        };
+        wait_until("the confirmed TTL ends", 30, is_empty).await
+    })
+}
+
+#[test]
+fn pin_that_does_not_fit_in_a_later_shard_has_no_effect() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.dram.capacity = ByteSize::mib(1);
+    run_script_with_options(options, async |scenario| {
+        create_namespace(scenario).await?;
+        put_value(scenario, GROUPS[1], 300_000).await?;
+        let target = Some(api::Target::from_pin(Tier::Dram));
+        let result =
+            set_overrides(scenario, api::SetOverridesRequest { target, ..Default::default() })
+                .await;
+        let kind = result.as_ref().err().and_then(|error| error.downcast_ref().map(Error::kind));
+        ensure!(kind == Some(ErrorKind::TierFull), "the pin yielded {result:?}");
+        let request =
+            api::GetOverridesRequest { namespace: NAMESPACE.into(), ..Default::default() };
+        let call =
+            scenario.call_any_node(async |node| node.get_overrides(DEFAULT_TENANT, &request).await);
+        ensure!(call.await? == api::Overrides::default());
+        Ok(())
+    })
+}
+
+#[test]
+fn prefetch_selects_by_last_use_across_shards() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        for group in ["a", "z", "b", "y"] {
+            put_value(scenario, group, 1000).await?;
+            sleep_seconds(1).await;
+        }
+        let request = api::PrefetchRequest {
+            namespace: NAMESPACE.into(),
+            group: None,
+            max_bytes: Some(3000),
+        };
+        let call =
+            scenario.call_any_node(async |node| node.prefetch(DEFAULT_TENANT, &request).await);
+        let groups = call.await?.groups;
+        ensure!(groups == ["y", "b", "z"], "the prefetch selected {groups:?}");
+        Ok(())
+    })
+}
