@@ -1,6 +1,6 @@
-"""The data in `fixtures/adapters-1.tar.gz`, an export of what adapters of format 1 wrote.
+"""The data in `fixtures/adapters-N.tar.gz`, an export of what adapters of format N wrote.
 
-The tests run the same functions on the frameworks' own backends to get the expected results. The
+The tests run the same functions on the frameworks' own backends to get the expected results. A
 fixture must never be regenerated; a later format gets another file.
 """
 

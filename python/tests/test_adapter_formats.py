@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import adapter_data
+import chat_graphs
 import pytest
 from cluster import Cluster, run_command
 from langgraph.checkpoint.memory import InMemorySaver
@@ -19,17 +20,19 @@ from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.openai_agents import TiermemSession
 
 
-@pytest.fixture(scope="module", autouse=True)
-def import_fixture(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+@pytest.fixture(scope="module", autouse=True, params=["adapters-1", "adapters-2"])
+def import_fixture(
+    request: Any, cluster: Cluster, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[None]:
     def delete_namespaces() -> None:
         for name in ("encrypted", "langgraph", "langgraph-store", "openai-agents"):
             Client(cluster.endpoints, timeout=60).delete_namespace(name)
 
     directory = tmp_path_factory.mktemp("export")
-    with tarfile.open(Path(__file__).parent / "fixtures/adapters-1.tar.gz") as archive:
+    with tarfile.open(Path(__file__).parent / f"fixtures/{request.param}.tar.gz") as archive:
         archive.extractall(directory)
     delete_namespaces()
-    run_command("import", directory / "adapters-1", "--endpoints", cluster.endpoints)
+    run_command("import", directory / request.param, "--endpoints", cluster.endpoints)
     yield
     delete_namespaces()
 
@@ -67,6 +70,26 @@ def test_threads_open_and_continue(client: Client) -> None:
         graph.checkpointer.prune([thread_id])
         expected = summarize_history(expected_graphs[thread_id], thread_id)
         assert summarize_history(graph, thread_id)[0] == expected[0], thread_id
+
+
+def test_skewed_and_migrated_threads_of_format_2(client: Client, request: Any) -> None:
+    """`skewed` had the turns a, b and c from slower clocks. `mixed` has the turn a from SQLite."""
+    if request.node.callspec.params["import_fixture"] != "adapters-2":
+        pytest.skip("only the fixture of format 2 has these threads")
+    saver = TiermemSaver(client)
+    for thread_id, kind, texts in [("skewed", "plain", "abc"), ("mixed", "delta", "a")]:
+        graph = chat_graphs.create_chat(saver, kind)
+        assert chat_graphs.read_questions(graph, thread_id) == texts
+        for text in "de":
+            chat_graphs.run_turn(graph, text, thread_id=thread_id)
+        saver.delete_for_runs(["e"])
+        assert chat_graphs.read_questions(graph, thread_id) == texts + "d"
+        if kind == "plain":
+            steps = [saved.metadata["step"] for saved in saver.list(create_config(thread_id))]
+            assert steps == [*range(10, -2, -1)]
+        saver.delete_for_runs(["d"])
+        saver.prune([thread_id])
+        assert chat_graphs.read_questions(graph, thread_id) == texts
 
 
 def test_store_items_open_and_continue(client: Client) -> None:

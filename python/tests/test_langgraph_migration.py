@@ -95,7 +95,7 @@ def test_interrupted_copy_of_threads_resumes_and_continues(
 
     with mock.patch.object(_group, "commit", fail_later_commits):
         assert main(backend.arguments) == 1
-    command = [sys.executable, "-I", "-m", "tiermem.langgraph.migration", *backend.arguments]
+    command = [sys.executable, "-P", "-m", "tiermem.langgraph.migration", *backend.arguments]
     subprocess.run(command, check=True)
     with measure_traffic() as traffic:
         assert main(backend.arguments) == 0

@@ -129,6 +129,10 @@ def test_random_operations_match_the_in_memory_saver(
             config = generator.choice([config, *configs[:2]])
             assert saver.get_tuple(config) == reference.get_tuple(config)
             options = {"config": config, "channels": generator.sample(CHANNELS, 2)}
+            if "checkpoint_id" in config["configurable"] and not reference.get_tuple(config):
+                with pytest.raises(tiermem.ConflictError, match="was deleted"):
+                    saver.get_delta_channel_history(**options)
+                continue
             history = saver.get_delta_channel_history(**options)
             assert history == reference.get_delta_channel_history(**options)
 
@@ -240,20 +244,20 @@ def test_concurrent_forks_prunes_and_reads_see_whole_lists(
 
 
 def test_thread_larger_than_a_commit_or_a_page(saver: TiermemSaver) -> None:
-    """Each special write is an object, so 3,400 tasks exceed the limits of 10,000."""
+    """The writes of each task are an object, so 10,200 tasks exceed the limits of 10,000."""
     parent = put_values(saver, create_config(), {"delta": "seed"})
     child = put_values(saver, parent, {})
 
     async def put_tasks() -> None:
         writes = [("delta", 1), ("__error__", 2), ("__resume__", 3)]
-        for start in range(0, 3400, 200):
+        for start in range(0, 10_200, 200):
             task_ids = map(str, range(start, start + 200))
             await asyncio.gather(*(saver.aput_writes(parent, writes, task) for task in task_ids))
 
     asyncio.run(put_tasks())
     saver.copy_thread("thread", "copy")
     history = saver.get_delta_channel_history(config=create_config("copy"), channels=["delta"])
-    assert (history["delta"]["seed"], len(history["delta"]["writes"])) == ("seed", 3400)
+    assert (history["delta"]["seed"], len(history["delta"]["writes"])) == ("seed", 10_200)
     saver.prune(["thread"])
     assert [found.config for found in saver.list(create_config())] == [child]
 

@@ -2,6 +2,7 @@
 
 import copy
 import random
+from collections import deque
 from typing import Any
 
 import pytest
@@ -64,6 +65,9 @@ def change_value(generator: random.Random, value: Any, shared: list[Any]) -> Any
             {"history": shared},
             [Send("node", {"history": shared}), Send("other", 1), "text"],
             shared,
+            tuple(shared),
+            deque(shared, 500),
+            [{"history": shared}, tuple(shared), [deque(shared)], "text"],
         ]
         return copy.deepcopy(generator.choice(leaves + containers * 2))
     value = copy.copy(value)
@@ -131,3 +135,32 @@ def test_recall_of_a_long_list_reads_few_objects(client: Client, namespace: str)
     assert traffic.read_object_count < 25
     assert traffic.read_bytes < 1.05 * 1000 * len(items)
     assert read_stored_bytes(client, namespace).count(items[7].encode()) == 1
+
+
+@pytest.mark.parametrize("wrap_items", [tuple, deque, lambda items: [{"notes": items}]])
+def test_other_sequences_grow_linearly(client: Client, namespace: str, wrap_items: Any) -> None:
+    saver, config = TiermemSaver(client, namespace=namespace), CONFIG
+    items, sizes = [f"{index:1000}" for index in range(80)], []
+    for length in range(1, len(items) + 1):
+        config = put_values(saver, config, {"value": wrap_items(items[:length])})
+        sizes.append(client.group(namespace, "thread").stat().logical_bytes)
+    assert sizes[79] - sizes[39] < 40 * 2000
+    expected = saver.serde.loads_typed(saver.serde.dumps_typed(wrap_items(items)))
+    assert get_values(TiermemSaver(client, namespace=namespace), CONFIG) == {"value": expected}
+
+
+def test_reused_bytearray_changes_no_checkpoint(client: Client, namespace: str) -> None:
+    saver, buffer = TiermemSaver(client, namespace=namespace), bytearray(b"first")
+    config = put_values(saver, CONFIG, {"items": [buffer]})
+    buffer[:] = b"other"
+    assert get_values(saver, config) == {"items": [b"first"]}
+
+
+def test_writes_with_more_logs_than_one_read_selects(client: Client, namespace: str) -> None:
+    saver = TiermemSaver(client, namespace=namespace)
+    config = put_values(saver, CONFIG, {"labels": ["shared"]})
+    values = [["shared", *(f"{index}-{n}" for n in range(7))] for index in range(5100)]
+    for start in range(0, 5100, 1700):
+        saver.put_writes(config, [("labels", v) for v in values[start : start + 1700]], f"{start}")
+    saved = TiermemSaver(client, namespace=namespace).get_tuple(CONFIG)
+    assert [value for _, _, value in saved.pending_writes] == values

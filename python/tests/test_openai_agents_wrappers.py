@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import nullcontext
 from datetime import timedelta
 from types import SimpleNamespace
 from typing import Any
@@ -14,7 +15,7 @@ from agents.memory import OpenAIResponsesCompactionSession
 from agents.testing import ScriptedModel, assistant_message
 from cryptography.fernet import InvalidToken
 
-from tiermem import Client, Group, LimitExceededError, _group, _session_items
+from tiermem import Client, ConflictError, Group, LimitExceededError, _group, _session_items
 from tiermem.openai_agents import TiermemSession
 
 SUMMARY = {"type": "compaction", "encrypted_content": "summary"}
@@ -147,3 +148,42 @@ def test_pop_with_a_wrong_key_deletes_nothing(session: TiermemSession) -> None:
         asyncio.run(EncryptedSession("chat", session, encryption_key="second").pop_item())
     assert asyncio.run(encrypted.pop_item()) == ITEM
     assert asyncio.run(encrypted.get_items()) == [ITEM] * 4
+
+
+def test_pop_with_a_wrong_key_through_nested_wrappers_deletes_nothing(session: Any) -> None:
+    encrypted = EncryptedSession("chat", wrap_session(session), encryption_key="first")
+    asyncio.run(encrypted.add_items([ITEM] * 5))
+    with pytest.raises(InvalidToken):
+        asyncio.run(EncryptedSession("chat", wrap_session(session), "second").pop_item())
+    assert asyncio.run(encrypted.pop_item()) == ITEM
+    assert asyncio.run(encrypted.get_items()) == [ITEM] * 4
+
+
+@pytest.mark.parametrize("encryption", ["none", "inner", "outer"])
+@pytest.mark.parametrize("output", [[SUMMARY], []])
+@pytest.mark.parametrize("change", ["append", "replace"])
+def test_manual_compaction_keeps_concurrent_changes(
+    session: Any, client: Client, group: Group, encryption: str, output: Any, change: str
+) -> None:
+    def encrypt_session(inner: Any, is_enabled: bool) -> Any:
+        return EncryptedSession("chat", inner, encryption_key="key") if is_enabled else inner
+
+    other = TiermemSession(group.name, client, namespace=group.namespace)
+    other = encrypt_session(other, encryption != "none")
+    compacting = wrap_session(encrypt_session(session, encryption == "inner"), is_enabled=False)
+    wrapped = encrypt_session(compacting, encryption == "outer")
+    early = {"role": "user", "content": "added before the compaction"}
+
+    async def compact(**arguments: Any) -> Any:
+        assert len(arguments["input"]) == 3
+        if change == "replace":
+            await other.clear_session()
+        await other.add_items([ITEM] * 4)
+        return SimpleNamespace(output=output, usage=None)
+
+    compacting.client.responses.compact = compact
+    run_turn(wrapped)
+    asyncio.run(other.add_items([early]))
+    with pytest.raises(ConflictError) if change == "replace" else nullcontext():
+        asyncio.run(wrapped.run_compaction({"force": True}))
+    assert asyncio.run(other.get_items()) == output * (change == "append") + [ITEM] * 4

@@ -104,7 +104,8 @@ class Backoff:
             )
         factor = min(2 ** (self._failure_count - 1) - 1, _MAX_DELAY_FACTOR)
         max_seconds = min(factor * (time.monotonic() - self._start_time), _MAX_DELAY_SECONDS)
-        yield Delay(_jitter.uniform(0, max_seconds))
+        if max_seconds:
+            yield Delay(_jitter.uniform(0, max_seconds))
         self._start_time = time.monotonic()
 
 

@@ -24,6 +24,7 @@ from ._adapter import (
     add_format_version,
     has_format_version,
     has_overrides,
+    read_ranges,
     strip_format_version,
 )
 from ._errors import ConflictError
@@ -42,12 +43,14 @@ class Tail(NamedTuple):
 
     Attributes:
         is_complete: No item precedes `items`.
+        newest_version: The object version of the last of `items`.
     """
 
     version: int
     names: list[str]
     items: list[Any]
     is_complete: bool
+    newest_version: int
 
 
 def encode_items(items: Iterable[object]) -> list[bytes]:
@@ -85,13 +88,19 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
     snapshot = yield from _group.read(group, ranges=[selection])
     version = snapshot.version
     items: dict[str, Any] = {}
+    newest_version = 0
     while True:
         (page,) = snapshot.ranges
         items |= {s.name: item for s in page.objects if (item := _decode_item(s)) is not None}
+        newest_version = newest_version or next(
+            (s.version for s in page.objects if s.name in items), 0
+        )
         if not page.next_cursor or (item_count and len(items) >= item_count):
             names = list(items)[:item_count][::-1]
             is_complete = not page.next_cursor and len(names) == len(items)
-            return Tail(version, names, [items[name] for name in names], is_complete)
+            return Tail(
+                version, names, [items[name] for name in names], is_complete, newest_version
+            )
         oldest = page.objects[-1]
         limit = min(2 * selection.limit, MAX_COUNT)
         selection = replace(selection, cursor=page.next_cursor, limit=limit)
@@ -179,13 +188,43 @@ def _find_last_expired(
         selection = replace(selection, cursor=page.next_cursor)
 
 
-def replace_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
-    items = NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)
-    yield from _group.commit(group, _assign_names(values, 0), delete_ranges=[items])
+def replace_values(group: GroupBase, values: list[bytes], tail: Tail | None) -> Operation[None]:
+    """Replace the items up to the end of `tail`, or all, and keep those that were added since.
+
+    Raises:
+        ConflictError: The last item of `tail` was removed or replaced, so `values` are outdated.
+    """
+    ranges = [NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)]
+    backoff = Backoff(group)
+    while True:
+        version, added = (yield from _read_added_values(group, tail)) if tail else (None, [])
+        with suppress(ConflictError):
+            puts = _assign_names(values + added, 0)
+            yield from _group.commit(group, puts, delete_ranges=ranges, if_version=version)
+            return
+        yield from backoff.wait()
+
+
+def _read_added_values(group: GroupBase, tail: Tail) -> Operation[tuple[int, list[bytes]]]:
+    selection = replace(
+        _ITEM_RANGE, start=max(tail.names, default=_ITEM_RANGE.start), limit=MAX_COUNT
+    )
+    version, (objects,) = yield from read_ranges(group, [selection])
+    if tail.names and (not objects or objects.pop(0).version != tail.newest_version):
+        raise ConflictError(
+            f"another writer removed items of {group!r} during the compaction, so it is not stored"
+        )
+    return version, [stored.data for stored in objects if _decode_item(stored) is not None]
 
 
 def clear_items(group: GroupBase) -> Operation[None]:
-    if (yield from has_overrides(group)):
-        yield from _group.commit(group, delete_ranges=[NameRange()])
-    else:
-        yield from _group.delete(group)
+    """Delete the items conditionally, so that a delayed commit cannot delete later ones."""
+    keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
+    while version := (yield from _group.stat(group)).version:
+        with suppress(ConflictError):
+            ranges = [NameRange()] * keeps_group
+            yield from _group.commit(
+                group, delete_ranges=ranges, delete_group=not keeps_group, if_version=version
+            )
+            return
+        yield from backoff.wait()

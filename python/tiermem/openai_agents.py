@@ -9,12 +9,14 @@ from __future__ import annotations
 import asyncio
 import weakref
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
 from agents.memory.session import _CompactionSnapshot, await_session_mutation
 from agents.memory.session_settings import coerce_session_settings, resolve_session_limit
 
+from . import _session_callers as callers
 from . import _session_items as session_items
 from ._adapter import Namespace
 from ._client import AsyncClient, Client
@@ -26,6 +28,13 @@ _Result = TypeVar("_Result")
 
 _mutation_locks: weakref.WeakValueDictionary[tuple[object, ...], asyncio.Lock]
 _mutation_locks = weakref.WeakValueDictionary()
+
+_compaction_input: ContextVar[tuple[TiermemSession, session_items.Tail] | None]
+_compaction_input = ContextVar("compaction_input", default=None)
+"""The end of the items that the last compaction of this task has read."""
+
+_deferred_clear: ContextVar[TiermemSession | None] = ContextVar("deferred_clear", default=None)
+"""The session whose next `add_items` of a compaction also replaces the items, in one commit."""
 
 
 class TiermemSession(SessionABC):
@@ -54,20 +63,37 @@ class TiermemSession(SessionABC):
             return []
         item_count = None if limit is None or limit < 0 else limit
         tail = await run_async(session_items.read_tail(self._group, item_count))
+        if callers.is_reading_compaction_input():
+            _compaction_input.set((self, tail._replace(names=tail.names[-1:], items=[])))
         return tail.items
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
-        if values := session_items.encode_items(items):
+        if self._is_undoing_replacement():
+            return
+        if _deferred_clear.get() is self and callers.find_replacement_items():
+            _deferred_clear.set(None)
+            await self._atomic_replace_items(items)
+        elif values := session_items.encode_items(items):
             await self._run_mutation(session_items.append_values(self._group, values))
 
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
-        return await self._pop_item_with_validation()
+        return await self._pop_item_with_validation(callers.find_pop_validator())
 
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
-        await self._run_mutation(session_items.clear_items(self._group))
+        replacement = None if self._has_custom_storage() else callers.find_replacement_items()
+        if replacement:
+            _deferred_clear.set(self)
+        elif replacement is not None:
+            await self._atomic_replace_items([])
+        elif not self._is_undoing_replacement():
+            await self._run_mutation(session_items.clear_items(self._group))
+
+    def _is_undoing_replacement(self) -> bool:
+        """A replacement is atomic, so its rollback could only remove the items of other writers."""
+        return callers.is_restoring_items() and not self._has_custom_storage()
 
     # The SDK compares these with the methods of a subclass before it uses the matching hook.
     _windowed_get_items = get_items
@@ -95,12 +121,21 @@ class TiermemSession(SessionABC):
 
         return _CompactionSnapshot(tail.items, tail.is_complete, replace_suffix)
 
+    async def _read_compaction_items(
+        self, limit: int | None
+    ) -> tuple[list[TResponseInputItem], bool]:
+        """Return the items and whether they are all. A compaction then uses no cached ones."""
+        items = await self.get_items(limit)
+        return items, limit is not None and len(items) < limit
+
     async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
-        """Replace the whole history in one commit."""
+        """Replace the items that the compaction has read in one commit, and keep later ones."""
         if self._has_custom_storage():
             return False
         values = session_items.encode_items(items)
-        await self._run_mutation(session_items.replace_values(self._group, values))
+        read = _compaction_input.get()
+        tail = read[1] if read and read[0] is self else None
+        await self._run_mutation(session_items.replace_values(self._group, values, tail))
         return True
 
     def _has_custom_storage(self) -> bool:

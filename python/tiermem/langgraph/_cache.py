@@ -1,7 +1,6 @@
 """Remembers the last checkpoint that was read or written in each checkpoint namespace.
 
-An entry only saves work. Reads always fetch the record, logs are immutable, and a commit that
-relies on an entry is conditional on its version.
+An entry only saves work. A read or a commit uses it only if its record is stored unchanged.
 """
 
 from __future__ import annotations
@@ -22,28 +21,17 @@ class Head(NamedTuple):
     """A record and, by ID, the logs to which it refers.
 
     Attributes:
-        read_time: The time of the first `get_tuple` since the last `put`, like `Checkpoint.ts`.
-        run_token: Identifies the run that read or wrote the record among those in progress.
+        is_written: The entry comes from a commit, and not from a read.
     """
 
     record: Record
     logs: dict[str, Log]
-    read_time: str | None = None
-    run_token: int | None = None
-
-    @classmethod
-    def create_empty(cls, name: str, checkpoint_ns: str, object_version: int) -> Head:
-        """Return an entry without content, which only serves as the condition of a commit."""
-        no_data = ("", b"")
-        record = Record(
-            name, checkpoint_ns, None, no_data, no_data, {}, {}, "", object_version, is_tagged=False
-        )
-        return cls(record, {})
+    is_written: bool = False
 
     def estimate_bytes(self) -> int:
         """Count each item twice, serialized and as its fingerprint."""
         # A subgraph that was just stored shares the memory of borrowed items with their lender.
-        is_shared = bool(self.record.checkpoint_ns) and self.read_time is None
+        is_shared = bool(self.record.checkpoint_ns) and self.is_written
         own_log_ids = {channel.log_id for channel in self.record.channels.values()}
         return (len(self.record.channels) + 1) * _OVERHEAD_BYTES_PER_CHANNEL + sum(
             2 * log.byte_count + _OVERHEAD_BYTES_PER_ITEM * len(log.items)
@@ -84,14 +72,9 @@ class HeadCache:
                 self._remove_head(next(iter(self._heads)))
 
     def remove_thread(self, thread_id: str) -> None:
-        """Drop the content. The version of the root record stays, to stop a run in progress."""
         with self._lock:
-            root = self._heads.get((thread_id, ""))
             for key in [key for key in self._heads if key[0] == thread_id]:
                 self._remove_head(key)
-        if root:
-            empty = Head.create_empty(root.record.name, "", root.record.object_version)
-            self.set_head(thread_id, empty._replace(read_time=root.read_time))
 
     def _remove_head(self, key: tuple[str, str]) -> None:
         if head := self._heads.pop(key, None):

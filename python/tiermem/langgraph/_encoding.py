@@ -5,22 +5,19 @@ from __future__ import annotations
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from langgraph.checkpoint.base import (
-    WRITES_IDX_MAP,
-    ChannelVersions,
-    Checkpoint,
-    CheckpointMetadata,
-)
+from langgraph.checkpoint.base import ChannelVersions, Checkpoint, CheckpointMetadata
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .._adapter import MAX_COUNT
 from .._types import Put
 from . import _layout as layout
 from ._cache import Head
-from ._layout import Channel, Record, TranscriptPosition, Write
+from ._layout import Channel, Record, Serialized, TranscriptPosition
 from ._lists import EncodedList, Source, encode_list
 from ._log import Log, merge_logs
 from ._trees import MIN_LIST_LENGTH, flatten_value
+from ._values import serialize_value
+from ._versions import strip_subclasses
 
 _MAX_INLINE_BYTES = 256
 _SEPARATE_FIELDS = ("id", "channel_values", "channel_versions")
@@ -71,26 +68,31 @@ class _Encoder:
 class WritesEncoder(_Encoder):
     """Encodes the pending writes of one task."""
 
-    def encode_writes(
-        self, record_name: str, writes: Sequence[tuple[str, Any]], task_id: str, task_path: str
-    ) -> None:
-        rows = [
-            Write(task_path, task_id, WRITES_IDX_MAP.get(name, index), name, self._encode_value(v))
-            for index, (name, v) in enumerate(writes)
-        ]
-        self.puts |= layout.encode_writes(record_name, rows)
+    def encode_growing_list(self, value: Any, previous: Source | None) -> Channel:
+        """Encode a value that continues `previous`, and that a later write may continue."""
+        items = flatten_value(value)
+        if not items or len(items) < MIN_LIST_LENGTH:
+            return self.encode_value(value)
+        log = previous.logs[previous.channel.log_id or ""] if previous else Log()
+        return self._add_list(
+            0, encode_list(self._serde, items, log, [previous] if previous else [])
+        )
 
-    def _encode_value(self, value: Any) -> Channel:
+    def encode_value(self, value: Any) -> Channel:
         items = flatten_value(value) if any(donor.logs for donor in self._donors) else None
         if items and len(items) >= MIN_LIST_LENGTH:
             encoded = self._encode_new_list(items)
             if encoded.borrowed_logs:
                 return self._add_list(0, encoded)
-        return Channel(0, inline=self._serde.dumps_typed(value))
+        return Channel(0, inline=serialize_value(self._serde, value))
 
 
 class CheckpointEncoder(_Encoder):
-    """Encodes one checkpoint against `parent`."""
+    """Encodes one checkpoint against `parent`. `puts` gets all objects but the record.
+
+    Attributes:
+        values: The new values that have an object of their own, by its name.
+    """
 
     def __init__(
         self,
@@ -106,30 +108,32 @@ class CheckpointEncoder(_Encoder):
         self._transcripts = transcripts
         self._parent_channels = parent.record.channels if parent else {}
         self._parent_logs = parent.logs if parent else {}
+        self.values: dict[str, Serialized] = {}
         if parent:
             self.conditions[parent.record.name] = parent.record.object_version
+            self.conditions[layout.HIDDEN + parent.record.name] = 0
 
     def encode_record(
         self, parent_id: str | None, metadata: CheckpointMetadata, new_versions: ChannelVersions
     ) -> Record:
         checkpoint = self._checkpoint
         body = {key: value for key, value in checkpoint.items() if key not in _SEPARATE_FIELDS}
+        if seen := checkpoint.get("versions_seen"):
+            body["versions_seen"] = {node: strip_subclasses(v) for node, v in seen.items()}
         counters = metadata.get("counters_since_delta_snapshot") or {}
-        record = Record(
+        return Record(
             layout.format_record_name(self._checkpoint_ns, checkpoint["id"]),
             self._checkpoint_ns,
             parent_id,
-            self._serde.dumps_typed(body),
-            self._serde.dumps_typed(metadata),
+            serialize_value(self._serde, body),
+            serialize_value(self._serde, metadata),
             {channel: step_count for channel, (_, step_count) in counters.items()},
             {
                 name: self._encode_channel(name, version, name in new_versions)
-                for name, version in checkpoint["channel_versions"].items()
+                for name, version in strip_subclasses(checkpoint["channel_versions"]).items()
             },
-            layout.compute_digest(str(metadata.get("run_id") or "")),
+            layout.compute_run_digest(metadata),
         )
-        self.puts[record.name] = record.encode()
-        return record
 
     def _encode_channel(self, name: str, version: str | int | float, is_new: bool) -> Channel:
         if name in self._transcripts:
@@ -146,10 +150,11 @@ class CheckpointEncoder(_Encoder):
                 return self._add_list(version, self._encode_new_list(items))
             log, source = self._parent_logs[previous.log_id], Source(previous, self._parent_logs)
             return self._add_list(version, encode_list(self._serde, items, log, [source]))
-        serialized = self._serde.dumps_typed(value)
+        serialized = serialize_value(self._serde, value)
         if len(serialized[1]) <= _MAX_INLINE_BYTES:
             return Channel(version, inline=serialized)
         prefix = layout.format_values_prefix(self._checkpoint_ns, name)
         value_name = f"{prefix}{self._checkpoint['id']}/{layout.create_random_id()}"
         self.puts[value_name] = Put(layout.encode_fields(serialized))
+        self.values[value_name] = serialized
         return Channel(version, value_name=value_name)

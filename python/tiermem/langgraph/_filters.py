@@ -12,7 +12,7 @@ from langgraph.store.base import MatchCondition
 
 from .._errors import InvalidArgumentError
 
-_EQUALITIES = {"$eq": operator.eq, "$ne": operator.ne}
+_EQUALITIES = {"$eq": True, "$ne": False}
 _ORDERINGS = {"$gt": operator.gt, "$gte": operator.ge, "$lt": operator.lt, "$lte": operator.le}
 
 
@@ -42,7 +42,7 @@ def _compile_pattern(pattern: Any) -> Callable[[Any], bool]:
 
 def _compile_comparison(name: str, operand: Any) -> Callable[[Any], bool]:
     if name in _EQUALITIES:
-        return lambda value: bool(_EQUALITIES[name](value, operand))
+        return lambda value: _is_equal(value, operand) == _EQUALITIES[name]
     if name not in _ORDERINGS:
         names = ", ".join([*_EQUALITIES, *_ORDERINGS])
         raise InvalidArgumentError(f"filter has the operator {name!r}, but supports only {names}")
@@ -53,6 +53,17 @@ def _compile_comparison(name: str, operand: Any) -> Callable[[Any], bool]:
         return (are_strings or are_numbers) and bool(_ORDERINGS[name](value, operand))
 
     return compare_value
+
+
+def _is_equal(value: Any, operand: Any) -> bool:
+    """Compare like JSON, in which a boolean equals no number."""
+    if isinstance(value, dict) and isinstance(operand, dict):
+        return value.keys() == operand.keys() and all(
+            _is_equal(value[k], operand[k]) for k in value
+        )
+    if isinstance(value, list) and isinstance(operand, (list, tuple)):
+        return len(value) == len(operand) and all(map(_is_equal, value, operand))
+    return _is_number(value) == _is_number(operand) and bool(value == operand)
 
 
 def _is_number(value: Any) -> bool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import io
 import pickle
 from collections.abc import Callable, Iterable
@@ -15,6 +16,7 @@ from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from ._layout import Serialized
 from ._log import Fingerprint, Log
 from ._trees import Bracket
+from ._values import deserialize_value, serialize_value
 
 _BRACKETS = {bracket.value: bracket for bracket in Bracket}
 _MESSAGE_TYPES: dict[str, type[BaseMessage]] = {
@@ -34,7 +36,7 @@ _EXACT_TYPES_ONLY = (
 
 
 def serialize_item(serde: SerializerProtocol, item: Any) -> Serialized:
-    return (item.value, b"") if type(item) is Bracket else serde.dumps_typed(item)
+    return (item.value, b"") if type(item) is Bracket else serialize_value(serde, item)
 
 
 def compute_fingerprints(serde: SerializerProtocol, items: Iterable[Any]) -> list[Fingerprint]:
@@ -61,7 +63,7 @@ def _select_deterministic_serializer(serde: SerializerProtocol) -> Callable[[Any
     while isinstance(serde, EncryptedSerializer):
         serde = serde.serde
     if serde.dumps_typed("") == serde.dumps_typed(""):
-        return serde.dumps_typed
+        return functools.partial(serialize_value, serde)
 
     def pickle_item(item: Any) -> Serialized:
         pickler = pickle.Pickler(buffer := io.BytesIO())
@@ -83,7 +85,8 @@ def decode_items(serde: SerializerProtocol, log: Log, indexes: range) -> list[An
             item: Any = _restore_message(log.fingerprints[index], field_names)
         else:
             serialized = log.items[index]
-            item = loaded[index] = _BRACKETS.get(serialized[0]) or serde.loads_typed(serialized)
+            bracket = _BRACKETS.get(serialized[0])
+            item = loaded[index] = bracket or deserialize_value(serde, serialized)
         items.append(item)
     fingerprints = compute_fingerprints(serde, loaded.values())
     for (index, item), fingerprint in zip(loaded.items(), fingerprints, strict=True):

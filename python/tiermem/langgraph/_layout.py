@@ -1,16 +1,19 @@
 """The objects of one thread, which is one group.
 
     c/SCOPE/CHECKPOINT_ID               the record of a checkpoint
-    w/SCOPE/CHECKPOINT_ID NUL DIGEST    the pending writes of one call
+    w/SCOPE/CHECKPOINT_ID NUL TASK/N    pending writes of one task; see `_pending_writes`
     v/SCOPE/CHANNEL/CHECKPOINT_ID/ID    a channel value that is too large for the record
     l/LOG_ID/INDEX                      a chunk: the items from INDEX that one commit added
     l/LOG_ID/+INDEX                     a page: the items of many chunks; see `_log`
     t/SCOPE/TRANSCRIPT/SEQ              a part of a transcript; see `_transcripts`
-    h/SCOPE/                            the ID of the last checkpoint of a graph; see `_order`
-    h/skew                              exists if the ID of a checkpoint precedes that of its parent
-    pruned                              exists if checkpoints were deleted, but not the thread
+    h/SCOPE/                            the pointer to the latest checkpoint; see `_order`
+    h/subgraph                          a copy of the pointer that a subgraph has moved last
+    h/fence                             the incarnation of the thread; see `_fence`
+    h/skew                              in format 2: an ID precedes that of its parent
+    d/NAME                              NAME is deleted, and kept only for the objects that need it
 
-SCOPE and CHANNEL are digests of the checkpoint namespace and the channel name. Invariants:
+SCOPE, CHANNEL and TASK are digests of the checkpoint namespace, the channel name and the task ID.
+Invariants:
 - Everything that a stored record refers to exists. A commit that is conditional on the version of
   a record may therefore refer to the same objects.
 - A value or an item of a log never changes, and a log is only ever deleted as a whole.
@@ -25,45 +28,51 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeAlias
 
 import ormsgpack
-from langgraph.checkpoint.base import writes_sort_key
 
 from .._adapter import add_format_version, check_format_version, strip_format_version
 from .._errors import InvalidArgumentError
 from .._types import Object, Put
 
 RECORDS, WRITES, VALUES, LOGS = "c/", "w/", "v/", "l/"
-TRANSCRIPTS, POINTERS = "t/", "h/"
-SKEW_MARKER, PRUNE_MARKER = "h/skew", "pruned"
+TRANSCRIPTS, POINTERS, HIDDEN = "t/", "h/", "d/"
+FENCE, SUBGRAPH_RANK, SKEW_MARKER = "h/fence", "h/subgraph", "h/skew"
 RUN_KEY = "run"
-"""The metadata key of a record that holds the digest of its run ID."""
+"""The metadata key of a record or of pending writes that holds the digest of the run ID."""
+EPOCH_KEY = "epoch"
 
-_FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+_UNCHANGED_FORMAT_VERSION = 2
+"""The version of the objects that format 3 did not change, such as all of the store."""
 _FORMAT_KEY = "format"
 
 Serialized: TypeAlias = tuple[str, bytes]
 """The result of `SerializerProtocol.dumps_typed`."""
 
 
-def encode_fields(fields: object) -> bytes:
-    return add_format_version(ormsgpack.packb(fields), _FORMAT_VERSION)
+def encode_fields(fields: object, version: int = _UNCHANGED_FORMAT_VERSION) -> bytes:
+    return add_format_version(ormsgpack.packb(fields), version)
 
 
 def decode_fields(stored: Object) -> Any:
-    return ormsgpack.unpackb(strip_format_version(stored, _FORMAT_VERSION))
+    return ormsgpack.unpackb(strip_format_version(stored, FORMAT_VERSION))
 
 
-def encode_marker(fields: Mapping[str, str]) -> Put:
+def encode_marker(fields: Mapping[str, str], version: int = _UNCHANGED_FORMAT_VERSION) -> Put:
     """Return an object without data. It lives in the index, so no read of it waits for a tier."""
-    return Put(b"", metadata={_FORMAT_KEY: str(_FORMAT_VERSION), **fields})
+    return Put(b"", metadata={_FORMAT_KEY: str(version), **fields})
 
 
 def decode_marker(stored: Object) -> Mapping[str, str]:
-    check_format_version(stored, int(stored.metadata.get(_FORMAT_KEY, 0)), _FORMAT_VERSION)
+    check_format_version(stored, int(stored.metadata.get(_FORMAT_KEY, 0)), FORMAT_VERSION)
     return stored.metadata
 
 
 def compute_digest(text: str) -> str:
     return hashlib.blake2b(text.encode(), digest_size=12).hexdigest() if text else ""
+
+
+def compute_run_digest(metadata: Mapping[str, Any]) -> str:
+    return compute_digest(str(metadata.get("run_id") or ""))
 
 
 def create_random_id() -> str:
@@ -118,6 +127,21 @@ def parse_log_position(name: str) -> tuple[bool, int]:
 
 def parse_log_id(chunk_name: str) -> str:
     return chunk_name.split("/")[1]
+
+
+class Rank(NamedTuple):
+    """The position of a checkpoint in its thread; see `_order`."""
+
+    epoch: int
+    checkpoint_id: str
+
+    @classmethod
+    def decode(cls, record: Object) -> Rank:
+        return cls(int(record.metadata.get(EPOCH_KEY, 0)), parse_checkpoint_id(record.name))
+
+    def create_successor(self, checkpoint_id: str) -> Rank:
+        """Return the least rank of `checkpoint_id` that is not below this one."""
+        return Rank(self.epoch + (checkpoint_id < self.checkpoint_id), checkpoint_id)
 
 
 class TranscriptPosition(NamedTuple):
@@ -211,7 +235,6 @@ class Record:
         body: The checkpoint without `id`, `channel_values` and `channel_versions`.
         delta_steps: For each delta channel, the count of supersteps since its snapshot.
         object_version: The version of the stored object; 0 before the commit.
-        is_tagged: The writer of the record maintained the tags of the thread, unlike format 1.
     """
 
     name: str
@@ -223,7 +246,8 @@ class Record:
     channels: dict[str, Channel]
     run_digest: str
     object_version: int = 0
-    is_tagged: bool = True
+    epoch: int = 0
+    format_version: int = FORMAT_VERSION
 
     @classmethod
     def decode(cls, stored: Object) -> Record:
@@ -238,14 +262,21 @@ class Record:
             {name: Channel.decode(fields) for name, fields in channels.items()},
             stored.metadata.get(RUN_KEY, ""),
             stored.version,
-            stored.data[0] > 1,
+            Rank.decode(stored).epoch,
+            max(stored.data[0], _UNCHANGED_FORMAT_VERSION),
         )
 
     def encode(self) -> Put:
         channels = {name: channel.encode() for name, channel in self.channels.items()}
         fields = [self.checkpoint_ns, self.parent_id, self.body, self.metadata, self.delta_steps]
-        metadata = {RUN_KEY: self.run_digest} if self.run_digest else None
-        return Put(encode_fields([*fields, channels]), metadata=metadata)
+        metadata = {RUN_KEY: self.run_digest, EPOCH_KEY: str(self.epoch or "")}
+        return Put(
+            encode_fields([*fields, channels], self.format_version),
+            metadata={key: value for key, value in metadata.items() if value},
+        )
+
+    def get_rank(self) -> Rank:
+        return Rank(self.epoch, parse_checkpoint_id(self.name))
 
     def get_parent_name(self) -> str | None:
         return format_record_name(self.checkpoint_ns, self.parent_id) if self.parent_id else None
@@ -255,6 +286,9 @@ class Record:
 
     def has_value(self, channel: str) -> bool:
         return channel in self.channels and self.channels[channel].has_value()
+
+    def needs_history(self, delta_channel: str) -> bool:
+        return delta_channel in self.channels and not self.has_value(delta_channel)
 
 
 class Write(NamedTuple):
@@ -276,28 +310,5 @@ class Write(NamedTuple):
         location = [self.value.inline] if self.value.inline else [None, self.value.encode()]
         return [*self[:-1], *location]
 
-
-def encode_writes(record_name: str, writes: Sequence[Write]) -> dict[str, Put]:
-    """Return one object for all regular writes, and an overwritable one for each special write."""
-    batches = [[write] for write in writes if write.write_index < 0]
-    batches.append([write for write in writes if write.write_index >= 0])
-    puts = {}
-    for batch in filter(None, batches):
-        digest = compute_digest(repr([(write.task_id, write.write_index) for write in batch]))
-        data = encode_fields([write.encode() for write in batch])
-        name = format_writes_prefix(record_name) + digest
-        puts[name] = Put(data, if_absent=batch[0].write_index >= 0)
-    return puts
-
-
-def decode_writes(objects: Iterable[Object]) -> dict[str, list[Write]]:
-    """Return the writes by record name in replay order. The first write to an index wins."""
-    writes_by_record: dict[str, dict[tuple[str, int], Write]] = {}
-    for stored in sorted(objects, key=lambda stored: stored.version):
-        writes = writes_by_record.setdefault(parse_record_name(stored.name), {})
-        for write in map(Write.decode, decode_fields(stored)):
-            writes.setdefault((write.task_id, write.write_index), write)
-    return {
-        name: sorted(writes.values(), key=lambda write: writes_sort_key(*write[:3]))
-        for name, writes in writes_by_record.items()
-    }
+    def get_key(self) -> tuple[str, int]:
+        return self.task_id, self.write_index

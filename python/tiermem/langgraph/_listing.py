@@ -11,13 +11,15 @@ from langgraph.checkpoint.base import CheckpointTuple, get_checkpoint_id
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import _group
-from .._adapter import Namespace, read_ranges, select_prefix
+from .._adapter import Namespace
 from .._operation import Operation
 from .._types import ObjectRead, RangeRead
 from . import _layout as layout
-from . import _order as order
-from ._layout import Record
-from ._reads import Reader, RecordChangedError
+from ._layout import Rank, Record
+from ._lineage import Lineage
+from ._order import ThreadState
+from ._reads import Reader, RecordChangedError, read_sorted_records
+from ._values import deserialize_value
 
 _PAGE_LENGTH = 100
 
@@ -33,12 +35,15 @@ class Listing:
         metadata_filter: dict[str, Any] | None,
         before: RunnableConfig | None,
         limit: int | None,
+        lineage: Lineage | None,
     ) -> None:
         fields = (config or {}).get("configurable", {})
-        self._namespace, self._serde = namespace, serde
+        self._namespace, self._serde, self._lineage = namespace, serde, lineage
         self._checkpoint_ns: str | None = fields.get("checkpoint_ns")
         self._checkpoint_id: str | None = fields.get("checkpoint_id")
         self._before_id = get_checkpoint_id(before) if before else None
+        self._before_ns: str = (before or {}).get("configurable", {}).get("checkpoint_ns") or ""
+        self._before_rank: Rank | None = None
         self._filter = metadata_filter or {}
         self._remaining_count = limit
         self._thread_ids = deque([str(fields["thread_id"])]) if "thread_id" in fields else None
@@ -46,6 +51,7 @@ class Listing:
         self._touch = self._thread_ids is not None
         self._reader: Reader | None = None
         self._cursor: str | None = None
+        self._group_version = 0
         self._records: deque[Record] = deque()
 
     def read_next(self) -> Operation[CheckpointTuple | None]:
@@ -62,7 +68,7 @@ class Listing:
                 yield from self._read_page(self._reader)
             elif self._thread_ids:
                 group = self._namespace.get_group(self._thread_ids.popleft())
-                self._reader = Reader(group, self._serde, touch=self._touch)
+                self._reader = Reader(group, self._serde, touch=self._touch, lineage=self._lineage)
                 yield from self._read_page(self._reader)
             else:
                 break
@@ -78,29 +84,38 @@ class Listing:
         selection = RangeRead(
             prefix, start, end, reverse=True, limit=_PAGE_LENGTH, cursor=self._cursor
         )
-        pointer_name = layout.format_prefix(layout.POINTERS, self._checkpoint_ns)
+        objects, greatest = ThreadState.select_objects(self._checkpoint_ns)
+        # A replay lists the checkpoints of a subgraph before one of the root graph.
+        before_name = layout.format_record_name(self._before_ns, self._before_id or "")
+        objects += [ObjectRead(n, metadata_only=True) for n in (before_name, layout.SKEW_MARKER)]
+        hidden = RangeRead(layout.HIDDEN + prefix, limit=1, metadata_only=True)
         snapshot = yield from _group.read(
-            reader.group,
-            [ObjectRead(name, metadata_only=True) for name in (pointer_name, layout.SKEW_MARKER)],
-            ranges=[selection, RangeRead(prefix, reverse=True, limit=1)],
-            touch=self._touch,
+            reader.group, objects, ranges=[selection, hidden, greatest], touch=self._touch
         )
-        page, greatest = snapshot.ranges
-        pointer = snapshot.objects.get(pointer_name)
-        is_skewed = layout.SKEW_MARKER in snapshot.objects or any(
-            order.find_later_id(Record.decode(stored), pointer) for stored in greatest.objects
+        page, hidden_page, greatest_page = snapshot.ranges
+        state = ThreadState.decode(self._checkpoint_ns, snapshot)
+        before = snapshot.objects.get(before_name)
+        self._before_rank = Rank.decode(before) if before else None
+        needs_all_records = (
+            hidden_page.objects
+            or layout.SKEW_MARKER in snapshot.objects
+            or state.pointer.rank.epoch
+            or (self._before_rank and self._before_rank.epoch)
+            or any(Rank.decode(s).checkpoint_id != state.latest_id for s in greatest_page.objects)
         )
-        if is_skewed and not self._cursor:
+        if needs_all_records and not self._cursor:
             return (yield from self._read_all_records(reader, prefix))
+        # An import may have replaced the logs since the previous page.
+        if self._cursor and snapshot.version != self._group_version:
+            reader.logs = {}
+        self._group_version = snapshot.version
         self._cursor = page.next_cursor
         records = self._select_earlier(list(map(Record.decode, page.objects)))
         self._records.extend(filter(self._is_selected, records))
 
     def _read_all_records(self, reader: Reader, prefix: str) -> Operation[None]:
         """Read the records with `prefix` at once, because their names do not give their order."""
-        ranges = [select_prefix(prefix), select_prefix(layout.POINTERS, metadata_only=True)]
-        _, (objects, markers) = yield from read_ranges(reader.group, ranges, touch=self._touch)
-        records = order.sort_records(list(map(Record.decode, objects)), markers)[::-1]
+        records = (yield from read_sorted_records(reader.group, prefix, touch=self._touch))[::-1]
         self._records.extend(filter(self._is_selected, self._select_earlier(records)))
 
     def _select_earlier(self, records: list[Record]) -> list[Record]:
@@ -110,12 +125,14 @@ class Listing:
         ids = [layout.parse_checkpoint_id(record.name) for record in records]
         if self._before_id in ids:
             return records[ids.index(self._before_id) + 1 :]
+        if self._before_rank:
+            return [record for record in records if record.get_rank() < self._before_rank]
         return [record for record, key in zip(records, ids, strict=True) if key < self._before_id]
 
     def _is_selected(self, record: Record) -> bool:
         if self._checkpoint_id and layout.parse_checkpoint_id(record.name) != self._checkpoint_id:
             return False
-        metadata = self._serde.loads_typed(record.metadata) if self._filter else {}
+        metadata = deserialize_value(self._serde, record.metadata) if self._filter else {}
         return all(metadata.get(key) == value for key, value in self._filter.items())
 
     def _load(self, reader: Reader, record: Record) -> Operation[CheckpointTuple | None]:
@@ -128,5 +145,5 @@ class Listing:
         with suppress(RecordChangedError):
             return (yield from reader.load_checkpoint(record, may_have_writes=True))
         checkpoint_id = layout.parse_checkpoint_id(record.name)
-        result = yield from reader.read_checkpoint(record.checkpoint_ns, checkpoint_id)
+        _, result = yield from reader.read_checkpoint(record.checkpoint_ns, checkpoint_id)
         return result[1] if result else None

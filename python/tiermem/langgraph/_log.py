@@ -56,12 +56,14 @@ class Log:
         )
 
     def add_objects(self, objects: Iterable[Object]) -> Log:
-        """Add stored pages and then chunks, in name order. A page may repeat known items."""
+        """Add stored pages and then chunks, in name order, up to a gap. Pages may repeat items."""
         items: list[Serialized] = []
         paged_count, chunk_indexes = self.paged_count, []
         for stored in objects:
             if stored.data:
                 is_page, first_index = layout.parse_log_position(stored.name)
+                if first_index > len(self.items) + len(items):
+                    break
                 stored_items = layout.decode_fields(stored)
                 items += map(tuple, stored_items[len(self.items) + len(items) - first_index :])
                 if is_page:

@@ -6,181 +6,216 @@ Work that exceeds one commit is ordered so that the invariants of `_layout` hold
 from __future__ import annotations
 
 import bisect
-import itertools
-from collections.abc import Callable, Collection, Iterable, Sequence
-from dataclasses import replace
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from typing import TypeAlias
 
 from .. import _group
 from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
-from .._errors import ConflictError, QuotaExceededError, TierFullError
+from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, Put
 from . import _layout as layout
 from . import _order as order
+from . import _pending_writes as pending_writes
+from . import _retention as retention
 from . import _tags as tags
 from . import _transcripts as transcripts
-from ._layout import Channel, Record, Slice, Write
+from ._fence import Fence
+from ._layout import Channel, Record, Slice
 from ._lists import append_slice
 from ._log import Log
+from ._pending_writes import WriteBatch
 
 _Change: TypeAlias = tuple[str, Put | None]
 """An object name and its new value, or `None` to delete it."""
-_Selector: TypeAlias = Callable[[Sequence[Record]], Iterable[Record]]
 
 
-def copy_thread(source: GroupBase, target: GroupBase) -> Operation[None]:
-    """Add one version of `source` to `target`."""
-    kinds = [layout.RECORDS, layout.WRITES, layout.VALUES, layout.LOGS]
-    ranges = list(map(select_prefix, [*kinds, layout.POINTERS, layout.TRANSCRIPTS]))
-    _, (objects, writes, values, chunks, markers, entries) = yield from read_ranges(source, ranges)
-    if entries:
-        _, (existing,) = yield from read_ranges(target, ranges[-1:])
-        existing_data = {stored.name: stored.data for stored in existing}
-        if any(existing_data.get(stored.name, stored.data) != stored.data for stored in entries):
-            raise ConflictError(
-                f"{source!r} and {target!r} have different entries in the same transcript"
-            )
-    records = order.sort_records(list(map(Record.decode, objects)), markers)
-    changes: list[_Change] = [(stored.name, Put(stored.data)) for stored in values + entries]
+@dataclass
+class _Thread:
+    """One version of a thread. Its records and the batches of each task are oldest first."""
+
+    fence: Fence
+    records: list[Record]
+    batches: list[WriteBatch]
+    hidden_names: set[str]
+    values: list[Object]
+    chunks: list[Object]
+    entries: list[Object]
+    markers: list[Object]
+
+    def list_visible_records(self) -> list[Record]:
+        return [record for record in self.records if record.name not in self.hidden_names]
+
+
+def _read_thread(group: GroupBase, *, is_source: bool) -> Operation[_Thread]:
+    """Read a thread. Only for the source of a copy, read the data of its values and touch it."""
+    kinds = [layout.RECORDS, layout.WRITES, layout.LOGS, layout.TRANSCRIPTS]
+    ranges = list(map(select_prefix, [*kinds, layout.POINTERS, layout.HIDDEN]))
+    ranges.append(select_prefix(layout.VALUES, metadata_only=not is_source))
+    version, pages = yield from read_ranges(group, ranges, touch=is_source)
+    records, writes, chunks, entries, markers, hidden, values = pages
+    return _Thread(
+        Fence.decode(version, markers),
+        order.sort_records(list(map(Record.decode, records)), markers),
+        pending_writes.decode_batches(writes),
+        {stored.name.removeprefix(layout.HIDDEN) for stored in hidden},
+        values,
+        chunks,
+        entries,
+        markers,
+    )
+
+
+def _collect_run_tags(records: Iterable[Record], batches: Iterable[WriteBatch]) -> set[str]:
+    return tags.format_run_tags({r.run_digest for r in records} | {b.run_digest for b in batches})
+
+
+def _encode_hidden_markers(names: Iterable[str]) -> list[_Change]:
+    marker = layout.encode_marker({}, layout.FORMAT_VERSION)
+    return [(layout.HIDDEN + name, marker) for name in names]
+
+
+def copy_thread(source_group: GroupBase, target_group: GroupBase) -> Operation[None]:
+    """Add one version of `source_group` to `target_group`."""
+    source = yield from _read_thread(source_group, is_source=True)
+    if not source.records and not source.batches:
+        return
+    changes: list[_Change] = [(s.name, Put(s.data)) for s in source.values + source.entries]
     # Both threads may append to a log, so the copy needs its own.
-    writes_by_record = layout.decode_writes(writes)
-    mover = _LogMover(chunks, records, writes_by_record.values(), moves_all=True)
+    mover = _LogMover(source.chunks, source.records, source.batches, moves_all=True)
     changes += mover.puts.items()
-    changes += tags.encode_tags(tags.format_run_tags(r.run_digest for r in records)).items()
-    if records:
-        changes += (yield from tags.plan_thread_marker(target)).items()
-    for name, rows in writes_by_record.items():
-        changes += layout.encode_writes(name, list(map(mover.move_write, rows))).items()
-    changes += [(record.name, mover.move_record(record).encode()) for record in records]
-    changes += _encode_pointers(records)
-    if any(stored.name == layout.SKEW_MARKER for stored in markers):
-        changes.append((layout.SKEW_MARKER, layout.encode_marker({})))
-    yield from _commit_changes(target, changes, None)
+    changes += tags.encode_tags(_collect_run_tags(source.records, source.batches)).items()
+    for batches in pending_writes.group_by_record(source.batches).values():
+        changes += [(batch.name, batch.encode()) for batch in mover.move_batches(batches)]
+    changes += [(record.name, mover.move_record(record).encode()) for record in source.records]
+    backoff = Backoff(target_group)
+    while True:
+        target = yield from _read_thread(target_group, is_source=False)
+        existing_data = {stored.name: stored.data for stored in target.entries}
+        if any(existing_data.get(s.name, s.data) != s.data for s in source.entries):
+            raise ConflictError(
+                f"{source_group!r} and {target_group!r} have different entries in the same "
+                "transcript"
+            )
+        version = target.fence.group_version
+        markers: list[_Change] = list(target.fence.create_successor().encode().items())
+        markers += (yield from tags.plan_thread_tags(target_group, version)).items()
+        existing_names = {r.name for r in target.records} | {b.name for b in target.batches}
+        markers += _encode_hidden_markers(source.hidden_names - existing_names)
+        restored_names = target.hidden_names & dict(changes).keys() - source.hidden_names
+        markers += [(layout.HIDDEN + name, None) for name in restored_names]
+        visible = target.list_visible_records() + source.list_visible_records()
+        pointers = order.encode_pointers(visible).items()
+        try:
+            yield from _commit_changes(target_group, [*markers, *changes, *pointers], version)
+            return
+        except ConflictError:
+            yield from backoff.wait()
+
+
+def delete_thread(group: GroupBase) -> Operation[None]:
+    backoff = Backoff(group)
+    while (snapshot := (yield from _group.read(group, [layout.FENCE], touch=False))).version:
+        fence = snapshot.objects.get(layout.FENCE)
+        with suppress(ConflictError):
+            conditions = {layout.FENCE: fence.version if fence else 0}
+            yield from _group.commit(group, delete_group=True, if_object_versions=conditions)
+            return
+        yield from backoff.wait()
 
 
 def delete_runs(group: GroupBase, run_digests: Collection[str]) -> Operation[None]:
-    """Delete the checkpoints of the runs. A thread without one is not touched."""
-    selection = select_prefix(layout.RECORDS, metadata_only=True)
-    _, (objects,) = yield from read_ranges(group, [selection], touch=False)
-    if any(stored.metadata.get(layout.RUN_KEY) in run_digests for stored in objects):
-        yield from retain_records(
-            group, lambda records: [r for r in records if r.run_digest not in run_digests]
-        )
+    """Delete the checkpoints and the writes of the runs. A thread without any is not touched."""
+    ranges = [select_prefix(kind, metadata_only=True) for kind in (layout.RECORDS, layout.WRITES)]
+    _, (records, writes) = yield from read_ranges(group, ranges, touch=False)
+    if any(stored.metadata.get(layout.RUN_KEY) in run_digests for stored in records + writes):
+        yield from _delete_checkpoints(group, run_digests)
 
 
-def retain_records(group: GroupBase, select_records: _Selector) -> Operation[None]:
-    """Delete all but the selected checkpoints and the ancestors that their delta channels need.
+def prune_thread(group: GroupBase) -> Operation[None]:
+    """Delete all but the latest checkpoints and the ancestors that their delta channels need."""
+    return _delete_checkpoints(group, None)
+
+
+def _delete_checkpoints(group: GroupBase, run_digests: Collection[str] | None) -> Operation[None]:
+    """Delete the runs `run_digests`, or prune the thread if that is `None`.
 
     Raises:
         ConflictError: Other commits to the thread preceded every attempt.
     """
-    kinds = [layout.RECORDS, layout.LOGS, layout.TRANSCRIPTS, layout.WRITES]
-    ranges = list(map(select_prefix, kinds))
-    ranges += [select_prefix(k, metadata_only=True) for k in (layout.VALUES, layout.POINTERS)]
     backoff = Backoff(group)
     while True:
-        version, (stored, chunks, entries, writes, values, markers) = yield from read_ranges(
-            group, ranges, touch=False
+        thread = yield from _read_thread(group, is_source=False)
+        retained = retention.select_retained(
+            thread.records, thread.batches, thread.hidden_names, run_digests
         )
-        records = order.sort_records(list(map(Record.decode, stored)), markers)
-        retained_names = _add_delta_ancestors(records, select_records(records))
-        retained = [record for record in records if record.name in retained_names]
-        changes = _plan_deletion(records, retained_names, chunks, writes, values)
-        changes += transcripts.plan_deletion(retained, entries)
+        changes = _encode_hidden_markers(retained.hidden_names - thread.hidden_names)
+        changes += _plan_deletion(thread, retained)
+        changes += transcripts.plan_deletion(retained.records, thread.entries)
+        changes += [(layout.HIDDEN + n, None) for n in thread.hidden_names - retained.hidden_names]
         if not changes:
             return
-        # A rewritten record has a new version, with which `_order` compares that of its pointer.
-        pointers = dict.fromkeys(s.name for s in markers if s.name != layout.SKEW_MARKER)
-        changes += (pointers | dict(_encode_pointers(retained))).items()
-        obsolete_runs = {r.run_digest for r in records} - {r.run_digest for r in retained}
-        changes += dict.fromkeys(tags.format_run_tags(obsolete_runs)).items()
-        changes.insert(0, (layout.PRUNE_MARKER, layout.encode_marker({})))
+        pointers = dict.fromkeys(s.name for s in thread.markers if s.name.endswith("/"))
+        visible = [r for r in retained.records if r.name not in retained.hidden_names]
+        changes += (pointers | order.encode_pointers(visible)).items()
+        old_tags = _collect_run_tags(thread.records, thread.batches)
+        changes += dict.fromkeys(old_tags - _collect_run_tags(*retained[:2])).items()
+        changes[:0] = thread.fence.create_successor().encode().items()
         try:
-            return (yield from _commit_deletion(group, changes, version))
+            return (yield from _commit_deletion(group, changes, thread.fence.group_version))
         except ConflictError:
             yield from backoff.wait()
 
 
 def _commit_deletion(group: GroupBase, changes: Sequence[_Change], version: int) -> Operation[None]:
-    """Leave out the markers if they are refused, since only a commit without puts frees a quota."""
+    """Store the markers last if they are refused, since only a commit without puts frees a quota.
+
+    Reads are correct without the fence and the pointers, but not without a hidden marker.
+    """
     try:
         yield from _commit_changes(group, changes, version)
     except (QuotaExceededError, TierFullError):
         if any(put and put.data for _, put in changes):
             raise
-        yield from _commit_changes(group, [change for change in changes if not change[1]], version)
+        markers = [change for change in changes if change[1]]
+        deletions = [change for change in changes if not change[1]]
+        version = yield from _commit_changes(group, deletions, version)
+        if any(name.startswith(layout.HIDDEN) for name, _ in markers):
+            yield from _commit_changes(group, markers, version)
 
 
-def _encode_pointers(records: Sequence[Record]) -> list[_Change]:
-    latest = order.select_latest(records)
-    return [change for record in latest for change in order.encode_pointer(record).items()]
-
-
-def _add_delta_ancestors(records: Sequence[Record], selected: Iterable[Record]) -> set[str]:
-    """Return the names of `selected` and of their ancestors back to each last snapshot."""
-    records_by_name = {record.name: record for record in records}
-    delta_channels = {(r.checkpoint_ns, channel) for r in records for channel in r.delta_steps}
-    names, visited = set(), set()
-    for start in selected:
-        names.add(start.name)
-        for channel in start.channels:
-            record = start
-            while (start.checkpoint_ns, channel) in delta_channels and not record.has_value(
-                channel
-            ):
-                parent = records_by_name.get(record.get_parent_name() or "")
-                if parent is None or (record.name, channel) in visited:
-                    break
-                visited.add((record.name, channel))
-                names.add(parent.name)
-                record = parent
-    return names
-
-
-def _plan_deletion(
-    records: Sequence[Record],
-    retained_names: Collection[str],
-    chunks: Sequence[Object],
-    writes: Sequence[Object],
-    values: Sequence[Object],
-) -> list[_Change]:
-    objects_by_record: dict[str, list[Object]] = {}
-    for stored in writes:
-        objects_by_record.setdefault(layout.parse_record_name(stored.name), []).append(stored)
-    # Descendants go first. Writes without a record stay, because their record may be in flight.
+def _plan_deletion(thread: _Thread, retained: retention.Retained) -> list[_Change]:
+    retained_names = {r.name for r in retained.records} | {b.name for b in retained.batches}
+    deleted_batches = pending_writes.group_by_record(
+        batch for batch in reversed(thread.batches) if batch.name not in retained_names
+    )
+    # Descendants go first, and so do the later batches of a task.
     changes: list[_Change] = []
-    for record in reversed(records):
+    for record in reversed(thread.records):
+        changes += [(batch.name, None) for batch in deleted_batches.pop(record.name, [])]
         if record.name not in retained_names:
-            changes += [(stored.name, None) for stored in objects_by_record.pop(record.name, [])]
             changes.append((record.name, None))
-    retained = [record for record in records if record.name in retained_names]
-    writes_by_record = layout.decode_writes(itertools.chain(*objects_by_record.values()))
-    mover = _LogMover(chunks, retained, writes_by_record.values(), moves_all=False)
+    changes += [(batch.name, None) for batches in deleted_batches.values() for batch in batches]
+    mover = _LogMover(thread.chunks, retained.records, retained.batches, moves_all=False)
     changes += mover.puts.items()
-    for name, rows in writes_by_record.items():
-        if (moved_rows := list(map(mover.move_write, rows))) != rows:
-            changes += _rewrite_writes(objects_by_record[name], moved_rows)
-    for record in retained:
+    for batches in pending_writes.group_by_record(retained.batches).values():
+        if (moved_batches := mover.move_batches(batches)) != pending_writes.resolve_unnumbered(
+            batches
+        ):
+            changes += [(batch.name, batch.encode()) for batch in moved_batches]
+    for record in retained.records:
         if (moved := mover.move_record(record)) != record:
             changes.append((record.name, moved.encode()))
     changes += [(name, None) for name in mover.obsolete_names]
-    used_values = {c.value_name for record in retained for c in record.channels.values()}
-    return changes + [(stored.name, None) for stored in values if stored.name not in used_values]
-
-
-def _rewrite_writes(objects: Iterable[Object], writes: Iterable[Write]) -> Iterable[_Change]:
-    """Put `writes` into each object that has their index, since the new versions are all equal."""
-    writes_by_key = {(write.task_id, write.write_index): write for write in writes}
-    for stored in objects:
-        old_writes = map(Write.decode, layout.decode_fields(stored))
-        rows = [writes_by_key[old.task_id, old.write_index].encode() for old in old_writes]
-        yield stored.name, Put(layout.encode_fields(rows))
+    used_values = {c.value_name for record in retained.records for c in record.channels.values()}
+    return changes + [(s.name, None) for s in thread.values if s.name not in used_values]
 
 
 class _LogMover:
-    """Moves the items that `records` and `writes` use to new logs, if their log has others.
+    """Moves the items that `records` and `batches` use to new logs, if their log has others.
 
     Attributes:
         puts: The objects of the new logs.
@@ -191,12 +226,12 @@ class _LogMover:
         self,
         objects: Iterable[Object],
         records: Iterable[Record],
-        writes: Iterable[list[Write]],
+        batches: Iterable[WriteBatch],
         *,
         moves_all: bool,
     ) -> None:
         channels = [channel for record in records for channel in record.channels.values()]
-        channels += [write.value for rows in writes for write in rows]
+        channels += [write.value for batch in batches for write in batch.writes]
         used_indexes = _collect_used_indexes(channels)
         objects_by_log: dict[str, list[Object]] = {log_id: [] for log_id in used_indexes}
         for stored in objects:
@@ -208,6 +243,8 @@ class _LogMover:
         for log_id, log_objects in objects_by_log.items():
             items = Log(log_id).add_objects(log_objects).items
             indexes = used_indexes.get(log_id, [])
+            if indexes and indexes[-1] >= len(items):
+                raise TiermemError(f"the log {log_id!r} lacks the item {len(items)}")
             if moves_all or len(indexes) < len(items) or (log_objects and not indexes):
                 new_log = Log().append_chunk([items[index] for index in indexes], self.puts)
                 self._new_ids[log_id] = new_log.log_id
@@ -217,8 +254,14 @@ class _LogMover:
         channels = {name: self._move_channel(channel) for name, channel in record.channels.items()}
         return replace(record, channels=channels)
 
-    def move_write(self, write: Write) -> Write:
-        return write._replace(value=self._move_channel(write.value))
+    def move_batches(self, batches: Sequence[WriteBatch]) -> list[WriteBatch]:
+        """Move all `batches` of one record."""
+        return [
+            batch._replace(
+                writes=[w._replace(value=self._move_channel(w.value)) for w in batch.writes]
+            )
+            for batch in pending_writes.resolve_unnumbered(batches)
+        ]
 
     def _move_channel(self, channel: Channel) -> Channel:
         log_ids = channel.list_log_ids()
@@ -244,14 +287,13 @@ def _collect_used_indexes(channels: Sequence[Channel]) -> dict[str, list[int]]:
     return used
 
 
-def _commit_changes(
-    group: GroupBase, changes: Sequence[_Change], version: int | None
-) -> Operation[None]:
-    """Apply `changes` in order. With `version`, any other commit in between is a conflict."""
+def _commit_changes(group: GroupBase, changes: Sequence[_Change], version: int) -> Operation[int]:
+    """Apply `changes` in order, and return the new version. Any other commit is a conflict."""
     batch_length = MAX_COUNT - 1
     for start in range(0, len(changes), batch_length):
         batch = changes[start : start + batch_length]
         puts = {name: put for name, put in batch if put}
         deletes = [name for name, put in batch if not put]
         result = yield from _group.commit(group, puts, deletes=deletes, if_version=version)
-        version = None if version is None else result.version
+        version = result.version
+    return version

@@ -1,33 +1,111 @@
 """Orders the checkpoints of a thread although their IDs come from the clocks of many workers.
 
-The other savers take the checkpoint with the greatest ID for the latest, which hides the turn of a
-worker whose clock is behind. Here a graph also updates the pointer of the checkpoint namespace with
-each checkpoint. A direct call of `put` leaves the pointer alone, because a program that copies a
-thread may store its checkpoints in any order.
+The rank of a checkpoint is its epoch and then its ID. A graph continues the epoch of the thread, or
+starts the next one if its IDs would not exceed the stored ranks. The pointer of a checkpoint
+namespace names the latest checkpoint and bounds all ranks. A commit that moves it is conditional on
+its version. A direct call of `put` starts no epoch, because a program that copies a thread may
+store its checkpoints in any order.
+
+Formats 1 and 2 have only the epoch 0. Their latest checkpoint is that with the greatest ID, unless
+a pointer was stored after it.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
-from .._types import Object, Put
+from .._types import Object, ObjectRead, Put, RangeRead, Snapshot
 from . import _layout as layout
-from ._layout import Record
+from ._fence import Fence
+from ._layout import Rank, Record
 
 _ID_KEY = "id"
 
 
-def encode_pointer(record: Record) -> dict[str, Put]:
-    name = layout.format_prefix(layout.POINTERS, record.checkpoint_ns)
-    return {name: layout.encode_marker({_ID_KEY: layout.parse_checkpoint_id(record.name)})}
+class Pointer(NamedTuple):
+    """An upper bound of the ranks of a checkpoint namespace, valid at `object_version`."""
+
+    rank: Rank
+    object_version: int
 
 
-def find_later_id(greatest: Record, pointer: Object | None) -> str | None:
-    """Return the ID of a checkpoint that a graph stored after the one with the greatest ID."""
-    if pointer is None or pointer.version < greatest.object_version:
-        return None
-    checkpoint_id = layout.decode_marker(pointer)[_ID_KEY]
-    return None if checkpoint_id == layout.parse_checkpoint_id(greatest.name) else checkpoint_id
+class ThreadState(NamedTuple):
+    """What a commit to one checkpoint namespace depends on.
+
+    Attributes:
+        max_rank: The greatest rank of this namespace, the root graph and the last subgraph.
+    """
+
+    fence: Fence
+    pointer: Pointer
+    latest_id: str | None
+    max_rank: Rank
+
+    @staticmethod
+    def select_objects(checkpoint_ns: str) -> tuple[list[ObjectRead], RangeRead]:
+        names = {_format_pointer_name(checkpoint_ns), _format_pointer_name("")}
+        names |= {layout.FENCE, layout.SUBGRAPH_RANK}
+        prefix = layout.format_prefix(layout.RECORDS, checkpoint_ns)
+        greatest = RangeRead(prefix, reverse=True, limit=1, metadata_only=True)
+        return [ObjectRead(name, metadata_only=True) for name in names], greatest
+
+    @classmethod
+    def decode(cls, checkpoint_ns: str, snapshot: Snapshot) -> ThreadState:
+        """Decode the result of `select_objects`, whose range is the last of `snapshot`."""
+        stored = snapshot.objects.get(_format_pointer_name(checkpoint_ns))
+        rank, latest_id = _decode_rank(stored), None
+        for greatest in snapshot.ranges[-1].objects:
+            rank = max(rank, Rank.decode(greatest))
+            latest_id = _find_latest_id(greatest.name, greatest.version, stored)
+        others = [snapshot.objects.get(n) for n in (_format_pointer_name(""), layout.SUBGRAPH_RANK)]
+        return cls(
+            Fence.decode(snapshot.version, snapshot.objects.values()),
+            Pointer(rank, stored.version if stored else 0),
+            latest_id,
+            max(rank, *map(_decode_rank, others)),
+        )
+
+
+def _format_pointer_name(checkpoint_ns: str) -> str:
+    return layout.format_prefix(layout.POINTERS, checkpoint_ns)
+
+
+def _decode_rank(marker: Object | None) -> Rank:
+    fields = layout.decode_marker(marker) if marker else {}
+    return Rank(int(fields.get(layout.EPOCH_KEY, 0)), fields.get(_ID_KEY, ""))
+
+
+def _encode_rank(rank: Rank) -> Put:
+    fields = {layout.EPOCH_KEY: str(rank.epoch), _ID_KEY: rank.checkpoint_id}
+    return layout.encode_marker(fields, layout.FORMAT_VERSION)
+
+
+def _find_latest_id(greatest_name: str, greatest_version: int, pointer: Object | None) -> str:
+    if pointer and (layout.EPOCH_KEY in pointer.metadata or pointer.version >= greatest_version):
+        return _decode_rank(pointer).checkpoint_id
+    return layout.parse_checkpoint_id(greatest_name)
+
+
+def plan_pointer_move(pointer: Pointer, record: Record) -> tuple[dict[str, Put], dict[str, int]]:
+    """Return the puts and conditions that make `record` the latest if its rank is the greatest."""
+    if record.get_rank() <= pointer.rank:
+        return {}, {}
+    name = _format_pointer_name(record.checkpoint_ns)
+    names = [name, layout.SUBGRAPH_RANK] if record.checkpoint_ns else [name]
+    return dict.fromkeys(names, _encode_rank(record.get_rank())), {name: pointer.object_version}
+
+
+def encode_pointers(records: Iterable[Record]) -> dict[str, Put]:
+    """Return a pointer to the last of `records` in each checkpoint namespace."""
+    ranks_by_name: dict[str, list[Rank]] = {}
+    for record in records:
+        name = _format_pointer_name(record.checkpoint_ns)
+        ranks_by_name.setdefault(name, []).append(record.get_rank())
+    return {
+        name: _encode_rank(max(ranks).create_successor(ranks[-1].checkpoint_id))
+        for name, ranks in ranks_by_name.items()
+    }
 
 
 def sort_records(records: Sequence[Record], markers: Iterable[Object]) -> list[Record]:
@@ -38,28 +116,28 @@ def sort_records(records: Sequence[Record], markers: Iterable[Object]) -> list[R
         markers: The pointers of those namespaces, and `SKEW_MARKER` if it exists.
     """
     markers_by_name = {stored.name: stored for stored in markers}
-    ranks = {record.name: (layout.parse_checkpoint_id(record.name), 0) for record in records}
+    keys = {record.name: (record.get_rank(), 0) for record in records}
     if layout.SKEW_MARKER in markers_by_name:
-        _rank_after_parents(records, ranks)
+        _rank_after_parents(records, keys)
     for checkpoint_ns, greatest in {record.checkpoint_ns: record for record in records}.items():
-        pointer = markers_by_name.get(layout.format_prefix(layout.POINTERS, checkpoint_ns))
-        if later_id := find_later_id(greatest, pointer):
-            name = layout.format_record_name(checkpoint_ns, later_id)
-            ranks[name] = ranks[greatest.name][0], len(records)
-    return sorted(records, key=lambda record: ranks[record.name])
+        pointer = markers_by_name.get(_format_pointer_name(checkpoint_ns))
+        latest_id = _find_latest_id(greatest.name, greatest.object_version, pointer)
+        name = layout.format_record_name(checkpoint_ns, latest_id)
+        keys[name] = max(_decode_rank(pointer), greatest.get_rank()), len(records)
+    return sorted(records, key=lambda record: keys[record.name])
 
 
-def _rank_after_parents(records: Sequence[Record], ranks: dict[str, tuple[str, int]]) -> None:
+def _rank_after_parents(records: Sequence[Record], keys: dict[str, tuple[Rank, int]]) -> None:
     children: dict[str | None, list[str]] = {}
     for record in records:
         parent_name = record.get_parent_name()
-        children.setdefault(parent_name if parent_name in ranks else None, []).append(record.name)
+        children.setdefault(parent_name if parent_name in keys else None, []).append(record.name)
     pending_names = children.get(None, [])
     while pending_names:
         name = pending_names.pop()
-        checkpoint_id, depth = ranks[name]
+        rank, depth = keys[name]
         for child_name in children.get(name, []):
-            ranks[child_name] = max(ranks[child_name], (checkpoint_id, depth + 1))
+            keys[child_name] = max(keys[child_name], (rank, depth + 1))
             pending_names.append(child_name)
 
 

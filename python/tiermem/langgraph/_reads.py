@@ -15,17 +15,23 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import _TranscriptRef
 
 from .. import _group
-from .._adapter import MAX_COUNT, Backoff, select_prefix
-from .._errors import TiermemError
+from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix, split_list
+from .._errors import ConflictError, TiermemError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, ObjectRead, RangePage, RangeRead, Snapshot
 from . import _layout as layout
 from . import _order as order
+from ._cache import Head
 from ._fingerprints import decode_items
-from ._layout import Channel, Record, Write
+from ._layout import Channel, Record, Serialized, Write
+from ._lineage import History, Lineage, resolve_value
 from ._log import Log
+from ._order import ThreadState
+from ._pending_writes import decode_writes
 from ._trees import restore_value
+from ._values import deserialize_value
+from ._versions import unify_version_types
 
 _DEFAULT_HISTORY_STEPS = 1000
 _WRITE_OBJECTS_PER_STEP = 4
@@ -40,19 +46,40 @@ def create_config(thread_id: str, checkpoint_ns: str, checkpoint_id: str) -> Run
     return {"configurable": {**fields, "checkpoint_id": checkpoint_id}}
 
 
+def read_sorted_records(group: GroupBase, prefix: str, *, touch: bool) -> Operation[list[Record]]:
+    """Read all records with `prefix` that are not hidden, from the oldest to the latest."""
+    ranges = [
+        select_prefix(p, metadata_only=True) for p in (layout.POINTERS, layout.HIDDEN + prefix)
+    ]
+    _, (markers, hidden, objects) = yield from read_ranges(
+        group, [*ranges, select_prefix(prefix)], touch=touch
+    )
+    hidden_names = {stored.name.removeprefix(layout.HIDDEN) for stored in hidden}
+    records = order.sort_records(list(map(Record.decode, objects)), markers)
+    return [record for record in records if record.name not in hidden_names]
+
+
 @dataclass
 class Reader:
-    """Reads from one thread, and keeps the immutable logs and values that it has fetched."""
+    """Reads from one thread, and keeps the immutable logs and values that it has fetched.
+
+    Attributes:
+        cached: Its logs are used if its record is unchanged, which it is not after an import.
+        lineage: Receives what a run reads.
+    """
 
     group: GroupBase
     serde: SerializerProtocol
     logs: dict[str, Log] = field(default_factory=dict)
-    values: dict[str, Object] = field(default_factory=dict)
+    values: dict[str, Serialized] = field(default_factory=dict)
     touch: bool = True
+    cached: Head | None = None
+    lineage: Lineage | None = None
+    _incomplete_version: int | None = None
 
     def read_checkpoint(
         self, checkpoint_ns: str, checkpoint_id: str | None
-    ) -> Operation[tuple[Record, CheckpointTuple] | None]:
+    ) -> Operation[tuple[ThreadState, tuple[Head, CheckpointTuple] | None]]:
         """Read one checkpoint, by default the latest. A second call fetches what it refers to."""
 
         def select_ranges(target_id: str | None) -> list[RangeRead]:
@@ -64,14 +91,18 @@ class Reader:
             record, snapshot = yield from self._read_target(
                 checkpoint_ns, checkpoint_id, select_ranges
             )
+            state = ThreadState.decode(checkpoint_ns, snapshot)
             if record is None:
-                return None
+                return state, None
             writes_prefix = layout.format_writes_prefix(record.name)
             may_have_writes = any(item.name > writes_prefix for item in snapshot.ranges[1].objects)
             try:
-                return record, (yield from self.load_checkpoint(record, may_have_writes))
+                checkpoint = yield from self.load_checkpoint(record, may_have_writes)
             except RecordChangedError:
                 yield from backoff.wait()
+                continue
+            logs = {log_id: self.logs[log_id] for log_id in record.collect_log_ids()}
+            return state, (Head(record, logs), checkpoint)
 
     def _read_target(
         self,
@@ -80,35 +111,52 @@ class Reader:
         select_ranges: Callable[[str | None], list[RangeRead]],
     ) -> Operation[tuple[Record | None, Snapshot]]:
         """Read the ranges for one checkpoint, by default the latest. The first has its record."""
-        pointer_name = layout.format_prefix(layout.POINTERS, checkpoint_ns)
-        pointers = [] if checkpoint_id else [ObjectRead(pointer_name, metadata_only=True)]
+
+        def read_record(target_id: str | None) -> Operation[tuple[Record | None, Snapshot]]:
+            objects, greatest = ThreadState.select_objects(checkpoint_ns)
+            marker = layout.HIDDEN + layout.format_record_name(checkpoint_ns, target_id or "")
+            names = [marker, self.cached.record.name] if self.cached else [marker]
+            objects += [ObjectRead(name, metadata_only=True) for name in names]
+            snapshot = yield from _group.read(
+                self.group, objects, ranges=[*select_ranges(target_id), greatest], touch=self.touch
+            )
+            self.logs = {}
+            if self.cached and _is_unchanged(self.cached.record, snapshot):
+                self.logs |= self.cached.logs
+            if marker in snapshot.objects:
+                return None, snapshot
+            return _decode_first_record(snapshot.ranges[0], target_id), snapshot
+
+        record, snapshot = yield from read_record(checkpoint_id)
+        latest_id = ThreadState.decode(checkpoint_ns, snapshot).latest_id
+        if checkpoint_id or not record or record.get_rank().checkpoint_id == latest_id:
+            return record, snapshot
         backoff = Backoff(self.group)
         while True:
-            snapshot = yield from _group.read(
-                self.group, pointers, ranges=select_ranges(checkpoint_id), touch=self.touch
-            )
-            record = _decode_first_record(snapshot.ranges[0], checkpoint_id)
-            later_id = record and order.find_later_id(record, snapshot.objects.get(pointer_name))
-            if not later_id:
+            record, snapshot = yield from read_record(latest_id)
+            if record:
                 return record, snapshot
-            ranges = select_ranges(later_id)
-            later = yield from _group.read(self.group, ranges=ranges, touch=self.touch)
-            if later_record := _decode_first_record(later.ranges[0], later_id):
-                return later_record, later
-            if later.version == snapshot.version:
-                # An interrupted deletion of runs has left a pointer without its record.
-                return record, snapshot
+            # A deletion that is concurrent, interrupted or over a quota has not moved the pointer.
             yield from backoff.wait()
+            prefix = layout.format_prefix(layout.RECORDS, checkpoint_ns)
+            records = yield from read_sorted_records(self.group, prefix, touch=self.touch)
+            if not records:
+                return None, snapshot
+            latest_id = records[-1].get_rank().checkpoint_id
 
     def load_checkpoint(self, record: Record, may_have_writes: bool) -> Operation[CheckpointTuple]:
         """Fetch the values and the pending writes of `record`. Raises `RecordChangedError`."""
         ranges = [select_prefix(layout.format_writes_prefix(record.name))] * may_have_writes
         pages = yield from self._fetch_values(record, record.channels.values(), ranges)
-        writes = layout.decode_writes(pages[0] if pages else []).get(record.name, [])
+        writes = decode_writes(pages[0] if pages else []).get(record.name, [])
         yield from self._fetch_values(record, [write.value for write in writes], [])
-        checkpoint: Checkpoint = self.serde.loads_typed(record.body)
+        if self.lineage:
+            self.lineage.add_record(record, self.logs, self.values)
+            self.lineage.add_writes(record.name, writes, self.logs)
+        checkpoint: Checkpoint = deserialize_value(self.serde, record.body)
         checkpoint["id"] = layout.parse_checkpoint_id(record.name)
         checkpoint["channel_versions"] = {n: c.version for n, c in record.channels.items()}
+        unify_version_types(checkpoint)
         checkpoint["channel_values"] = {
             name: self._decode_value(channel)
             for name, channel in record.channels.items()
@@ -118,7 +166,7 @@ class Reader:
         return CheckpointTuple(
             create_config(*address, checkpoint["id"]),
             checkpoint,
-            self.serde.loads_typed(record.metadata),
+            deserialize_value(self.serde, record.metadata),
             create_config(*address, record.parent_id) if record.parent_id else None,
             [self._decode_write(write) for write in writes],
         )
@@ -149,11 +197,14 @@ class Reader:
             target, snapshot = yield from self._read_target(
                 checkpoint_ns, checkpoint_id, select_ranges
             )
+            if target is None and checkpoint_id:
+                raise ConflictError(
+                    f"checkpoint {checkpoint_id!r} of thread {self.group.name!r} was deleted or "
+                    f"never stored, so the history of the channels {list(channels)} is unknown"
+                )
             if target is None:
                 return {channel: {"writes": []} for channel in channels}
-            self.values |= {
-                item.name: item for page in snapshot.ranges[2:] for item in page.objects
-            }
+            self._add_values(item for page in snapshot.ranges[2:-1] for item in page.objects)
             try:
                 return (yield from self._walk_ancestors(target, channels, snapshot))
             except RecordChangedError:
@@ -162,7 +213,8 @@ class Reader:
     def _walk_ancestors(
         self, target: Record, channels: Sequence[str], snapshot: Snapshot
     ) -> Operation[Mapping[str, DeltaChannelHistory]]:
-        histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
+        seeds: dict[str, Channel] = {}
+        later_writes: dict[str, list[Write]] = {name: [] for name in channels}
         unseeded = set(channels)
         records, writes = _index_ancestors(snapshot)
         record, visited = target, {target.name}
@@ -177,22 +229,54 @@ class Reader:
                 # Even one checkpoint has more writes than a page, or the parent is absent.
                 stored = (yield from self._read_with(target, [name], [])).objects.get(name)
                 if stored is None:
+                    self._check_history_start(record, unseeded)
                     break
                 selection = select_prefix(layout.format_writes_prefix(name))
                 (objects,) = yield from self._fetch_values(target, [], [selection])
-                records, writes = {name: stored}, layout.decode_writes(objects)
+                records, writes = {name: stored}, decode_writes(objects)
             record = Record.decode(records[name])
             for write in reversed(writes.get(name, [])):
                 if write.channel in unseeded:
                     yield from self._fetch_values(record, [write.value], [])
-                    histories[write.channel]["writes"].append(self._decode_write(write))
+                    later_writes[write.channel].append(write)
             for channel in [channel for channel in unseeded if record.has_value(channel)]:
                 yield from self._fetch_values(record, [record.channels[channel]], [])
-                histories[channel]["seed"] = self._decode_value(record.channels[channel])
+                seeds[channel] = record.channels[channel]
                 unseeded.remove(channel)
-        for history in histories.values():
-            history["writes"].reverse()
+        histories: dict[str, DeltaChannelHistory] = {}
+        for channel, rows in later_writes.items():
+            rows.reverse()
+            histories[channel] = {"writes": list(map(self._decode_write, rows))}
+            if seed := seeds.get(channel):
+                histories[channel]["seed"] = self._decode_value(seed)
+            if self.lineage:
+                self.lineage.add_histories(
+                    target.name, {channel: self._resolve_history(seed, rows)}
+                )
         return histories
+
+    def _resolve_history(self, seed: Channel | None, writes: Iterable[Write]) -> History | None:
+        if seed and seed.transcript:
+            return None
+        entries = [(write, resolve_value(write.value, self.logs, {})) for write in writes]
+        return History(resolve_value(seed, self.logs, self.values) if seed else None, entries)
+
+    def _check_history_start(self, record: Record, channels: Iterable[str]) -> None:
+        """Raise an error if `channels` depend on the absent parent of `record`.
+
+        A thread of format 1 or 2 has continued from the shorter history, so that is its state.
+        """
+        missing = [
+            name for name in channels if name in record.delta_steps and name in record.channels
+        ]
+        if missing and record.format_version == layout.FORMAT_VERSION:
+            raise ConflictError(
+                f"thread {self.group.name!r} lacks checkpoint {record.parent_id!r}, which has a "
+                f"part of the history of the channels {sorted(missing)}"
+            )
+
+    def _add_values(self, objects: Iterable[Object]) -> None:
+        self.values |= {stored.name: tuple(layout.decode_fields(stored)) for stored in objects}
 
     def _fetch_values(
         self, record: Record, channels: Iterable[Channel], ranges: Sequence[RangeRead]
@@ -218,7 +302,12 @@ class Reader:
         selections = [*tails, *ranges]
         if not names and not selections:
             return []
-        snapshot = yield from self._read_with(record, names, selections)
+        # The length is even, so the pages and the chunks of a log are from one version.
+        batch_length = max(2, (MAX_COUNT - 1 - len(names)) // 2 * 2)
+        first_batch, *batches = split_list(selections, batch_length) or [[]]
+        snapshot = yield from self._read_with(record, names, first_batch)
+        for batch in batches:
+            snapshot.ranges += (yield from self._read_with(record, [], batch)).ranges
         for selection, page in zip(selections, snapshot.ranges, strict=True):
             while page.next_cursor:
                 next_page = replace(selection, cursor=page.next_cursor)
@@ -228,11 +317,16 @@ class Reader:
         for name in names:
             if name not in snapshot.objects:
                 raise TiermemError(f"{self.group!r} lacks {name!r}, a value of {record.name!r}")
-            self.values[name] = snapshot.objects[name]
+        self._add_values(snapshot.objects[name] for name in names)
         for index, log in enumerate(logs):
             pages, chunks = snapshot.ranges[2 * index : 2 * index + 2]
             self.logs[log.log_id] = log.add_objects(pages.objects + chunks.objects)
             if len(self.logs[log.log_id].items) < item_counts[log.log_id]:
+                if self._incomplete_version == snapshot.version:
+                    raise TiermemError(
+                        f"{self.group!r} lacks items of the log {log.log_id!r} for {record.name!r}"
+                    )
+                self._incomplete_version = snapshot.version
                 # A prune has moved the items of a pending write, and left its record unchanged.
                 raise RecordChangedError
         return [page.objects for page in snapshot.ranges[len(tails) :]]
@@ -243,8 +337,7 @@ class Reader:
         """Read from a version of the group that has `record`. Raises `RecordChangedError`."""
         objects = [ObjectRead(record.name, metadata_only=True), *map(ObjectRead, names)]
         snapshot = yield from _group.read(self.group, objects, ranges=ranges, touch=self.touch)
-        stored = snapshot.objects.get(record.name)
-        if stored is None or stored.version != record.object_version:
+        if not _is_unchanged(record, snapshot):
             raise RecordChangedError
         return snapshot
 
@@ -256,13 +349,16 @@ class Reader:
             for part in channel.list_slices():
                 items += decode_items(self.serde, self.logs[part.log_id], part.get_indexes())
             return restore_value(items)
-        type_name, data = channel.inline or layout.decode_fields(
-            self.values[channel.value_name or ""]
-        )
-        return self.serde.loads_typed((type_name, data))
+        type_name, data = channel.inline or self.values[channel.value_name or ""]
+        return deserialize_value(self.serde, (type_name, data))
 
     def _decode_write(self, write: Write) -> PendingWrite:
         return write.task_id, write.channel, self._decode_value(write.value)
+
+
+def _is_unchanged(record: Record, snapshot: Snapshot) -> bool:
+    stored = snapshot.objects.get(record.name)
+    return stored is not None and stored.version == record.object_version
 
 
 def _select_tail(log: Log, min_paged_count: int) -> list[RangeRead]:
@@ -300,4 +396,4 @@ def _index_ancestors(snapshot: Snapshot) -> tuple[dict[str, Object], dict[str, l
     records, writes = snapshot.ranges[:2]
     bound = layout.parse_record_name(writes.objects[-1].name) if writes.next_cursor else ""
     complete = {stored.name: stored for stored in records.objects if stored.name > bound}
-    return complete, layout.decode_writes(writes.objects)
+    return complete, decode_writes(writes.objects)

@@ -7,6 +7,7 @@ from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
+    WRITES_IDX_MAP,
     BaseCheckpointSaver,
     ChannelVersions,
     Checkpoint,
@@ -18,7 +19,6 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import _Transcript, _TranscriptRef
 
-from .. import _group
 from .._adapter import Namespace
 from .._arguments import check_integer, check_list
 from .._client import AsyncClient, Client
@@ -27,17 +27,17 @@ from .._group import GroupBase
 from .._operation import Operation, make_async, make_blocking, run_async, run_blocking
 from . import _layout as layout
 from . import _maintenance as maintenance
-from . import _order as order
 from . import _tags as tags
 from ._cache import HeadCache
 from ._listing import Listing
-from ._reads import Reader, create_config
+from ._reads import create_config
 from ._thread import ThreadAccess
-from ._transcripts import read_transcript
+from ._versions import create_next_version
+from ._writers import WriterRegistry
 
 
 def _resolve_config(saver: _SaverOperations, config: RunnableConfig) -> ThreadAccess:
-    return ThreadAccess(saver._namespace, saver.serde, saver._cache, config)
+    return ThreadAccess(saver._namespace, saver.serde, saver._cache, saver._writers, config)
 
 
 def _get_thread(saver: _SaverOperations, thread_id: object) -> GroupBase:
@@ -71,41 +71,35 @@ def put_writes(
     task_path: str = "",
 ) -> Operation[None]:
     """Store the writes of a task in one commit. Their checkpoint need not exist yet."""
-    return _resolve_config(self, config).store_writes(writes, task_id, task_path)
+    rows = [
+        (task_path, WRITES_IDX_MAP.get(channel, index), channel, value)
+        for index, (channel, value) in enumerate(writes)
+    ]
+    return _resolve_config(self, config).store_writes(task_id, rows)
 
 
 def get_transcript(
     self: _SaverOperations, *, config: RunnableConfig, ref: _TranscriptRef
 ) -> Operation[_Transcript]:
     """Return the entries of a `TranscriptChannel` up to `ref.head`."""
-    thread = _resolve_config(self, config)
-    return read_transcript(thread.group, self.serde, thread.checkpoint_ns, ref)
+    return _resolve_config(self, config).read_transcript(ref)
 
 
 def get_delta_channel_history(
     self: _SaverOperations, *, config: RunnableConfig, channels: Sequence[str]
 ) -> Operation[Mapping[str, DeltaChannelHistory]]:
     """Return the last snapshot of each channel and the writes since, normally from one read."""
-    if not channels:
-        return {}
-    thread = _resolve_config(self, config)
-    checkpoint_id, cached, step_count = thread.checkpoint_id, thread.get_cached_head(), None
-    if cached and checkpoint_id in (None, layout.parse_checkpoint_id(cached.record.name)):
-        step_count = max(cached.record.delta_steps.values(), default=None)
-    reader = Reader(thread.group, self.serde)
-    return (
-        yield from reader.read_history(thread.checkpoint_ns, checkpoint_id, channels, step_count)
-    )
+    return _resolve_config(self, config).read_histories(channels)
 
 
 def delete_thread(self: _SaverOperations, thread_id: str) -> Operation[None]:
     """Delete the group of the thread."""
-    yield from _group.delete(_get_thread(self, thread_id))
+    yield from maintenance.delete_thread(_get_thread(self, thread_id))
     self._cache.remove_thread(str(thread_id))
 
 
 def delete_for_runs(self: _SaverOperations, run_ids: Sequence[str]) -> Operation[None]:
-    """Delete the checkpoints of the runs, except ancestors that a delta channel still needs."""
+    """Delete the checkpoints and writes of the runs, or hide those that another run needs."""
     digests = {layout.compute_digest(str(run_id)) for run_id in check_list("run_ids", run_ids)}
     digests.discard("")  # It would select the checkpoints that have no run ID.
 
@@ -140,8 +134,7 @@ def prune(
         if strategy == "delete":
             yield from delete_thread(self, thread_id)
         else:
-            group = _get_thread(self, thread_id)
-            yield from maintenance.retain_records(group, order.select_latest)
+            yield from maintenance.prune_thread(_get_thread(self, thread_id))
 
 
 class _SaverOperations:
@@ -150,6 +143,7 @@ class _SaverOperations:
     serde: SerializerProtocol
     _namespace: Namespace
     _cache: HeadCache
+    _writers: WriterRegistry
 
     aget_tuple = make_async(get_tuple)
     aput = make_async(put)
@@ -194,16 +188,24 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
         super().__init__(serde=serde)
         self._namespace = Namespace(client, namespace)
         self._cache = HeadCache(check_integer("cache_bytes", cache_bytes))
+        self._writers = WriterRegistry()
 
     def get_next_version(self, current: Any, channel: None) -> Any:
-        """Return an integer, or a string in a thread that has the versions of another saver.
+        """Return an integer, or a string in a thread that has the versions of another saver."""
+        return create_next_version(current)
 
-        LangGraph compares the versions of a thread with each other, so they must keep their type.
-        """
-        if not isinstance(current, str):
-            return super().get_next_version(current, channel)
-        counter = current.partition(".")[0]
-        return f"{int(counter) + 1:0{len(counter)}}.{layout.create_random_id()}"
+    def _create_listing(
+        self,
+        config: RunnableConfig | None,
+        metadata_filter: dict[str, Any] | None,
+        before: RunnableConfig | None,
+        limit: int | None,
+    ) -> Listing:
+        lineage = None
+        # In a replay, a subgraph continues from the result of such a listing.
+        if config and before and limit == 1 and "thread_id" in config.get("configurable", {}):
+            lineage = _resolve_config(self, config).lineage
+        return Listing(self._namespace, self.serde, config, metadata_filter, before, limit, lineage)
 
     def list(
         self,
@@ -214,7 +216,7 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
         limit: int | None = None,
     ) -> Iterator[CheckpointTuple]:
         """Iterate over the matching checkpoints, newest first within each thread."""
-        listing = Listing(self._namespace, self.serde, config, filter, before, limit)
+        listing = self._create_listing(config, filter, before, limit)
         while checkpoint := run_blocking(listing.read_next()):
             yield checkpoint
 
@@ -227,6 +229,6 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
         """`list` for asyncio."""
-        listing = Listing(self._namespace, self.serde, config, filter, before, limit)
+        listing = self._create_listing(config, filter, before, limit)
         while checkpoint := await run_async(listing.read_next()):
             yield checkpoint

@@ -1,22 +1,32 @@
-"""Finds the best items of one group of `TiermemStore`. The index changes no result."""
+"""Finds the best items of one group of `TiermemStore`. The index changes no result.
+
+All reads of a search are from one version of the group, so it sees a batch entirely or not at all.
+"""
 
 from __future__ import annotations
 
 import bisect
 import math
 import operator
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
 from .. import _group
-from .._adapter import read_ranges, select_prefix, split_list
+from .._adapter import MAX_COUNT, read_ranges, select_prefix, split_list
 from .._group import GroupBase
 from .._operation import Operation
-from .._types import Object, RangeRead
+from .._types import Object, RangeRead, Snapshot
 from . import _items as items
 from . import _vector_index as vector_index
 from ._items import PAGE_LENGTH, StoredItem
+
+_OPTIMISTIC_ATTEMPT_COUNT = 3
+
+
+class _GroupChangedError(Exception):
+    """A commit came between two reads of one attempt."""
 
 
 def keep_best(candidates: list[StoredItem], result_count: int) -> None:
@@ -46,19 +56,69 @@ class GroupSearch:
         self._result_count, self._now = result_count, now
         self._found: list[StoredItem] = []
         self._read_names: set[str] = set()
+        self._version: int | None = None
+        self._prefetched: dict[str, Object | None] = {}
 
     def find_items(self) -> Operation[list[StoredItem]]:
+        for _ in range(_OPTIMISTIC_ATTEMPT_COUNT):
+            # The candidates of a failed attempt usually spare the next one its second read.
+            names = sorted(self._read_names)[: MAX_COUNT - 1]
+            self._found, self._read_names, self._version = [], set(), None
+            with suppress(_GroupChangedError):
+                yield from self._run_attempt(names)
+                return self._found
+        self._found = []
+        yield from self._read_all_items()
+        return self._found
+
+    def _run_attempt(self, candidate_names: Sequence[str]) -> Operation[None]:
         if self._query:
-            ranges = [select_prefix(vector_index.PREFIX)]
-            _, (objects,) = yield from read_ranges(self._group, ranges)
+            selection = select_prefix(vector_index.PREFIX)
+            snapshot = yield from self._read_version(candidate_names, [selection])
+            self._prefetched = {name: snapshot.objects.get(name) for name in candidate_names}
+            objects = snapshot.ranges[0].objects
+            while cursor := snapshot.ranges[0].next_cursor:
+                snapshot = yield from self._read_version([], [replace(selection, cursor=cursor)])
+                objects += snapshot.ranges[0].objects
             if objects and vector_index.get_build_cursor(objects[0]) is None:
                 yield from self._read_candidates(vector_index.compute_bounds(objects, self._query))
                 if self._get_threshold() == -math.inf:
                     yield from self._read_items_without_vectors()
-                return self._found
+                return
         page_length = PAGE_LENGTH if self._query or self._matches_filter else self._result_count
-        yield from items.visit_pages(self._group, self._add_page, page_length, metadata_only=False)
-        return self._found
+        selection = RangeRead(items.NAME_PREFIX, limit=min(page_length, PAGE_LENGTH))
+        while True:
+            (page,) = (yield from self._read_version([], [selection])).ranges
+            if self._add_page(page.objects) or not page.next_cursor:
+                return
+            selection = replace(selection, cursor=page.next_cursor, limit=PAGE_LENGTH)
+
+    def _read_version(
+        self, names: Sequence[str], ranges: Sequence[RangeRead]
+    ) -> Operation[Snapshot]:
+        """Read from the version of the attempt. Raises `_GroupChangedError`."""
+        snapshot = yield from _group.read(self._group, names, ranges=ranges)
+        if self._version not in (None, snapshot.version):
+            raise _GroupChangedError
+        self._version = snapshot.version
+        return snapshot
+
+    def _read_all_items(self) -> Operation[None]:
+        """Read the group in one call, with ranges that each fill half a page."""
+        names: list[str] = []
+
+        def add_names(objects: list[Object]) -> bool:
+            names.extend(stored.name for stored in objects)
+            return False
+
+        yield from items.visit_pages(self._group, add_names, PAGE_LENGTH, metadata_only=True)
+        bounds = names[MAX_COUNT // 2 :: MAX_COUNT // 2]
+        ranges = [
+            replace(select_prefix(items.NAME_PREFIX), start=start, end=end)
+            for start, end in zip(["", *bounds], [*bounds, ""], strict=True)
+        ]
+        for objects in (yield from read_ranges(self._group, ranges))[1]:
+            self._add_page(objects)
 
     def _add_page(self, objects: Iterable[Object]) -> bool:
         """Add the matches among `objects`, and return whether no later name can be a result."""
@@ -79,7 +139,9 @@ class GroupSearch:
     def _read_items(self, names: Iterable[str]) -> Operation[None]:
         if unread := set(names) - self._read_names:
             self._read_names |= unread
-            self._add_page((yield from _group.read(self._group, sorted(unread))).objects.values())
+            self._add_page(filter(None, map(self._prefetched.get, unread)))
+            if missing_names := sorted(unread - self._prefetched.keys()):
+                self._add_page((yield from self._read_version(missing_names, [])).objects.values())
 
     def _read_candidates(self, bounds: vector_index.ScoreBounds) -> Operation[None]:
         """Read items by falling upper bound, until no other can reach the results.
@@ -105,7 +167,7 @@ class GroupSearch:
         """Fill the results in name order with the items that the index lacks."""
         selection = RangeRead(items.NAME_PREFIX, limit=PAGE_LENGTH, metadata_only=True)
         while True:
-            (page,) = (yield from _group.read(self._group, ranges=[selection])).ranges
+            (page,) = (yield from self._read_version([], [selection])).ranges
             names = [stored.name for stored in page.objects if stored.name not in self._read_names]
             batch_length = PAGE_LENGTH if self._matches_filter else self._result_count
             for batch in split_list(names, batch_length):

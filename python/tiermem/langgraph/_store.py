@@ -27,7 +27,7 @@ from langgraph.store.base import (
 from langgraph.store.base.embed import ensure_embeddings, get_text_at_path
 
 from .. import _group
-from .._adapter import Namespace, preserve_age, split_list
+from .._adapter import MAX_ATTEMPT_COUNT, Namespace, preserve_age, split_list
 from .._arguments import check_integer, create_type_error
 from .._client import AsyncClient, Client
 from .._errors import ConflictError, InvalidArgumentError, TiermemError
@@ -261,9 +261,28 @@ class TiermemStore(BaseStore):
         query = None
         if embedder and op.query:
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
-        matches: list[StoredItem] = []
-        now, _ = yield from self._namespace.get_cluster_time()
         prefix = items.format_group_name(op.namespace_prefix)
+        now, _ = yield from self._namespace.get_cluster_time()
+        for _ in range(MAX_ATTEMPT_COUNT):
+            matches = yield from self._search_groups(prefix, query, matches_filter, end, now)
+            # An item may have expired during the reads, and another one then takes its rank.
+            now, _ = yield from self._namespace.get_cluster_time()
+            if all(items.is_live(item.stored, now) for item in matches):
+                break
+        results = [item for item in matches[op.offset :] if items.is_live(item.stored, now)]
+        if op.refresh_ttl:
+            yield from self._refresh_items(results)
+        return [item.create_search_item() for item in results]
+
+    def _search_groups(
+        self,
+        prefix: str,
+        query: bytes | None,
+        matches_filter: Callable[[Any], bool] | None,
+        end: int,
+        now: float,
+    ) -> Operation[list[StoredItem]]:
+        matches: list[StoredItem] = []
         group_names = yield from self._namespace.list_groups(prefix)
         for batch in split_list(group_names, _CONCURRENT_GROUP_COUNT):
             if end and (query or len(matches) < end):
@@ -272,9 +291,7 @@ class TiermemStore(BaseStore):
                 for found in (yield from run_concurrently([s.find_items() for s in searches])):
                     matches += found
                 keep_best(matches, end)
-        if op.refresh_ttl:
-            yield from self._refresh_items(matches[op.offset :])
-        return [item.create_search_item() for item in matches[op.offset :]]
+        return matches
 
     def _list_namespaces(self, op: ListNamespacesOp) -> Operation[list[tuple[str, ...]]]:
         end = check_integer("offset", op.offset) + check_integer("limit", op.limit)
@@ -318,6 +335,8 @@ class TiermemStore(BaseStore):
             while batches:
                 batch = batches.pop()
                 now, _ = yield from self._namespace.get_cluster_time()
+                if not (batch := [stored for stored in batch if items.is_live(stored, now)]):
+                    continue
                 try:
                     yield from _group.commit(
                         self._namespace.get_group(group_name),

@@ -1,6 +1,6 @@
 """The tags by which `delete_for_runs` and `sweep_ttl` find their groups without a scan.
 
-    run/DIGEST      the thread has a checkpoint of that run
+    run/DIGEST      the thread has a checkpoint or a pending write of that run
     expires/TIME    no item of the group expires before that Unix time, and one may expire then
 
 The commit that stores a checkpoint or an item also stores its tag. Format 1 had no tags, so a group
@@ -17,7 +17,7 @@ from .._adapter import MAX_COUNT, Namespace, preserve_age, read_ranges, select_p
 from .._errors import ConflictError, NotFoundError, QuotaExceededError, TierFullError
 from .._group import GroupBase
 from .._operation import Operation, run_concurrently
-from .._types import TAG_PREFIX, NameRange, ObjectRead, Put, RangeRead
+from .._types import TAG_PREFIX, NameRange, ObjectRead, Put
 from . import _layout as layout
 
 MARKER = TAG_PREFIX
@@ -75,15 +75,17 @@ def backfill_tags(
             yield from write_tags(preserve_age(group, idle_time=idle_seconds))
 
 
-def plan_thread_marker(group: GroupBase) -> Operation[dict[str, Put]]:
-    """Return `MARKER` for the first commit of a thread, and tag a thread of format 1 at once."""
-    records = RangeRead(layout.RECORDS, limit=1, metadata_only=True)
-    snapshot = yield from _group.read(group, [MARKER_SELECTION], ranges=[records], touch=False)
-    if not snapshot.ranges[0].objects:
+def plan_thread_tags(group: GroupBase, group_version: int) -> Operation[dict[str, Put]]:
+    """Return the tags that a thread lacks, for a commit that is conditional on `group_version`."""
+    if not group_version:
         return encode_tags([MARKER])
-    if not snapshot.objects:
-        yield from write_run_tags(group)
-    return {}
+    if (yield from _group.read(group, [MARKER_SELECTION], touch=False)).objects:
+        return {}
+    selection = select_prefix(layout.RECORDS, metadata_only=True)
+    _, (objects,) = yield from read_ranges(group, [selection], touch=False)
+    names = format_run_tags(stored.metadata.get(layout.RUN_KEY, "") for stored in objects)
+    # More tags are left to `write_run_tags`.
+    return encode_tags([*names, MARKER]) if len(names) < MAX_COUNT // 2 else {}
 
 
 def write_run_tags(group: GroupBase) -> Operation[None]:

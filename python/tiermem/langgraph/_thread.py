@@ -1,16 +1,10 @@
-"""Reads and stores the checkpoints and the pending writes that one `RunnableConfig` addresses.
-
-A run holds the whole state of its thread in memory, so its next commit could restore a thread that
-was deleted meanwhile. Each commit of a run is therefore conditional on an object that the deletion
-would have removed: its parent record, the cached record of the root graph, or `PRUNE_MARKER`.
-"""
+"""Reads and stores the checkpoints and the pending writes that one `RunnableConfig` addresses."""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from datetime import datetime, timezone
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
@@ -19,28 +13,33 @@ from langgraph.checkpoint.base import (
     Checkpoint,
     CheckpointMetadata,
     CheckpointTuple,
+    DeltaChannelHistory,
+    get_checkpoint_metadata,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import RESUME, _DeltaSnapshot, _Transcript, _TranscriptRef
 
 from .. import _group
-from .._adapter import Backoff, Namespace
-from .._errors import ConflictError
+from .._adapter import Backoff, Namespace, read_ranges, select_prefix
+from .._errors import ConflictError, InvalidArgumentError
 from .._operation import Operation
-from .._types import ObjectRead, RangeRead
+from .._types import NameRange, Object, ObjectRead, Put
 from . import _layout as layout
 from . import _order as order
+from . import _pending_writes as pending_writes
 from . import _tags as tags
 from ._cache import Head, HeadCache
 from ._encoding import CheckpointEncoder, WritesEncoder
+from ._fence import Fence
+from ._fingerprints import decode_items
+from ._layout import Rank, Record, Write
+from ._lineage import encode_ancestor
+from ._lists import Source
+from ._log import Log
+from ._order import Pointer, ThreadState
 from ._reads import Reader
-from ._transcripts import TranscriptWriter
-
-_RUNTIME_KEY = "__pregel_runtime"
-"""LangGraph adds this key to the config of a run, with one object for the whole run."""
-
-
-def _format_current_time() -> str:
-    return datetime.now(timezone.utc).isoformat()
+from ._transcripts import TranscriptWriter, read_transcript
+from ._writers import Origin, WriterRegistry
 
 
 class ThreadAccess:
@@ -51,79 +50,200 @@ class ThreadAccess:
         namespace: Namespace,
         serde: SerializerProtocol,
         cache: HeadCache,
+        writers: WriterRegistry,
         config: RunnableConfig,
     ) -> None:
         fields = config["configurable"]
         self.group = namespace.get_group(str(fields["thread_id"]))
         self.checkpoint_ns: str = fields.get("checkpoint_ns") or ""
         self.checkpoint_id: str | None = fields.get("checkpoint_id")
-        self._serde, self._cache = serde, cache
-        self._is_run = _RUNTIME_KEY in fields
-        self._run_token = id(fields[_RUNTIME_KEY]) if self._is_run else None
+        self._serde, self._cache, self._writers, self._config = serde, cache, writers, config
+        self._address = self.group.name, self.checkpoint_ns
+        self._context = writers.get_context(config, self._address)
+        self.lineage = self._context.lineage
 
     def get_cached_head(self) -> Head | None:
-        return self._cache.get_head(self.group.name, self.checkpoint_ns)
-
-    def _cache_head(self, head: Head) -> None:
-        self._cache.set_head(self.group.name, head._replace(run_token=self._run_token))
+        return self._cache.get_head(*self._address)
 
     def read_checkpoint(self) -> Operation[CheckpointTuple | None]:
-        cached = self.get_cached_head()
-        if result := (yield from self._read_head(cached)):
-            read_time = (cached and cached.read_time) or _format_current_time()
-            self._cache_head(result[0]._replace(read_time=read_time))
-            return result[1]
-        if self._is_run:
-            # The run starts without a state, so it may create the thread.
-            name = layout.format_record_name(self.checkpoint_ns, self.checkpoint_id or "")
-            self._cache_head(Head.create_empty(name, self.checkpoint_ns, 0))
-        return None
-
-    def _read_head(self, cached: Head | None) -> Operation[tuple[Head, CheckpointTuple] | None]:
-        reader = Reader(self.group, self._serde, dict(cached.logs) if cached else {})
-        result = yield from reader.read_checkpoint(self.checkpoint_ns, self.checkpoint_id)
+        reader = Reader(
+            self.group, self._serde, cached=self.get_cached_head(), lineage=self.lineage
+        )
+        backoff, failed_version = Backoff(self.group), None
+        while True:
+            state, result = yield from reader.read_checkpoint(
+                self.checkpoint_ns, self.checkpoint_id
+            )
+            lineage, version = self.lineage, state.fence.group_version
+            if not (result and lineage) or self._context.pointer or version == failed_version:
+                break
+            with suppress(ConflictError, InvalidArgumentError):
+                lineage.prefetched = yield from self._read_dependencies(result[0].record)
+                break
+            failed_version = version
+            yield from backoff.wait()
+        self._context.update_state(state)
         if result is None:
             return None
-        record, checkpoint = result
-        return Head(record, {key: reader.logs[key] for key in record.collect_log_ids()}), checkpoint
+        head, checkpoint = result
+        self._cache.set_head(self.group.name, head)
+        if not self.lineage:
+            self._writers.add_read(self._address, head.record, state)
+        return checkpoint
+
+    def _read_dependencies(self, record: Record) -> Operation[dict[tuple[object, ...], Any]]:
+        """Read what a run will need to start from `record`, so that no prune can come between."""
+        results: dict[tuple[object, ...], Any] = {}
+        checkpoint_id = layout.parse_checkpoint_id(record.name)
+        channels = list(filter(record.needs_history, record.delta_steps))
+        for name, history in (
+            yield from self._read_history(checkpoint_id, channels, record)
+        ).items():
+            results[checkpoint_id, name] = history
+        for position in filter(None, (channel.transcript for channel in record.channels.values())):
+            results[position[:2]] = yield from self.read_transcript(_TranscriptRef(*position[:2]))
+        return results
+
+    def read_transcript(self, ref: _TranscriptRef) -> Operation[_Transcript]:
+        return self._take_prefetched(ref.transcript_id, ref.head) or (
+            yield from read_transcript(
+                self.group, self._serde, self.checkpoint_ns, ref, self.lineage
+            )
+        )
+
+    def read_histories(
+        self, channels: Sequence[str]
+    ) -> Operation[Mapping[str, DeltaChannelHistory]]:
+        histories = {name: self._take_prefetched(self.checkpoint_id, name) for name in channels}
+        missing = [name for name, history in histories.items() if history is None]
+        cached = self.get_cached_head()
+        histories |= yield from self._read_history(
+            self.checkpoint_id, missing, cached.record if cached else None
+        )
+        return histories
+
+    def _take_prefetched(self, *arguments: object) -> Any:
+        return self.lineage.prefetched.pop(arguments, None) if self.lineage else None
+
+    def _read_history(
+        self, checkpoint_id: str | None, channels: Sequence[str], cached: Record | None
+    ) -> Operation[Mapping[str, DeltaChannelHistory]]:
+        if not channels:
+            return {}
+        step_count = None
+        if cached and checkpoint_id in (None, layout.parse_checkpoint_id(cached.name)):
+            step_count = max(cached.delta_steps.values(), default=None)
+        reader = Reader(self.group, self._serde, lineage=self.lineage)
+        return (
+            yield from reader.read_history(self.checkpoint_ns, checkpoint_id, channels, step_count)
+        )
+
+    def _read_state(
+        self, names: Iterable[str] = (), must_exist: bool = False
+    ) -> Operation[Mapping[str, Object]]:
+        """Update the context, and return the descriptions of the objects `names`."""
+        writer = self._context.writer
+        incarnation = writer.get_required_incarnation()
+        objects, greatest = ThreadState.select_objects(self.checkpoint_ns)
+        objects += [ObjectRead(name, metadata_only=True) for name in names]
+        snapshot = yield from _group.read(self.group, objects, ranges=[greatest], touch=False)
+        state = ThreadState.decode(self.checkpoint_ns, snapshot)
+        if incarnation not in (None, state.fence.incarnation) or (
+            must_exist and not snapshot.version
+        ):
+            raise ConflictError(
+                f"thread {self.group.name!r} was deleted during this run, "
+                "so its state is not stored"
+            )
+        writer.update_fence(state.fence)
+        self._context.update_state(state)
+        return snapshot.objects
+
+    def _commit(
+        self,
+        fence: Fence,
+        run_digest: str,
+        puts: dict[str, Put],
+        conditions: dict[str, int],
+        delete_ranges: Sequence[NameRange] = (),
+    ) -> Operation[int | None]:
+        """Commit under `fence`, and return the new group version, or `None` after a conflict."""
+        writer = self._context.writer
+        is_import = writer.origin is Origin.MIGRATION
+        if is_import and not fence.is_import:
+            raise ConflictError("it was changed or deleted in tiermem during the copy")
+        successor = fence.create_successor(is_import=is_import)
+        is_first_commit = writer.origin is Origin.GRAPH and not writer.has_committed
+        if is_first_commit or successor != fence or not fence.object_version:
+            puts = puts | successor.encode()
+        if not fence.object_version:
+            puts |= yield from tags.plan_thread_tags(self.group, fence.group_version)
+        for name, put in tags.encode_tags(tags.format_run_tags([run_digest])).items():
+            puts = puts | {name: replace(put, if_absent=True)}
+        with suppress(ConflictError):
+            result = yield from _group.commit(
+                self.group,
+                puts,
+                delete_ranges=delete_ranges,
+                if_object_versions=conditions | {layout.FENCE: fence.object_version},
+                if_version=None if fence.object_version else fence.group_version,
+            )
+            if layout.FENCE in puts:
+                writer.has_committed = True
+                versions = {"object_version": result.version, "group_version": result.version}
+                writer.update_fence(Fence(successor.incarnation, is_import=is_import, **versions))
+            return result.version
+        return None
+
+    def store_objects(self, puts: dict[str, Put]) -> Operation[None]:
+        backoff = Backoff(self.group)
+        while True:
+            if (fence := self._context.writer.fence) and (
+                yield from self._commit(fence, "", puts, {})
+            ):
+                return
+            yield from backoff.wait()
+            yield from self._read_state()
 
     def store_checkpoint(
         self, checkpoint: Checkpoint, metadata: CheckpointMetadata, new_versions: ChannelVersions
     ) -> Operation[None]:
         """Store `checkpoint` as a child of the addressed checkpoint."""
-        parent_id, cached = self.checkpoint_id, self.get_cached_head()
-        is_parent_cached = cached and layout.parse_checkpoint_id(cached.record.name) == parent_id
-        parent = cached if is_parent_cached else None
-        # `update_state` is no run. Unlike a copied checkpoint, its own is newer than its read.
-        read_time = cached.read_time if cached and "source" in metadata else None
-        is_update = (
-            read_time is not None and read_time <= checkpoint["ts"] <= _format_current_time()
-        )
+        if not self.lineage:
+            arguments = self._config, self._address, checkpoint, metadata
+            self._context = self._writers.find_update_of_checkpoint(*arguments) or self._context
+        context, parent_id, parent = self._context, self.checkpoint_id, self.get_cached_head()
         name = layout.format_record_name(self.checkpoint_ns, checkpoint["id"])
+        parent_name = (
+            layout.format_record_name(self.checkpoint_ns, parent_id) if parent_id else None
+        )
+        if parent and parent.record.name != parent_name:
+            parent = None
         values = checkpoint["channel_values"]
         transcripts = TranscriptWriter(
-            self.group, self._serde, self.checkpoint_ns, name, values, new_versions
+            self.group, self._serde, self.checkpoint_ns, name, values, new_versions, self.lineage
         )
-        donors = self._cache.list_enclosing_heads(self.group.name, self.checkpoint_ns)
-        backoff, has_conflicted = Backoff(self.group), False
+        donors = self._cache.list_enclosing_heads(*self._address)
+        backoff, conflict_count, is_stale = Backoff(self.group), 0, False
         while True:
             # After a conflict, a prune has rewritten the parent or a fork has extended its logs.
-            if parent_id and (has_conflicted or not parent):
-                loaded = yield from self._read_head(None)
+            if parent_id and (is_stale or not parent):
+                reader = Reader(self.group, self._serde)
+                _, loaded = yield from reader.read_checkpoint(self.checkpoint_ns, parent_id)
                 parent = loaded[0] if loaded else None
-            guard: dict[str, int] = {}
-            is_parent_lost = bool(parent_id) and not parent and (self._is_run or is_update)
-            if is_parent_lost and self._is_run and cached and cached.run_token == self._run_token:
-                # A wrapper of the saver may skip checkpoints, or read them from another saver.
-                guard, cached = {cached.record.name: cached.record.object_version}, None
-            elif is_parent_lost:
-                guard = yield from self._read_guard(accepts_records=False)
-            elif self.checkpoint_ns and not parent_id:
-                guard = yield from self._select_guard(has_conflicted)
+            lost_name = None if parent else parent_name
+            stored: Mapping[str, Object] = {}
+            if is_stale or lost_name or not context.pointer:
+                # A wrapper of the saver may have given the run its parent from a cache.
+                must_exist = bool(lost_name and self.lineage and not context.writer.fence)
+                stored = yield from self._read_state(filter(None, [lost_name]), must_exist)
+            fence, pointer = context.writer.fence, context.pointer
+            assert fence
+            assert pointer
             changes = yield from transcripts.plan_changes(
                 parent.record if parent else None,
-                is_parent_pruned=is_parent_lost,
-                has_conflicted=has_conflicted,
+                is_parent_pruned=bool(lost_name) and context.writer.origin is Origin.GRAPH,
+                has_conflicted=is_stale,
             )
             if changes is None:
                 return
@@ -131,67 +251,146 @@ class ThreadAccess:
                 self._serde, self.checkpoint_ns, checkpoint, parent, donors, changes.positions
             )
             record = encoder.encode_record(parent_id, metadata, new_versions)
-            puts = encoder.puts | changes.puts
-            if not parent or parent.record.run_digest != record.run_digest:
-                puts |= tags.encode_tags(tags.format_run_tags([record.run_digest]))
-            if not self.checkpoint_ns and not (parent and parent.record.is_tagged):
-                puts |= yield from tags.plan_thread_marker(self.group)
-            if self._is_run or is_update:
-                puts |= order.encode_pointer(record)
-                if parent_id and checkpoint["id"] < parent_id:
-                    puts[layout.SKEW_MARKER] = layout.encode_marker({})
-            with suppress(ConflictError):
-                conditions = guard | encoder.conditions | changes.conditions
-                result = yield from _group.commit(self.group, puts, if_object_versions=conditions)
-                head = Head(replace(record, object_version=result.version), encoder.logs)
-                self._cache_head(head)
-                return
-            donors, has_conflicted = [], True
+            record = replace(record, epoch=(yield from self._select_epoch(record, pointer)))
+            puts, conditions = order.plan_pointer_move(pointer, record)
+            orphans = []
+            if lost_name and context.writer.origin is Origin.GRAPH:
+                hidden = stored.get(lost_name)
+                conditions[lost_name] = hidden.version if hidden else 0
+                record = self._replace_lost_parent(record, lost_name, bool(hidden), puts)
+                orphans = [] if hidden else [NameRange(layout.format_writes_prefix(lost_name))]
+            elif lost_name and context.writer.origin is Origin.MIGRATION:
+                # The source lacks the parent too, so its delta histories start here.
+                record = replace(record, delta_steps={})
+            puts |= encoder.puts | changes.puts | {name: record.encode()}
+            conditions |= encoder.conditions | changes.conditions
+            version = yield from self._commit(fence, record.run_digest, puts, conditions, orphans)
+            if version:
+                break
             yield from backoff.wait()
+            conflict_count += 1
+            if conflict_count == 1 and context.writer.fence == fence:
+                yield from self._read_state()
+            # Most conflicts come from the fence or the pointer, and leave the cached data valid.
+            if conflict_count > 1 or (
+                not self._has_new_fence(fence) and context.pointer == pointer
+            ):
+                donors, is_stale = [], True
+        if record.get_rank() > pointer.rank:
+            context.pointer = Pointer(record.get_rank(), version)
+        head = Head(replace(record, object_version=version), encoder.logs, is_written=True)
+        self._cache.set_head(self.group.name, head)
+        self._writers.remove_read(self._address, checkpoint["id"])
+        if self.lineage:
+            transcripts.update_lineage()
+            has_snapshot = any(isinstance(value, _DeltaSnapshot) for value in values.values())
+            is_needed = has_snapshot or record.delta_steps or self.lineage.replayed_channels
+            child = record if is_needed else None
+            self.lineage.replace_parent(parent_name, child, encoder.logs, encoder.values)
+
+    def _has_new_fence(self, fence: Fence) -> bool:
+        """Return whether a change of the fence explains the conflict of a commit under `fence`."""
+        current = self._context.writer.fence or fence
+        if current.object_version:
+            return current.object_version != fence.object_version
+        return current != fence
+
+    def _select_epoch(self, record: Record, pointer: Pointer) -> Operation[int]:
+        writer = self._context.writer
+        if writer.origin is Origin.GRAPH:
+            checkpoint_id = layout.parse_checkpoint_id(record.name)
+            return writer.raise_epoch(pointer.rank.create_successor(checkpoint_id).epoch)
+        if pointer.rank.epoch:
+            # A checkpoint that is stored again keeps its rank.
+            objects = yield from self._read_state([record.name])
+            if record.name in objects:
+                return Rank.decode(objects[record.name]).epoch
+        return pointer.rank.epoch
+
+    def _replace_lost_parent(
+        self, record: Record, parent_name: str, is_hidden: bool, puts: dict[str, Put]
+    ) -> Record:
+        """Return `record` with a parent that has its delta history, and add that to `puts`."""
+        channels = record.delta_steps.keys() | (
+            self.lineage.replayed_channels if self.lineage else set()
+        )
+        required = {name for name in channels if record.needs_history(name)}
+        # A hidden parent has the history for a copy of its child, but maybe not that of a run.
+        if not channels or (not self.lineage if is_hidden else not required):
+            return record
+        histories = self.lineage.get_histories(parent_name, required) if self.lineage else {}
+        if missing := required - histories.keys():
+            raise ConflictError(
+                f"thread {self.group.name!r} lacks checkpoint {record.parent_id!r}, on which the "
+                f"delta channels {sorted(missing)} depend, so the new checkpoint is not stored"
+            )
+        ancestor_id = f"{record.parent_id}+{layout.create_random_id()}"
+        puts |= encode_ancestor(self.checkpoint_ns, ancestor_id, histories)
+        delta_steps = dict.fromkeys(required, 1) | record.delta_steps
+        return replace(record, parent_id=ancestor_id, delta_steps=delta_steps)
 
     def store_writes(
-        self, writes: Sequence[tuple[str, Any]], task_id: str, task_path: str
+        self, task_id: str, writes: Sequence[tuple[str, int, str, Any]]
     ) -> Operation[None]:
+        """Store the task path, the index, the channel and the value of each of `writes`."""
         if self.checkpoint_id is None:
             raise KeyError("checkpoint_id")
+        if not self.lineage:
+            self._context = self._writers.find_update(self._config, self._address) or self._context
+        writer = self._context.writer
         record_name = layout.format_record_name(self.checkpoint_ns, self.checkpoint_id)
-        donors = self._cache.list_enclosing_heads(self.group.name, self.checkpoint_ns)
+        prefix = pending_writes.format_task_prefix(record_name, task_id)
+        run_digest = layout.compute_run_digest(get_checkpoint_metadata(self._config, {}))
+        donors = self._cache.list_enclosing_heads(*self._address)
         donors[:0] = filter(None, [self.get_cached_head()])
-        backoff, has_conflicted = Backoff(self.group), False
-        while writes:
+        if writes and not writer.fence:
+            yield from self._read_state()
+        stored: list[pending_writes.WriteBatch] = []
+        backoff = Backoff(self.group)
+        while writes and (fence := writer.fence):
             encoder = WritesEncoder(self._serde, donors)
-            encoder.encode_writes(record_name, writes, task_id, task_path)
-            conditions = (yield from self._select_guard(has_conflicted)) | encoder.conditions
-            with suppress(ConflictError):
-                yield from _group.commit(self.group, encoder.puts, if_object_versions=conditions)
+            rows = []
+            for task_path, index, channel, value in writes:
+                if channel == RESUME and run_digest:
+                    # Each run repeats all earlier answers of the task in its own batch.
+                    answers = yield from self._read_answers(stored, encoder.conditions)
+                    encoded = encoder.encode_growing_list(value, answers)
+                else:
+                    encoded = encoder.encode_value(value)
+                rows.append(Write(task_path, task_id, index, channel, encoded))
+            if self.lineage:
+                self.lineage.add_writes(record_name, rows, encoder.logs)
+            batch = pending_writes.add_writes(prefix, stored, run_digest, rows)
+            puts = encoder.puts | {batch.name: batch.encode()}
+            conditions = encoder.conditions | {batch.name: batch.object_version}
+            if (yield from self._commit(fence, run_digest, puts, conditions)):
                 return
-            donors, has_conflicted = [], True
             yield from backoff.wait()
+            if self._has_new_fence(fence) and not stored:
+                continue
+            yield from self._read_state()
+            _, (objects,) = yield from read_ranges(self.group, [select_prefix(prefix)])
+            previous, stored = stored, pending_writes.decode_batches(objects)
+            if stored == previous and not self._has_new_fence(fence):
+                donors = []
+            indexes = {write.write_index for batch in stored for write in batch.writes}
+            writes = [write for write in writes if write[1] < 0 or write[1] not in indexes]
 
-    def _select_guard(self, has_conflicted: bool) -> Operation[dict[str, int]]:
-        """Return the condition for a commit of a run that has no parent record to depend on."""
-        root = self._cache.get_head(self.group.name, "")
-        if not self._is_run or root is None or not root.record.object_version:
-            return {}
-        if has_conflicted:
-            return (yield from self._read_guard(accepts_records=True))
-        return {root.record.name: root.record.object_version}
-
-    def _read_guard(self, *, accepts_records: bool) -> Operation[dict[str, int]]:
-        """Return a condition on `PRUNE_MARKER`, or with `accepts_records` on any root record.
-
-        Raises:
-            ConflictError: No such object exists, so the thread was deleted.
-        """
-        records = RangeRead(layout.format_prefix(layout.RECORDS, ""), limit=1, metadata_only=True)
-        snapshot = yield from _group.read(
-            self.group,
-            [ObjectRead(layout.PRUNE_MARKER, metadata_only=True)],
-            ranges=[records],
-            touch=False,
-        )
-        for stored in [*snapshot.objects.values(), *snapshot.ranges[0].objects * accepts_records]:
-            return {stored.name: stored.version}
-        raise ConflictError(
-            f"thread {self.group.name!r} was deleted during this run, so its state is not stored"
-        )
+    def _read_answers(
+        self, batches: Sequence[pending_writes.WriteBatch], conditions: dict[str, int]
+    ) -> Operation[Source | None]:
+        """Read the last resume values of `batches` that are in logs, and add their condition."""
+        found = [(b, w.value) for b in batches for w in b.writes if w.channel == RESUME]
+        if not found or not found[-1][1].log_id:
+            return None
+        batch, channel = found[-1]
+        log_ids = channel.list_log_ids()
+        ranges = [select_prefix(layout.format_log_prefix(log_id)) for log_id in log_ids]
+        _, pages = yield from read_ranges(self.group, ranges)
+        logs = {key: Log(key).add_objects(page) for key, page in zip(log_ids, pages, strict=True)}
+        for part in channel.list_slices():
+            if len(logs[part.log_id].items) < part.end:
+                return None  # A prune has moved the items.
+            decode_items(self._serde, logs[part.log_id], part.get_indexes())
+        conditions[batch.name] = batch.object_version
+        return Source(channel, logs)

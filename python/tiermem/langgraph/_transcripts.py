@@ -6,6 +6,7 @@ other object is a chunk: the entries that one checkpoint added, named by the fir
 
 from __future__ import annotations
 
+import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -27,6 +28,8 @@ from .._operation import Operation
 from .._types import Object, Put, RangeRead
 from . import _layout as layout
 from ._layout import Record, TranscriptPosition
+from ._lineage import Lineage, TranscriptRow
+from ._values import serialize_value
 
 
 class _StoredTranscript(NamedTuple):
@@ -68,28 +71,38 @@ def _require(write: _TranscriptWrite, is_valid: bool, rule: str) -> None:
 
 
 def read_transcript(
-    group: GroupBase, serde: SerializerProtocol, checkpoint_ns: str, ref: _TranscriptRef
+    group: GroupBase,
+    serde: SerializerProtocol,
+    checkpoint_ns: str,
+    ref: _TranscriptRef,
+    lineage: Lineage | None,
 ) -> Operation[_Transcript]:
     """Read the entries up to `ref.head`, with one call for each transcript that has some."""
-    entries: list[_TranscriptEntry] = []
+    rows: list[TranscriptRow] = []
     transcript_id, head, has_later_entries = ref.transcript_id, ref.head, False
     while True:
         prefix = _format_prefix(checkpoint_ns, transcript_id)
         _, (objects,) = yield from read_ranges(group, [select_prefix(prefix)])
-        own_entries = []
+        own_rows = []
         for seq, message_id, value in _decode_chunks(objects[1:]):
             if seq <= head:
-                own_entries.append(_TranscriptEntry(seq, message_id, serde.loads_typed(value)))
+                own_rows.append((message_id, value))
             elif transcript_id == ref.transcript_id:
                 has_later_entries = True
-        entries[:0] = own_entries
+        rows[:0] = own_rows
         transcript_id, fork_seq = layout.decode_fields(objects[0]) if objects else ("", 0)
         if not (head := min(head, fork_seq)):
             break
-    if len(entries) != ref.head:
+    if len(rows) != ref.head:
         raise InvalidArgumentError(
-            f"transcript {ref.transcript_id!r} has {len(entries)} entries, but head is {ref.head}"
+            f"transcript {ref.transcript_id!r} has {len(rows)} entries, but head is {ref.head}"
         )
+    if lineage:
+        lineage.transcripts.setdefault(ref.transcript_id, rows)
+    entries = [
+        _TranscriptEntry(seq, message_id, serde.loads_typed(value))
+        for seq, (message_id, value) in enumerate(rows, 1)
+    ]
     return _Transcript(ref.transcript_id, entries, has_later_entries)
 
 
@@ -111,19 +124,51 @@ class TranscriptWriter:
         record_name: str,
         values: Mapping[str, Any],
         new_versions: ChannelVersions,
+        lineage: Lineage | None,
     ) -> None:
+        self._lineage = lineage or Lineage()
         self._group, self._serde, self._new_versions = group, serde, new_versions
         self._checkpoint_ns, self._record_name = checkpoint_ns, record_name
         self._writes: dict[str, _TranscriptWrite] = {}
+        # By channel: the transcript ID that LangGraph uses, and the serialized entries.
+        self._requested_ids: dict[str, str] = {}
+        self._new_rows: dict[str, list[TranscriptRow]] = {}
+        self._all_rows: dict[str, list[TranscriptRow]] = {}
+        self._positions: dict[str, TranscriptPosition] = {}
         for channel, value in values.items():
             if isinstance(value, _TranscriptRef):
                 value = _TranscriptWrite(value.transcript_id, value.head, value.head)
             if isinstance(value, _TranscriptWrite):
                 self._check_form(channel, value)
-                self._writes[channel] = value
+                self._add_channel(channel, value)
+
+    def _add_channel(self, channel: str, write: _TranscriptWrite) -> None:
+        aliases, parent_id = self._lineage.transcript_aliases, write.parent_transcript_id
+        self._requested_ids[channel] = write.transcript_id
+        write = self._writes[channel] = write._replace(
+            transcript_id=aliases.get(write.transcript_id, write.transcript_id),
+            parent_transcript_id=parent_id and aliases.get(parent_id, parent_id),
+        )
+        rows = [(e.message_id, serialize_value(self._serde, e.value)) for e in write.entries]
+        self._new_rows[channel] = rows
+        known = self._lineage.transcripts
+        base_rows = known.get(write.transcript_id) or known.get(
+            write.parent_transcript_id or "", []
+        )
+        if len(base_rows) >= write.base:
+            self._all_rows[channel] = base_rows[: write.base] + rows
+
+    def update_lineage(self) -> None:
+        """Record the last result of `plan_changes` after its commit."""
+        for channel, rows in self._all_rows.items():
+            stored_id, write = self._positions[channel].transcript_id, self._writes[channel]
+            for replaced_id in (write.transcript_id, write.parent_transcript_id or ""):
+                self._lineage.transcripts.pop(replaced_id, None)
+            self._lineage.transcripts[stored_id] = rows
+            self._lineage.transcript_aliases[self._requested_ids[channel]] = stored_id
 
     def _check_form(self, channel: str, write: _TranscriptWrite) -> None:
-        other_ids = [other.transcript_id for other in self._writes.values()]
+        other_ids = self._requested_ids.values()
         _require(write, write.transcript_id not in other_ids, "one put writes it at most once")
         has_ids = all(isinstance(e.message_id, str) and e.message_id for e in write.entries)
         _require(write, has_ids, "each entry has a non-empty message_id")
@@ -144,6 +189,7 @@ class TranscriptWriter:
         A write that continues the position of `parent` needs no read until its commit conflicts.
         """
         changes = TranscriptChanges({}, {}, {})
+        self._positions = changes.positions
         if not self._writes:
             return changes
         changes.conditions[self._record_name] = 0
@@ -165,6 +211,9 @@ class TranscriptWriter:
             heads = {key: transcript.last_seq for key, transcript in stored.items()}
             heads |= {w.transcript_id: w.base for w in self._writes.values()}
         for channel, write in self._writes.items():
+            if is_parent_pruned and write.base and channel in self._all_rows:
+                self._restore_transcript(changes, channel)
+                continue
             if transcript := stored.get(write.transcript_id):
                 self._check_append(channel, write, transcript, heads)
             else:
@@ -175,13 +224,21 @@ class TranscriptWriter:
             self._add_write(changes, channel, not transcript or write.head >= transcript.last_seq)
         return changes
 
+    def _restore_transcript(self, changes: TranscriptChanges, channel: str) -> None:
+        """Store all entries under a new ID, since others may have replaced the pruned ones."""
+        transcript_id, rows = str(uuid.uuid4()), self._all_rows[channel]
+        changes.positions[channel] = TranscriptPosition(transcript_id, len(rows), True)
+        for seq, fields in enumerate([[None, 0], rows]):
+            name = _format_name(self._checkpoint_ns, transcript_id, seq)
+            changes.puts[name] = Put(layout.encode_fields(fields))
+
     def _add_write(self, changes: TranscriptChanges, channel: str, is_chunk_end: bool) -> None:
         write = self._writes[channel]
         position = TranscriptPosition(write.transcript_id, write.head, is_chunk_end)
         changes.positions[channel] = position
         if write.entries:
             name = _format_name(self._checkpoint_ns, write.transcript_id, write.base + 1)
-            rows = [(e.message_id, self._serde.dumps_typed(e.value)) for e in write.entries]
+            rows = self._new_rows[channel]
             changes.puts[name], changes.conditions[name] = Put(layout.encode_fields(rows)), 0
 
     def _read_state(

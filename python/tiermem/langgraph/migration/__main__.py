@@ -1,7 +1,7 @@
 """Copy the threads and store items of LangGraph from PostgreSQL or SQLite into tiermem.
 
 The source is only read. Everything keeps its age and is verified after the copy. Repeat the command
-to resume it, or to copy what has been added to the source since.
+to resume it, or to apply what has changed in the source since.
 """
 
 from __future__ import annotations
@@ -10,7 +10,7 @@ import argparse
 import functools
 import sys
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
@@ -18,10 +18,11 @@ from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
 from ..._adapter import split_list
 from ..._client import Client
+from ._ledger import Ledger
 from ._serde import VerbatimSerializer
 from ._source import open_source
-from ._store_items import import_items
-from ._threads import ThreadImport
+from ._store_items import import_items, plan_item_deletions
+from ._threads import import_thread, plan_thread_deletions
 
 _NAMES_PER_REPORT = 1000
 
@@ -45,17 +46,17 @@ def _parse_arguments(words: Sequence[str] | None) -> argparse.Namespace:
     return arguments
 
 
-def _import_all(kind: str, names: list[str], import_one: Callable[[str], bool], jobs: int) -> int:
+def _run_tasks(kind: str, action: str, tasks: Mapping[str, Callable[[], bool]], jobs: int) -> int:
     """Report the progress and each failure, and return the count of failures."""
 
     def try_import(name: str) -> str:
         try:
-            return "copied" if import_one(name) else "unchanged"
+            return action if tasks[name]() else "unchanged"
         except Exception as error:  # One unreadable thread must not stop the others.
             print(f"error: {kind} {name!r}: {type(error).__name__}: {error}", file=sys.stderr)
             return "failed"
 
-    counts = Counter(copied=0, unchanged=0, failed=0)
+    names, counts = list(tasks), Counter({action: 0, "unchanged": 0, "failed": 0})
     with ThreadPoolExecutor(jobs) as executor:
         for batch in split_list(names, _NAMES_PER_REPORT):
             counts.update(executor.map(try_import, batch))
@@ -76,17 +77,31 @@ def _run_migration(arguments: argparse.Namespace) -> int:
             raise LookupError("the source has neither a table 'checkpoints' nor a table 'store'")
         # An unreachable cluster or a wrong token fails here, and not once for each thread.
         client.get_overrides(arguments.namespace)
-        return _import_all(
-            "thread",
-            source.list_distinct_values("checkpoints", "thread_id"),
-            lambda thread_id: ThreadImport(source, client, arguments.namespace, thread_id).run(),
-            arguments.jobs,
-        ) + _import_all(
-            "store namespace",
-            source.list_distinct_values("store", "prefix"),
-            functools.partial(import_items, source, client, arguments.store_namespace),
-            arguments.jobs,
-        )
+        failure_count = 0
+        for kind, namespace, column, import_one, plan_deletions in [
+            (
+                "thread",
+                arguments.namespace,
+                ("checkpoints", "thread_id"),
+                import_thread,
+                plan_thread_deletions,
+            ),
+            (
+                "store namespace",
+                arguments.store_namespace,
+                ("store", "prefix"),
+                import_items,
+                plan_item_deletions,
+            ),
+        ]:
+            ledger = Ledger(client, namespace, source.location)
+            names = source.list_distinct_values(*column)
+            copies = {name: functools.partial(import_one, source, ledger, name) for name in names}
+            failure_count += _run_tasks(kind, "copied", copies, arguments.jobs)
+            ledger.link_runs()
+            if deletions := plan_deletions(source, ledger):
+                failure_count += _run_tasks(kind, "deleted", deletions, arguments.jobs)
+        return failure_count
 
 
 def main(words: Sequence[str] | None = None) -> int:

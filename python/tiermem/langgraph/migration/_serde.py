@@ -12,8 +12,11 @@ from dataclasses import dataclass
 from typing import Any
 
 import ormsgpack
+from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
 from ..._errors import InvalidArgumentError
+from .._values import PLAIN_TYPE
 
 _OPTIONS = ormsgpack.OPT_NON_STR_KEYS
 
@@ -27,12 +30,15 @@ class OpaqueValue:
 
 
 class VerbatimSerializer:
-    """Its output is valid input for `JsonPlusSerializer`."""
+    """With the default `type_name`, its output is valid input for `JsonPlusSerializer`."""
+
+    def __init__(self, type_name: str = "msgpack") -> None:
+        self._type_name = type_name
 
     def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
         if isinstance(obj, OpaqueValue):
             return obj.type_name, obj.data
-        return "msgpack", ormsgpack.packb(obj, option=_OPTIONS)
+        return self._type_name, ormsgpack.packb(obj, option=_OPTIONS)
 
     def loads_typed(self, data: tuple[str, bytes]) -> Any:
         type_name, content = data
@@ -41,6 +47,16 @@ class VerbatimSerializer:
         if type_name != "msgpack":
             return OpaqueValue(type_name, bytes(content or b""))
         return ormsgpack.unpackb(content, ext_hook=ormsgpack.Ext, option=_OPTIONS)
+
+
+def create_plain_serializer(serde: SerializerProtocol) -> SerializerProtocol:
+    """Return a variant of `serde` whose MessagePack the saver decodes by itself."""
+    plain = VerbatimSerializer(PLAIN_TYPE)
+    return (
+        EncryptedSerializer(serde.cipher, plain)
+        if isinstance(serde, EncryptedSerializer)
+        else plain
+    )
 
 
 def compute_digest(value: Any) -> bytes:

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import json
 import sqlite3
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from pathlib import Path
@@ -13,6 +14,8 @@ from typing import Any
 
 import numpy as np
 from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .._layout import compute_digest
 
 
 @dataclass
@@ -22,14 +25,18 @@ class Source:
     Attributes:
         placeholder: The driver's replacement for the question marks in a query.
         columns_query: Selects the `name` of each column of a table.
+        location: A digest of the address of the database, without credentials.
+        open_transaction: Encloses each use of `saver`.
     """
 
     saver: Any
     placeholder: str
     columns_query: str
+    location: str
+    open_transaction: Callable[[], AbstractContextManager[None]] = nullcontext
 
     def fetch_rows(self, query: str, *parameters: object) -> list[dict[str, Any]]:
-        with self.saver.lock:
+        with self.open_transaction(), self.saver.lock:
             cursor = self.saver.conn.execute(query.replace("?", self.placeholder), parameters)
             names = [column[0] for column in cursor.description]
             return [dict(zip(names, row, strict=True)) for row in cursor.fetchall()]
@@ -50,17 +57,36 @@ def open_source(location: str, serde: SerializerProtocol) -> Iterator[Source]:
         import psycopg
         from langgraph.checkpoint.postgres import PostgresSaver
 
-        with psycopg.Connection[Any].connect(location, autocommit=True) as connection:
-            connection.execute("SET default_transaction_read_only = on")
+        # A pooler shares its sessions with the application, so no setting or prepared statement
+        # may outlive a transaction.
+        with psycopg.Connection[Any].connect(
+            location, autocommit=True, prepare_threshold=None
+        ) as connection:
+            connection.read_only = True
+            lock = threading.Lock()
+
+            @contextmanager
+            def open_transaction() -> Iterator[None]:
+                with lock, connection.transaction():
+                    yield
+
+            with open_transaction():
+                schemas = connection.execute("SELECT current_schema()").fetchall()
+            address = connection.info.host, connection.info.port, connection.info.dbname, schemas
             query = "SELECT attname AS name FROM pg_attribute WHERE attrelid = to_regclass(?)"
-            yield Source(PostgresSaver(connection, serde=serde), "%s", query)
+            digest = compute_digest(repr(address))
+            yield Source(
+                PostgresSaver(connection, serde=serde), "%s", query, digest, open_transaction
+            )
     else:
         from langgraph.checkpoint.sqlite import SqliteSaver
 
-        uri = f"{Path(location).absolute().as_uri()}?mode=ro"
+        uri = f"{Path(location).resolve().as_uri()}?mode=ro"
         with closing(sqlite3.connect(uri, uri=True, check_same_thread=False)) as database:
             saver = SqliteSaver(database, serde=serde)
-            source = Source(saver, "?", "SELECT name FROM pragma_table_info(?)")
+            source = Source(
+                saver, "?", "SELECT name FROM pragma_table_info(?)", compute_digest(uri)
+            )
             # The set-up of the saver would write to the database.
             saver.is_setup = True
             saver._has_task_path = "task_path" in source.list_columns("writes")

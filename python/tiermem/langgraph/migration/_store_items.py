@@ -2,36 +2,65 @@
 
 from __future__ import annotations
 
+import functools
 import json
-from collections.abc import Iterator, Mapping
-from typing import Any
+import math
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 from ... import _group
-from ..._adapter import Namespace, preserve_age
-from ..._client import Client
-from ..._errors import TiermemError
+from ..._adapter import Namespace, preserve_age, split_list
+from ..._errors import ConflictError, TiermemError
 from ..._group import GroupBase
 from ..._operation import run_blocking
 from ..._types import Object, Put
 from .. import _items as items
 from .._store_writes import Changes, update_items
+from ._ledger import Entry, Ledger, format_entry_name
+from ._serde import compute_digest
 from ._source import Source, decode_embedding, decode_time
 
 
-def import_items(source: Source, client: Client, namespace: str, prefix: str) -> bool:
+class _Version(NamedTuple):
+    """Describes an item. `content` is a digest of all that a refresh of its TTL keeps."""
+
+    updated: float
+    expires: float
+    content: str
+
+    @classmethod
+    def compute(cls, item: Object | Put) -> _Version:
+        times = item.metadata or {}
+        content = compute_digest(
+            [item.data, times["updated"], times.get("ttl"), "expires" in times]
+        )
+        return cls(float(times["updated"]), float(times.get("expires", math.inf)), content.hex())
+
+    def replaces(self, stored: _Version) -> bool:
+        """SQLite has whole seconds, so at equal update times other content is the later one."""
+        if self.content == stored.content:
+            return self.expires > stored.expires
+        return self.updated >= stored.updated
+
+
+def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
     """Copy the items whose labels, joined by periods, are `prefix`. Return whether any changed."""
     (row,) = source.fetch_rows("SELECT max(updated_at) AS time FROM store WHERE prefix = ?", prefix)
     if row["time"] is None:
         return False
-    group = client.group(namespace, items.format_group_name(prefix.split(".")))
+    group = ledger.client.group(ledger.namespace, items.format_group_name(prefix.split(".")))
     target = preserve_age(group, last_access_time=decode_time(row["time"]))
-    now, _ = run_blocking(Namespace(client, namespace).get_cluster_time())
-    copied_counts = [_import_page(target, page) for page in _read_pages(source, prefix, now)]
-    return any(copied_counts)
+    now, _ = run_blocking(Namespace(ledger.client, ledger.namespace).get_cluster_time())
+    conflicts: list[str] = []
+    counts = [_import_page(target, ledger, p, now, conflicts) for p in _read_pages(source, prefix)]
+    if conflicts:
+        raise ConflictError(
+            f"the items {conflicts} were deleted in tiermem, but have changed in the source"
+        )
+    return any(counts)
 
 
-def _read_pages(source: Source, prefix: str, now: float) -> Iterator[dict[str, Put]]:
-    """Yield the items that have not expired."""
+def _read_pages(source: Source, prefix: str) -> Iterator[dict[str, Put]]:
     has_vectors = bool(source.list_columns("store_vectors"))
     query = "SELECT * FROM store WHERE prefix = ? AND key {} ? ORDER BY key LIMIT ?"
     rows = source.fetch_rows(query.format(">="), prefix, "", items.PAGE_LENGTH)
@@ -48,7 +77,6 @@ def _read_pages(source: Source, prefix: str, now: float) -> Iterator[dict[str, P
         yield {
             items.format_item_name(row["key"]): _encode_row(row, vectors.get(row["key"], []))
             for row in rows
-            if not row.get("expires_at") or decode_time(row["expires_at"]) > now
         }
         rows = source.fetch_rows(query.format(">"), prefix, rows[-1]["key"], items.PAGE_LENGTH)
 
@@ -62,31 +90,104 @@ def _encode_row(row: dict[str, Any], vectors: list[bytes]) -> Put:
     return items.encode_item(items.encode_value(value), vectors, times)
 
 
-def _import_page(group: GroupBase, puts: dict[str, Put]) -> int:
-    """Put the items that are absent or older in `group`, and return their count."""
+def _apply_changes(group: GroupBase, found: Mapping[str, Object], changes: Changes) -> None:
+    """Commit `changes`, except to the items that the application has changed since `found`."""
 
-    def is_current(stored: Object) -> bool:
-        put = puts[stored.name]
-        actual, expected = (
-            (float(times["updated"]), float(times.get("expires", 0)))
-            for times in (stored.metadata, put.metadata or {})
+    def select_changes(current: Mapping[str, Object]) -> Changes:
+        old, new = ({n: s.version for n, s in objects.items()} for objects in (found, current))
+        return {name: put for name, put in changes.items() if old.get(name) == new.get(name)}
+
+    run_blocking(update_items(group, list(changes), select_changes))
+
+
+def _import_page(
+    group: GroupBase, ledger: Ledger, puts: dict[str, Put], now: float, conflicts: list[str]
+) -> int:
+    """Change the items that are new or older in `group`, and return their count."""
+    versions = {name: _Version.compute(put) for name, put in puts.items()}
+    entry_names = {name: format_entry_name(group.name, name) for name in puts}
+    old_entries = ledger.read_entries(entry_names.values())
+    found = run_blocking(_group.read(group, puts)).objects
+    changes: dict[str, Put | None] = {}
+    entries: dict[str, Entry] = {}
+    for name, version in versions.items():
+        created = (puts[name].metadata or {})["created"]
+        old_entry = old_entries.get(entry_names[name])
+        matched = old_entry if old_entry and old_entry.identity == created else None
+        entry = ledger.create_entry(matched, created, version.content, repr(version.expires))
+        if name in found:
+            if version.replaces(_Version.compute(found[name])):
+                changes[name] = puts[name] if version.expires > now else None
+        elif version.expires <= now:
+            continue
+        elif old_entry and float(old_entry.expires) > now:
+            # The copy cannot have expired, so the application has deleted it.
+            if old_entry.content != entry.content:
+                conflicts.append(name.removeprefix(items.NAME_PREFIX))
+            entry = old_entry._replace(expires=entry.expires)
+        else:
+            changes[name] = puts[name]
+        if entry != old_entry:
+            entries[entry_names[name]] = entry
+    if changes:
+        _apply_changes(group, found, changes)
+        found = run_blocking(_group.read(group, changes)).objects
+    for name, put in changes.items():
+        if versions[name].replaces(_Version.compute(found[name])) if name in found else put:
+            raise TiermemError(f"the item {name!r} differs after the copy")
+    ledger.write_entries(entries)
+    return len(changes)
+
+
+def plan_item_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[[], bool]]:
+    """Return a deletion for each store namespace with copied items that the source has lost."""
+    entries = ledger.read_entries()
+    rows = (
+        source.fetch_rows("SELECT prefix, key FROM store") if source.list_columns("store") else []
+    )
+    names = {format_entry_name(f"{r['prefix']}.", items.format_item_name(r["key"])) for r in rows}
+    missing_by_group: dict[str, dict[str, Entry]] = {}
+    for name, entry in ledger.select_missing(entries, names).items():
+        missing_by_group.setdefault(name[: name.rindex("/") + 1], {})[name] = entry
+    deletions: dict[str, Callable[[], bool]] = {}
+    for group_name in ledger.client.list_groups(ledger.namespace) if missing_by_group else ():
+        if missing := missing_by_group.pop(format_entry_name(group_name), None):
+            deletions[group_name[:-1]] = functools.partial(
+                _delete_items, ledger, group_name, missing
+            )
+    for missing in missing_by_group.values():
+        ledger.remove_obsolete(missing)
+    return deletions
+
+
+def _delete_items(ledger: Ledger, group_name: str, missing: Mapping[str, Entry]) -> bool:
+    """Delete the items of the entries `missing`, unless they have changed in tiermem."""
+    group = ledger.client.group(ledger.namespace, group_name)
+    target = preserve_age(group, idle_time=group.stat().idle_time.total_seconds())
+    entries: dict[str, Entry] = {}
+
+    def add_page(objects: list[Object]) -> bool:
+        for stored in objects:
+            if entry := missing.get(format_entry_name(group_name, stored.name)):
+                ledger.check_same_source(entry)
+                entries[stored.name] = entry
+        return False
+
+    run_blocking(items.visit_pages(target, add_page, items.PAGE_LENGTH, metadata_only=True))
+    conflicts = []
+    for names in split_list(list(entries), items.PAGE_LENGTH):
+        found = run_blocking(_group.read(target, names)).objects
+        changes: dict[str, None] = {}
+        for name, stored in found.items():
+            version, entry = _Version.compute(stored), entries[name]
+            if version.content == entry.content and version.expires <= float(entry.expires):
+                changes[name] = None
+            else:
+                conflicts.append(name.removeprefix(items.NAME_PREFIX))
+        _apply_changes(target, found, changes)
+    if conflicts:
+        raise ConflictError(
+            f"the items {conflicts} were deleted in the source, but have changed in tiermem"
         )
-        return actual > expected or (actual == expected and stored.data == put.data)
-
-    def read_outdated_versions() -> dict[str, int]:
-        found = run_blocking(_group.read(group, puts)).objects
-        outdated = {
-            name: stored.version for name, stored in found.items() if not is_current(stored)
-        }
-        return outdated | {name: 0 for name in puts if name not in found}
-
-    def select_puts(old: Mapping[str, Object]) -> Changes:
-        """Leave out an item that the application has changed since the comparison."""
-        versions = {name: stored.version for name, stored in old.items()}
-        return {name: puts[name] for name in outdated if versions.get(name, 0) == outdated[name]}
-
-    if outdated := read_outdated_versions():
-        run_blocking(update_items(group, list(outdated), select_puts))
-        if names := read_outdated_versions():
-            raise TiermemError(f"the item {min(names)!r} differs after the copy")
-    return len(outdated)
+    ledger.remove_obsolete(missing)
+    return bool(entries)

@@ -1,12 +1,16 @@
 """Copies one thread with all its checkpoints and pending writes, and verifies the copy.
 
 The object `import` of the thread exists from the start of the copy. After the verification, it gets
-a digest of the keys in the source, by which a later run recognizes an unchanged thread.
+a digest of the keys in the source, by which a later run recognizes an unchanged thread. The fence
+shows whether anything but the migration has written to the thread.
 """
 
 from __future__ import annotations
 
-from typing import Any
+import functools
+import itertools
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 from langgraph.checkpoint.base import CheckpointTuple
 
@@ -16,11 +20,16 @@ from ..._client import Client
 from ..._errors import ConflictError, TiermemError
 from ..._group import GroupBase
 from ..._operation import run_blocking
-from ..._types import RangeRead
+from ..._types import TAG_PREFIX, NameRange, Object
 from .. import _layout as layout
+from .. import _tags as tags
+from .._fence import Fence
+from .._pending_writes import decode_writes
 from .._reads import create_config
-from .._saver import TiermemSaver
-from ._serde import compute_digest
+from .._saver import TiermemSaver, _resolve_config
+from .._writers import Origin, WriterRegistry
+from ._ledger import Entry, Ledger, format_entry_name
+from ._serde import compute_digest, create_plain_serializer
 from ._source import Source, decode_time
 
 _MARKER_NAME, _DIGEST_KEY = "import", "source"
@@ -37,12 +46,72 @@ class _ImportNamespace(Namespace):
         return preserve_age(super().get_group(name), last_access_time=self._last_access_time)
 
 
-class ThreadImport:
-    """The import of the thread `thread_id` into `namespace`."""
+class VerificationError(TiermemError):
+    """The copy differs from the source."""
 
-    def __init__(self, source: Source, client: Client, namespace: str, thread_id: str) -> None:
-        self._source, self._client, self._namespace = source, client, namespace
-        self._thread_id = thread_id
+
+class _Summary(NamedTuple):
+    """The result of `_summarize`, and the task ID, task path and index of each pending write."""
+
+    digests: dict[Any, bytes]
+    write_keys: set[tuple[str, str, int]]
+
+
+def _read_import_state(group: GroupBase) -> tuple[Fence, Object | None]:
+    """Return the fence and the marker. A copy of format 2 has no fence, but a marker."""
+    snapshot = run_blocking(_group.read(group, [_MARKER_NAME, layout.FENCE], touch=False))
+    fence = Fence.decode(snapshot.version, snapshot.objects.values())
+    marker = snapshot.objects.get(_MARKER_NAME)
+    if marker and not fence.object_version:
+        objects = _list_objects(group, "")
+        is_changed = any(stored.name.startswith(layout.POINTERS) for stored in objects)
+        if _DIGEST_KEY in marker.metadata:
+            is_changed |= any(
+                s.version > marker.version for s in objects if not s.name.startswith(TAG_PREFIX)
+            )
+        fence = fence._replace(is_import=not is_changed)
+    return fence, marker
+
+
+def _list_objects(group: GroupBase, prefix: str) -> list[Object]:
+    ranges = [select_prefix(prefix, metadata_only=True)]
+    return run_blocking(read_ranges(group, ranges, touch=False))[1][0]
+
+
+def plan_thread_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[[], bool]]:
+    """Return a deletion for each copied thread that the source no longer has."""
+    entries = ledger.read_entries()
+    thread_ids = source.list_distinct_values("checkpoints", "thread_id")
+    missing = ledger.select_missing(entries, set(map(format_entry_name, thread_ids)))
+
+    def delete_thread(thread_id: str, entry: Entry) -> bool:
+        ledger.check_same_source(entry)
+        group = ledger.client.group(ledger.namespace, thread_id)
+        fence, _ = _read_import_state(group)
+        if not fence.is_import:
+            raise ConflictError("it was deleted in the source, but has changed in tiermem")
+        group.commit(delete_group=True, if_version=fence.group_version)
+        ledger.write_entries({format_entry_name(thread_id): None})
+        return True
+
+    deletions: dict[str, Callable[[], bool]] = {}
+    for thread_id in ledger.client.list_groups(ledger.namespace) if missing else ():
+        if entry := missing.pop(format_entry_name(thread_id), None):
+            deletions[thread_id] = functools.partial(delete_thread, thread_id, entry)
+    ledger.remove_obsolete(missing)
+    return deletions
+
+
+def import_thread(source: Source, ledger: Ledger, thread_id: str) -> bool:
+    return ThreadImport(source, ledger, thread_id).run()
+
+
+class ThreadImport:
+    """The import of the thread `thread_id` into the namespace of `ledger`."""
+
+    def __init__(self, source: Source, ledger: Ledger, thread_id: str) -> None:
+        self._source, self._ledger, self._thread_id = source, ledger, thread_id
+        self._group = ledger.client.group(ledger.namespace, thread_id)
         query = "SELECT checkpoint_id, checkpoint_ns FROM checkpoints WHERE thread_id = ?"
         # In the order of IDs, a checkpoint follows those with which it can share items.
         self._keys = sorted(tuple(row.values()) for row in source.fetch_rows(query, thread_id))
@@ -51,6 +120,12 @@ class ThreadImport:
         columns = f"checkpoint_id, checkpoint_ns, task_id, idx, {task_path}"
         rows = source.fetch_rows(f"SELECT {columns} FROM {table} WHERE thread_id = ?", thread_id)
         self._write_keys = sorted(tuple(row.values()) for row in rows)
+        self._is_postgresql = table == "checkpoint_writes"
+        self._writes_query = (
+            f"SELECT task_id, {task_path}, idx, channel, type, "
+            f"{'blob' if self._is_postgresql else 'value'} FROM {table} "
+            "WHERE thread_id = ? AND checkpoint_id = ? AND checkpoint_ns = ?"
+        )
 
     def run(self) -> bool:
         """Return whether anything had to be copied."""
@@ -61,79 +136,145 @@ class ThreadImport:
         written = {key[:2] for key in self._write_keys}
         pending = [_summarize(self._read_source(key)) for key in latest.values() if key in written]
         digest = compute_digest([self._keys, self._write_keys, pending]).hex()
-        pointers = RangeRead(layout.POINTERS, limit=1, metadata_only=True)
-        group = self._client.group(self._namespace, self._thread_id)
-        snapshot = group.read([_MARKER_NAME], ranges=[pointers], touch=False)
-        marker = snapshot.objects.get(_MARKER_NAME)
-        if marker and layout.decode_marker(marker).get(_DIGEST_KEY) == digest:
+        name = format_entry_name(self._thread_id)
+        old_entry = self._ledger.read_entries([name]).get(name)
+        identities = [layout.compute_digest(key[0]) for key in self._keys]
+        matched = old_entry if old_entry and old_entry.identity in identities else None
+        entry = self._ledger.create_entry(matched, identities[-1], digest)
+        fence, marker = _read_import_state(self._group)
+        if old_entry and not fence.group_version:
+            if old_entry.content not in ("", digest):
+                raise ConflictError("it was deleted in tiermem, but has changed in the source")
             return False
-        if snapshot.version and (not marker or snapshot.ranges[0].objects):
+        is_copied = marker and layout.decode_marker(marker).get(_DIGEST_KEY) == digest
+        # The verification of format 2 was weaker, so such a copy is verified again.
+        if is_copied and (fence.object_version or not fence.is_import):
+            if entry != old_entry:
+                self._ledger.write_entries({name: entry})
+            return False
+        if fence.group_version and not fence.is_import:
+            if old_entry and old_entry.content == digest:
+                return False
+            if old_entry:
+                self._ledger.write_entries({name: None})
             raise ConflictError(
-                "it has other checkpoints in tiermem; delete it there to replace it"
+                "it has other checkpoints or writes in tiermem; delete it there to replace it"
             )
-        last_access_time = decode_time(self._read_source(self._keys[-1]).checkpoint["ts"])
-        saver = self._create_saver(last_access_time)
-        target = saver._namespace.get_group(self._thread_id)
-        puts = {_MARKER_NAME: layout.encode_marker({})}
-        run_blocking(_group.commit(target, puts, if_version=snapshot.version))
-        summaries = self._copy_checkpoints(saver)
-        self._verify_copy(self._create_saver(last_access_time), summaries)
-        run_blocking(
-            _group.commit(target, {_MARKER_NAME: layout.encode_marker({_DIGEST_KEY: digest})})
-        )
+        try:
+            self._copy_thread(fence, entry, is_replacement=False)
+        except VerificationError:
+            # The source has deleted or replaced a part of what an earlier run copied.
+            fence, _ = _read_import_state(self._group)
+            if not marker or not fence.is_import:
+                raise
+            self._copy_thread(fence, entry, is_replacement=True)
         return True
 
+    def _copy_thread(self, fence: Fence, entry: Entry, *, is_replacement: bool) -> None:
+        last_access_time = decode_time(self._read_source(self._keys[-1]).checkpoint["ts"])
+        saver = self._create_saver(last_access_time)
+        target, name = (
+            saver._namespace.get_group(self._thread_id),
+            format_entry_name(self._thread_id),
+        )
+        puts = fence.create_successor(is_import=True).encode()
+        puts |= {_MARKER_NAME: layout.encode_marker({})} | tags.encode_tags([tags.MARKER])
+        ranges = [NameRange()] * is_replacement
+        run_blocking(
+            _group.commit(target, puts, delete_ranges=ranges, if_version=fence.group_version)
+        )
+        self._ledger.write_entries({name: entry._replace(content="")})
+        summaries = self._copy_checkpoints(saver)
+        self._verify_copy(self._create_saver(last_access_time), summaries)
+        access = _resolve_config(saver, create_config(self._thread_id, "", ""))
+        marker = layout.encode_marker({_DIGEST_KEY: entry.content})
+        run_blocking(access.store_objects({_MARKER_NAME: marker}))
+        self._ledger.write_entries({name: entry})
+
     def _create_saver(self, last_access_time: float) -> TiermemSaver:
-        saver = TiermemSaver(self._client, serde=self._source.saver.serde)
-        saver._namespace = _ImportNamespace(self._client, self._namespace, last_access_time)
+        serde = self._source.saver.serde
+        # PostgreSQL keeps a part of each checkpoint as JSON, which no serializer has produced.
+        if self._is_postgresql and not self._has_msgpack_values():
+            serde = create_plain_serializer(serde)
+        client = self._ledger.client
+        saver = TiermemSaver(client, serde=serde)
+        saver._namespace = _ImportNamespace(client, self._ledger.namespace, last_access_time)
+        saver._writers = WriterRegistry(Origin.MIGRATION)
         return saver
+
+    def _has_msgpack_values(self) -> bool:
+        query = "SELECT 1 FROM {} WHERE thread_id = ? AND split_part(type, '+', 1) = ? LIMIT 1"
+        return any(
+            self._source.fetch_rows(query.format(table), self._thread_id, "msgpack")
+            for table in ("checkpoint_blobs", "checkpoint_writes")
+        )
 
     def _read_source(self, key: tuple[str, ...]) -> CheckpointTuple:
         checkpoint_id, checkpoint_ns = key
         config = create_config(self._thread_id, checkpoint_ns, checkpoint_id)
-        saved: CheckpointTuple | None = self._source.saver.get_tuple(config)
+        with self._source.open_transaction():
+            saved: CheckpointTuple | None = self._source.saver.get_tuple(config)
         if saved is None:
             raise ConflictError(f"checkpoint {checkpoint_id!r} was deleted during the copy")
         if not isinstance(saved.checkpoint, dict):
             raise TiermemError(f"checkpoint {checkpoint_id!r} is not encoded as MessagePack")
         return saved
 
-    def _copy_checkpoints(self, saver: TiermemSaver) -> dict[tuple[str, ...], dict[Any, bytes]]:
+    def _read_source_writes(self, key: tuple[str, ...]) -> list[tuple[str, str, int, str, Any]]:
+        """Return the task ID, task path, index, channel and value of each write, in that order."""
+        rows = self._source.fetch_rows(self._writes_query, self._thread_id, *key)
+        load_value = self._source.saver.serde.loads_typed
+        return sorted(
+            (task_id, task_path or "", index, channel, load_value((type_name, data)))
+            for task_id, task_path, index, channel, type_name, data in map(dict.values, rows)
+        )
+
+    def _copy_checkpoints(self, saver: TiermemSaver) -> dict[tuple[str, ...], _Summary]:
         """Copy what is missing, and return the summary of each checkpoint of the source."""
-        task_paths = {key[:3]: key[4] for key in self._write_keys}
-        stored_names = self._list_record_names()
-        summaries: dict[tuple[str, ...], dict[Any, bytes]] = {}
+        stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
+        if stored_names - {layout.format_record_name(key[1], key[0]) for key in self._keys}:
+            raise VerificationError("it has checkpoints in tiermem that the source lacks")
+        summaries: dict[tuple[str, ...], _Summary] = {}
         for key in self._keys:
-            (checkpoint_id, checkpoint_ns), saved = key, self._read_source(key)
-            summary = summaries[key] = _summarize(saved)
+            (checkpoint_id, checkpoint_ns), writes = key, self._read_source_writes(key)
+            pending = [(task_id, channel, value) for task_id, _, _, channel, value in writes]
+            saved = self._read_source(key)._replace(pending_writes=pending)
+            digests = _summarize(saved)
+            summaries[key] = _Summary(digests, {write[:3] for write in writes})
             if layout.format_record_name(checkpoint_ns, checkpoint_id) not in stored_names:
                 parent = saved.parent_config or create_config(self._thread_id, checkpoint_ns, "")
-                old = summaries.get((parent["configurable"]["checkpoint_id"], checkpoint_ns), {})
+                parent_key = parent["configurable"]["checkpoint_id"], checkpoint_ns
+                old = summaries[parent_key].digests if parent_key in summaries else {}
                 versions = saved.checkpoint["channel_versions"]
-                changed = {c: v for c, v in versions.items() if summary.get(c) != old.get(c)}
+                changed = {c: v for c, v in versions.items() if digests.get(c) != old.get(c)}
                 saver.put(parent, saved.checkpoint, saved.metadata, changed)
-            writes_by_task: dict[str, list[tuple[str, Any]]] = {}
-            for task_id, channel, value in saved.pending_writes or ():
-                writes_by_task.setdefault(task_id, []).append((channel, value))
-            for task_id, writes in writes_by_task.items():
-                saver.put_writes(saved.config, writes, task_id, task_paths.get((*key, task_id), ""))
+            elif not writes or self._summarize_copy(saver, key) == summaries[key]:
+                continue
+            for task_id, rows in itertools.groupby(writes, key=lambda write: write[0]):
+                access = _resolve_config(saver, saved.config)
+                run_blocking(access.store_writes(task_id, [row[1:] for row in rows]))
         return summaries
 
-    def _list_record_names(self) -> set[str]:
-        group = self._client.group(self._namespace, self._thread_id)
-        ranges = [select_prefix(layout.RECORDS, metadata_only=True)]
-        _, (objects,) = run_blocking(read_ranges(group, ranges, touch=False))
-        return {stored.name for stored in objects}
+    def _summarize_copy(self, saver: TiermemSaver, key: tuple[str, ...]) -> _Summary | None:
+        checkpoint_id, checkpoint_ns = key
+        saved = saver.get_tuple(create_config(self._thread_id, checkpoint_ns, checkpoint_id))
+        if saved is None:
+            return None
+        name, writes = layout.format_record_name(checkpoint_ns, checkpoint_id), []
+        if saved.pending_writes:
+            ranges = [select_prefix(layout.format_writes_prefix(name))]
+            _, (objects,) = run_blocking(read_ranges(self._group, ranges, touch=False))
+            writes = decode_writes(objects).get(name, [])
+        return _Summary(
+            _summarize(saved), {(w.task_id, w.task_path, w.write_index) for w in writes}
+        )
 
-    def _verify_copy(
-        self, saver: TiermemSaver, summaries: dict[tuple[str, ...], dict[Any, bytes]]
-    ) -> None:
+    def _verify_copy(self, saver: TiermemSaver, summaries: dict[tuple[str, ...], _Summary]) -> None:
         """Compare every checkpoint, and then make the calls with which a run continues."""
         latest_ids = {}
         for (checkpoint_id, checkpoint_ns), expected in summaries.items():
-            saved = saver.get_tuple(create_config(self._thread_id, checkpoint_ns, checkpoint_id))
-            if saved is None or _summarize(saved) != expected:
-                raise TiermemError(f"checkpoint {checkpoint_id!r} differs after the copy")
+            if self._summarize_copy(saver, (checkpoint_id, checkpoint_ns)) != expected:
+                raise VerificationError(f"checkpoint {checkpoint_id!r} differs after the copy")
             latest_ids[checkpoint_ns] = checkpoint_id
         for checkpoint_ns, checkpoint_id in latest_ids.items():
             saved = saver.get_tuple(create_config(self._thread_id, checkpoint_ns, ""))
@@ -143,13 +284,16 @@ class ThreadImport:
             if versions and not saver.get_next_version(max(versions), None) > max(versions):
                 raise TiermemError(f"the channel version {max(versions)!r} has no successor")
             channels = list(saved.metadata.get("counters_since_delta_snapshot", ()))
+            arguments: dict[str, Any] = {"config": saved.config, "channels": channels}
+            with self._source.open_transaction():
+                histories = [self._source.saver.get_delta_channel_history(**arguments)]
+            histories.append(saver.get_delta_channel_history(**arguments))
             digests = {
                 compute_digest([(h[c].get("seed"), h[c]["writes"]) for c in channels])
-                for reader in (saver, self._source.saver)
-                for h in [reader.get_delta_channel_history(config=saved.config, channels=channels)]
+                for h in histories
             }
             if len(digests) > 1:
-                raise TiermemError(f"the history of the delta channels {channels} differs")
+                raise VerificationError(f"the history of the delta channels {channels} differs")
 
 
 def _summarize(saved: CheckpointTuple) -> dict[Any, bytes]:

@@ -1,0 +1,210 @@
+"""Migrations from a source that is in use, and reruns after changes on either side."""
+
+import operator
+import pickle
+import shutil
+from typing import Annotated, TypedDict
+from unittest import mock
+
+import psycopg
+import pytest
+from chat_graphs import CONFIG, create_chat, join_texts, read_questions, run_turn
+from langgraph.graph import START, StateGraph
+from langgraph.types import Command, interrupt
+from test_langgraph_migration import OLD_TIME, backend
+from test_langgraph_saver import create_config, put_values
+
+from tiermem.langgraph import TiermemSaver, TiermemStore
+from tiermem.langgraph.migration.__main__ import main
+from tiermem.langgraph.migration._source import open_source
+from tiermem.langgraph.migration._threads import ThreadImport
+
+__all__ = ["backend"]
+
+only_postgresql = pytest.mark.parametrize("backend", ["postgresql"], indirect=True)
+only_sqlite = pytest.mark.parametrize("backend", ["sqlite"], indirect=True)
+
+
+@pytest.fixture
+def saver(client, namespace):
+    return TiermemSaver(client, namespace=namespace)
+
+
+@pytest.fixture
+def store(client, namespace):
+    return TiermemStore(client, namespace=f"{namespace}-store")
+
+
+def create_form(saver):
+    class State(TypedDict):
+        notes: Annotated[list, operator.add]
+        answers: list
+
+    builder = StateGraph(State).add_node("ask", lambda _: {"answers": list(map(interrupt, "123"))})
+    return builder.add_edge(START, "ask").compile(saver)
+
+
+def list_values(store):
+    return {item.key: item.value["n"] for item in store.search((), limit=100, refresh_ttl=False)}
+
+
+def test_pending_writes_keep_their_indexes(backend, saver):
+    source, target = create_form(backend.saver), create_form(saver)
+    source.invoke({"notes": []}, CONFIG)
+    source.invoke(Command(resume="a", update={"notes": ["a"]}), CONFIG)
+    assert main(backend.arguments) == 0
+    for text in "bc":
+        for graph in (source, target):
+            graph.invoke(Command(resume=text, update={"notes": [text]}), CONFIG)
+    assert target.get_state(CONFIG).values == source.get_state(CONFIG).values
+
+
+def test_writes_during_the_copy_keep_their_task_paths(backend, saver):
+    config, run = put_values(backend.saver, create_config(), {}), ThreadImport.run
+
+    def write_and_run(self):
+        for task_id, task_path in ["az", "by"]:
+            backend.saver.put_writes(config, [("events", task_path)], task_id, task_path)
+        return run(self)
+
+    with mock.patch.object(ThreadImport, "run", write_and_run):
+        assert main(backend.arguments) == 0
+    assert main(backend.arguments) == 0
+    assert [write[2] for write in saver.get_tuple(config).pending_writes] == ["y", "z"]
+
+
+@only_postgresql
+def test_source_is_read_only_without_session_state(backend):
+    with open_source(backend.arguments[0], backend.saver.serde) as source:
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            source.fetch_rows("DELETE FROM store RETURNING key")
+        for _ in range(10):
+            assert source.list_columns("store")
+        connection = source.saver.conn
+        assert connection.execute("SHOW default_transaction_read_only").fetchall() == [("off",)]
+        assert connection.execute("SELECT name FROM pg_prepared_statements").fetchall() == []
+
+
+@only_postgresql
+def test_thread_of_a_custom_serializer_continues(backend, saver):
+    class PickleSerializer:
+        def dumps_typed(self, value):
+            return "pickle", pickle.dumps(value)
+
+        def loads_typed(self, data):
+            return pickle.loads(data[1])
+
+    saver.serde = backend.saver.serde = PickleSerializer()
+    run_turn(create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    assert len(list(saver.list(CONFIG, filter={"source": "input"}))) == 1
+    assert join_texts(run_turn(create_chat(saver), "b")) == "aAbB"
+
+
+def test_migrated_thread_replays_from_its_start(backend, saver):
+    source, target = (create_chat(s, "delta") for s in (backend.saver, saver))
+    run_turn(source, "a")
+    assert main(backend.arguments) == 0
+    results = []
+    for graph in (source, target):
+        replay = graph.invoke(None, [*graph.get_state_history(CONFIG)][-1].config)
+        results.append([join_texts(replay), join_texts(run_turn(graph, "b"))])
+    assert results[1] == results[0]
+
+
+def test_thread_without_its_old_checkpoints_has_the_state_of_the_source(backend, saver):
+    source = create_chat(backend.saver, "delta")
+    run_turn(source, "a")
+    last_id = source.get_state(CONFIG).config["configurable"]["checkpoint_id"]
+    run_turn(source, "b")
+    backend.store.conn.execute(f"DELETE FROM checkpoints WHERE checkpoint_id < '{last_id}'")
+    assert main(backend.arguments) == 0
+    assert create_chat(saver, "delta").get_state(CONFIG) == source.get_state(CONFIG)
+
+
+def test_rerun_keeps_an_answer_given_in_tiermem(backend, saver):
+    source, target = create_form(backend.saver), create_form(saver)
+    source.invoke({"notes": []}, CONFIG)
+    assert main(backend.arguments) == 0
+    target.invoke(Command(resume="tiermem"), CONFIG)
+    assert main(backend.arguments) == 0
+    source.invoke(Command(resume="source"), CONFIG)
+    assert main(backend.arguments) == 1
+    target.invoke(Command(resume="b"), CONFIG)
+    assert target.invoke(Command(resume="c"), CONFIG)["answers"] == ["tiermem", "b", "c"]
+    saver.delete_thread("thread")
+    assert main(backend.arguments) == 0
+    assert target.get_state(CONFIG) == source.get_state(CONFIG)
+
+
+def test_rerun_applies_the_deletions_of_threads_on_both_sides(backend, saver, capsys):
+    source, target = create_chat(backend.saver), create_chat(saver)
+    expected = {"kept": "a", "source": "", "target": "", "reused": "b", "continued": "a"}
+    for thread_id in expected:
+        run_turn(source, "a", thread_id=thread_id)
+    assert main(backend.arguments) == 0
+    saver.delete_thread("target")
+    for thread_id in ("source", "reused"):
+        backend.saver.delete_thread(thread_id)
+    run_turn(source, "b", thread_id="reused")
+    assert main(backend.arguments) == 0
+    assert {thread_id: read_questions(target, thread_id) for thread_id in expected} == expected
+    run_turn(target, "b", thread_id="continued")
+    backend.saver.delete_thread("continued")
+    run_turn(source, "b", thread_id="target")
+    assert main(backend.arguments) == 1
+    errors = capsys.readouterr().err
+    assert ("thread 'continued'" in errors, "thread 'target'" in errors) == (True, True)
+    assert [read_questions(target, name) for name in ("continued", "target")] == ["ab", ""]
+
+
+def test_rerun_applies_the_deletions_of_items_on_both_sides(backend, store):
+    for key in ("kept", "source", "target", "changed"):
+        backend.store.put(("user", "notes"), key, {"n": 1})
+    backend.store.put(("other",), "only", {"n": 1})
+    assert main(backend.arguments) == 0
+    backend.store.delete(("user", "notes"), "source")
+    backend.store.delete(("other",), "only")
+    store.delete(("user", "notes"), "target")
+    assert main(backend.arguments) == 0
+    assert list_values(store) == {"kept": 1, "changed": 1}
+    assert (store.sweep_ttl(), store.list_namespaces()) == (0, [("user", "notes")])
+    store.put(("user", "notes"), "changed", {"n": 2})
+    backend.store.delete(("user", "notes"), "changed")
+    assert main(backend.arguments) == 1
+    assert list_values(store) == {"kept": 1, "changed": 2}
+
+
+@only_sqlite
+def test_another_or_an_emptied_source_deletes_nothing(backend, saver, store, tmp_path):
+    run_turn(create_chat(backend.saver), "a")
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    backend.saver.delete_thread("thread")
+    backend.store.delete(("user",), "key")
+    run_turn(create_chat(backend.saver), "b", thread_id="second")
+    backend.store.put(("user",), "second", {"n": 2})
+    assert [main(backend.arguments), main(backend.arguments)] == [1, 1]
+    backend.saver.conn.execute("PRAGMA wal_checkpoint")
+    assert (
+        main(
+            [shutil.copy(backend.arguments[0], str(tmp_path / "other.db")), *backend.arguments[1:]]
+        )
+        == 0
+    )
+    assert (read_questions(create_chat(saver)), list_values(store)) == (
+        "a",
+        {"key": 1, "second": 2},
+    )
+
+
+def test_rerun_keeps_no_overwritten_item(backend, store):
+    backend.store.put(("user",), "expired", {"n": 1})
+    backend.store.put(("user",), "same second", {"n": 1}, ttl=60)
+    backend.store.conn.execute(f"UPDATE store SET updated_at = '{OLD_TIME}'")
+    assert main(backend.arguments) == 0
+    for key, column in [("expired", "expires_at"), ("same second", "updated_at")]:
+        backend.store.put(("user",), key, {"n": 2})
+        backend.store.conn.execute(f"UPDATE store SET {column} = '{OLD_TIME}' WHERE key = '{key}'")
+    assert main(backend.arguments) == 0
+    assert list_values(store) == {"same second": 2}

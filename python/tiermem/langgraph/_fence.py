@@ -1,0 +1,53 @@
+"""The fence of a thread: one object on whose version every commit is conditional.
+
+It holds the incarnation of the thread, a random ID that lasts from its creation to its deletion. A
+run has the whole state in memory, and may store it only in the incarnation from which it read it.
+
+The first commit of each run, update, prune or copy rewrites the fence. A live writer then reads it
+again and continues, whereas a delayed commit of a dead writer fails.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from .._types import Object, Put
+from . import _layout as layout
+
+_INCARNATION_KEY, _IMPORT_KEY = "incarnation", "import"
+
+
+class Fence(NamedTuple):
+    """The fence at `group_version`.
+
+    Attributes:
+        incarnation: `None` for an absent thread, and empty for one created in format 1 or 2.
+        object_version: 0 if the thread has no fence yet.
+        is_import: Only the migration has written to the thread.
+    """
+
+    incarnation: str | None
+    object_version: int
+    group_version: int
+    is_import: bool = False
+
+    @classmethod
+    def decode(cls, group_version: int, objects: Iterable[Object]) -> Fence:
+        for stored in objects:
+            if stored.name == layout.FENCE:
+                fields = layout.decode_marker(stored)
+                is_import = _IMPORT_KEY in fields
+                return cls(fields[_INCARNATION_KEY], stored.version, group_version, is_import)
+        return cls("" if group_version else None, 0, group_version)
+
+    def create_successor(self, *, is_import: bool = False) -> Fence:
+        """Return the content for a rewrite, with a new incarnation if the thread is absent."""
+        incarnation = layout.create_random_id() if self.incarnation is None else self.incarnation
+        return self._replace(incarnation=incarnation, is_import=is_import)
+
+    def encode(self) -> dict[str, Put]:
+        fields = {_INCARNATION_KEY: self.incarnation or ""}
+        if self.is_import:
+            fields[_IMPORT_KEY] = "true"
+        return {layout.FENCE: layout.encode_marker(fields, layout.FORMAT_VERSION)}

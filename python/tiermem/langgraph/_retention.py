@@ -1,0 +1,100 @@
+"""Decides which checkpoints and pending writes outlive a prune or a deletion of runs, without I/O.
+
+A deleted object that another one depends on is hidden, and goes with its last dependent.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from . import _order as order
+from ._layout import Record
+from ._pending_writes import WriteBatch
+
+
+class Retained(NamedTuple):
+    """What remains of a thread, in the original order."""
+
+    records: list[Record]
+    batches: list[WriteBatch]
+    hidden_names: set[str]
+
+
+def select_retained(
+    records: Sequence[Record],
+    batches: Sequence[WriteBatch],
+    hidden_names: Collection[str],
+    run_digests: Collection[str] | None,
+) -> Retained:
+    """Delete the runs `run_digests`, or all but the latest checkpoints if that is `None`."""
+
+    def is_deleted(stored: Record | WriteBatch) -> bool:
+        return stored.name in hidden_names or stored.run_digest in (run_digests or ())
+
+    delta_channels: dict[str, set[str]] = {}
+    for record in records:
+        delta_channels.setdefault(record.checkpoint_ns, set()).update(record.delta_steps)
+    # For each record, the channels whose value depends on its parent.
+    dependencies = {
+        record.name: set(filter(record.needs_history, delta_channels[record.checkpoint_ns]))
+        for record in records
+    }
+    visible = [record for record in records if not is_deleted(record)]
+    selected = order.select_latest(visible) if run_digests is None else visible
+    names = _add_delta_ancestors(records, selected, dependencies)
+    retained = Retained([record for record in records if record.name in names], [], set())
+    children: dict[str | None, list[str]] = {}
+    for record in retained.records:
+        children.setdefault(record.get_parent_name(), []).append(record.name)
+    removed_names = dependencies.keys() - names
+    retained.hidden_names.update(r.name for r in retained.records if is_deleted(r))
+    retained.hidden_names.update(_find_incomplete(removed_names, children, dependencies))
+    # Writes without a record stay, because their record may be in flight.
+    for batch in reversed(batches):
+        if (record_name := batch.get_record_name()) in removed_names:
+            continue
+        if is_deleted(batch):
+            channels = {write.channel for write in batch.writes}
+            is_replayed = any(dependencies[n] & channels for n in children.get(record_name, []))
+            if not is_replayed and batch.get_next_name() not in names:
+                continue
+            retained.hidden_names.add(batch.name)
+        names.add(batch.name)
+        retained.batches.append(batch)
+    retained.batches.reverse()
+    return retained
+
+
+def _add_delta_ancestors(
+    records: Iterable[Record], selected: Iterable[Record], dependencies: Mapping[str, set[str]]
+) -> set[str]:
+    """Return the names of `selected` and of their ancestors back to each last snapshot."""
+    records_by_name = {record.name: record for record in records}
+    names, visited = set(), set()
+    for start in selected:
+        names.add(start.name)
+        for channel in dependencies[start.name]:
+            record = start
+            while not record.has_value(channel):
+                parent = records_by_name.get(record.get_parent_name() or "")
+                if parent is None or (record.name, channel) in visited:
+                    break
+                visited.add((record.name, channel))
+                names.add(parent.name)
+                record = parent
+    return names
+
+
+def _find_incomplete(
+    removed_names: Iterable[str],
+    children: Mapping[str | None, list[str]],
+    dependencies: Mapping[str, set[str]],
+) -> Iterable[str]:
+    """Yield the ancestors that one delta channel needs, but that lose the history of another."""
+    pending = [(name, dependencies[name]) for p in removed_names for name in children.get(p, [])]
+    while pending:
+        name, channels = pending.pop()
+        if channels:
+            yield name
+            pending += [(child, channels & dependencies[child]) for child in children.get(name, [])]

@@ -1,0 +1,127 @@
+"""Records what the migration has copied, so that a rerun recognizes a deletion on either side.
+
+The ledger is one group of the target namespace, with an object for each thread or item. Its name is
+a digest, so the ledger keeps no ID or key that the application has deleted.
+
+Several sources may share a namespace, and even a location. Two runs are known to have had the same
+source if the later one has found something there that the earlier one copied.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from ..._adapter import MAX_COUNT, read_ranges, select_prefix, split_list
+from ..._client import Client
+from ..._errors import ConflictError
+from ..._operation import run_blocking
+from .. import _layout as layout
+from .. import _tags as tags
+
+GROUP_NAME = ".tiermem-migration"
+_PREFIX, _LINK_PREFIX = "m/", "r/"
+
+
+class Entry(NamedTuple):
+    """The last copied version of a thread or an item.
+
+    Attributes:
+        location: The digest of the location of the source.
+        run_id: Identifies the run of the migration.
+        identity: Data that a thread or item of the same name in another source lacks.
+        content: The digest of the version; empty during the copy of a thread.
+        expires: The expiry time of an item in the source.
+    """
+
+    location: str
+    run_id: str
+    identity: str
+    content: str
+    expires: str
+
+
+def format_entry_name(group_name: str, item_name: str = "") -> str:
+    return f"{_PREFIX}{layout.compute_digest(group_name)}/{layout.compute_digest(item_name)}"
+
+
+class Ledger:
+    """The ledger of `namespace` during one run for the source at `location`."""
+
+    def __init__(self, client: Client, namespace: str, location: str) -> None:
+        self.client, self.namespace, self.location = client, namespace, location
+        self._group = client.group(namespace, GROUP_NAME)
+        self._run_id = layout.create_random_id()
+        self._linked_run_ids: set[str] = set()
+        self._has_written = False
+
+    def read_entries(self, names: Iterable[str] | None = None) -> dict[str, Entry]:
+        """Return the entries `names` that exist, or all entries."""
+        if names is None:
+            ranges = [select_prefix(_PREFIX)]
+            _, (objects,) = run_blocking(read_ranges(self._group, ranges, touch=False))
+        else:
+            objects = list(self._group.read(list(names), touch=False).objects.values())
+        return {
+            s.name: Entry(*(layout.decode_marker(s)[k] for k in Entry._fields)) for s in objects
+        }
+
+    def write_entries(self, entries: Mapping[str, Entry | None]) -> None:
+        """Store `entries`, and delete those that are `None`."""
+        for batch in split_list(list(entries.items()), MAX_COUNT - 1):
+            puts = {name: layout.encode_marker(entry._asdict()) for name, entry in batch if entry}
+            deletes = [name for name, entry in batch if not entry]
+            self._has_written = True
+            self._group.commit(puts | tags.encode_tags([tags.MARKER]), deletes=deletes)
+
+    def create_entry(
+        self, matched: Entry | None, identity: str, content: str, expires: str = "inf"
+    ) -> Entry:
+        """Return an entry. `matched` is its predecessor, if the source still has that identity."""
+        if matched:
+            self._linked_run_ids.add(matched.run_id)
+        run_id = matched.run_id if matched else self._run_id
+        return Entry(self.location, run_id, identity, content, expires)
+
+    def link_runs(self) -> None:
+        """After the copies, store which runs had this source, and add those linked to them."""
+        _, (objects,) = run_blocking(
+            read_ranges(self._group, [select_prefix(_LINK_PREFIX)], touch=False)
+        )
+        links = [set(layout.decode_fields(stored)) for stored in objects]
+        run_ids = self._linked_run_ids
+        while added := [link for link in links if link & run_ids and link - run_ids]:
+            run_ids.update(*added)
+        if run_ids and self._has_written:
+            data = layout.encode_fields([self._run_id, *run_ids])
+            self._group.commit({_LINK_PREFIX + self._run_id: data})
+        run_ids.add(self._run_id)
+
+    def select_missing(
+        self, entries: Mapping[str, Entry], source_names: Collection[str]
+    ) -> dict[str, Entry]:
+        """Select the `entries` that may come from this source, but are not in `source_names`."""
+        return {
+            name: entry
+            for name, entry in entries.items()
+            if name not in source_names
+            and (entry.location == self.location or entry.run_id in self._linked_run_ids)
+        }
+
+    def _is_same_source(self, entry: Entry) -> bool:
+        return entry.location == self.location and entry.run_id in self._linked_run_ids
+
+    def remove_obsolete(self, entries: Mapping[str, Entry]) -> None:
+        """Remove those `entries`, which are absent on both sides, that come from this source."""
+        self.write_entries({n: None for n, entry in entries.items() if self._is_same_source(entry)})
+
+    def check_same_source(self, entry: Entry) -> None:
+        """Raise an error unless both location and content show that this source had `entry`.
+
+        An emptied source, an excerpt or another database at the same path must delete nothing.
+        """
+        if not self._is_same_source(entry):
+            raise ConflictError(
+                "an earlier run copied it and the source lacks it, but that run may have had "
+                "another source; delete it in tiermem if it is obsolete"
+            )
