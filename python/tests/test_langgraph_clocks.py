@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from cluster_time import replace_cluster_time
 
-from tiermem import Client
+from tiermem import Client, UnavailableError
 from tiermem.langgraph import TiermemStore
 
 
@@ -32,3 +32,23 @@ def test_sweep_waits_for_a_confirmed_time(
     for is_confirmed, expected_count in [(False, 0), (True, 1)]:
         replace_cluster_time(monkeypatch, lambda: time.time() + 86_400, is_confirmed)
         assert store.sweep_ttl() == expected_count
+
+
+@pytest.mark.parametrize("skew_seconds", [-86_400, 86_400])
+def test_unconfirmed_time_decides_no_ttl(client, namespace, monkeypatch, skew_seconds):
+    store = TiermemStore(client, namespace=namespace)
+    for key in ("expiring", "replaced"):
+        store.put(("user",), key, {}, ttl=60)
+    with monkeypatch.context() as patch:
+        replace_cluster_time(patch, lambda: time.time() + skew_seconds, is_confirmed=False)
+        for run_operation in [
+            lambda: store.put(("user",), "refused", {}, ttl=60),
+            lambda: store.get(("user",), "expiring"),
+            lambda: store.search(("user",)),
+            store.list_namespaces,
+        ]:
+            with pytest.raises(UnavailableError, match="confirmed cluster time"):
+                run_operation()
+        store.put(("user",), "replaced", {"n": 1})
+        assert store.get(("user",), "replaced").value == {"n": 1}
+    assert [item.key for item in store.search(("user",))] == ["expiring", "replaced"]

@@ -9,6 +9,8 @@ from unittest import mock
 import psycopg
 import pytest
 from chat_graphs import CONFIG, create_chat, join_texts, read_questions, run_turn
+from cluster_time import replace_cluster_time
+from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
 from test_langgraph_migration import OLD_TIME, backend
@@ -196,6 +198,33 @@ def test_another_or_an_emptied_source_deletes_nothing(backend, saver, store, tmp
         "a",
         {"key": 1, "second": 2},
     )
+
+
+@only_sqlite
+def test_thread_of_another_source_is_not_replaced(backend, saver, tmp_path):
+    run_turn(create_chat(backend.saver), "a")
+    with SqliteSaver.from_conn_string(path := str(tmp_path / "other.db")) as other:
+        run_turn(create_chat(other), "b")
+    assert [main(backend.arguments), main([path, *backend.arguments[1:]])] == [0, 1]
+    assert read_questions(create_chat(saver)) == "a"
+
+
+@only_postgresql
+def test_rerun_follows_a_prune_of_the_source(backend, saver):
+    run_turn(create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    backend.saver.prune(["thread"])
+    assert main(backend.arguments) == 0
+    assert list(saver.list(CONFIG)) == list(backend.saver.list(CONFIG))
+
+
+@only_sqlite
+def test_unconfirmed_time_omits_no_item(backend, store, monkeypatch):
+    backend.store.put(("user",), "key", {"n": 1}, ttl=60)
+    with monkeypatch.context() as patch:
+        replace_cluster_time(patch, lambda: 1e11, is_confirmed=False)
+        assert main(backend.arguments) == 1
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 1})
 
 
 def test_rerun_keeps_no_overwritten_item(backend, store):

@@ -223,6 +223,47 @@ def test_deleted_run_goes_with_its_last_descendant(create_saver, client, namespa
     assert read_stored_bytes(client, namespace) == b""
 
 
+@pytest.mark.parametrize("kind", ["plain", "snapshots", "transcript"])
+def test_repeated_copy_keeps_later_turns(create_saver, kind):
+    graph = create_chat(saver := create_saver(), kind)
+    for text in "ab":
+        run_turn(graph, text)
+        saver.copy_thread("thread", "copy")
+    for text in "cd":
+        with shift_clock(-120):
+            run_turn(graph, text, thread_id="copy")
+    for _ in range(2):
+        saver.copy_thread("thread", "copy")
+        assert read_questions(graph, "copy") == "abcd"
+        saver.prune(["copy"])
+
+
+def test_copy_merges_no_diverged_delta_channels(create_saver):
+    graph = create_chat(saver := create_saver(), "delta")
+    run_turn(graph, "a")
+    saver.copy_thread("thread", "copy")
+    run_turn(graph, "b", thread_id="copy")
+    run_turn(graph, "c")
+    with pytest.raises(ConflictError, match="delta channel"):
+        saver.copy_thread("thread", "copy")
+    assert read_questions(graph, "copy") == "ab"
+
+
+def test_prune_deletes_the_writes_of_a_pruned_checkpoint(create_saver, client, namespace):
+    other = create_chat(saver := create_saver())
+
+    def prune_and_interrupt(_):
+        run_in_thread(run_turn, other, "b")
+        saver.prune(["thread"])
+        interrupt("private")
+
+    run_turn(create_chat(create_saver(), "plain", prune_and_interrupt), "a", durability="sync")
+    saver.put_writes(create_config(checkpoint_id="in flight"), [("note", "early")], "task")
+    saver.prune(["thread"])
+    stored = read_stored_bytes(client, namespace)
+    assert (b"private" in stored, b"early" in stored) == (False, True)
+
+
 def test_read_of_a_pruned_history_is_an_error(create_saver):
     graph = create_chat(create_saver(), "snapshots")
     for text in "abcd":

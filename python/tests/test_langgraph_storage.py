@@ -1,5 +1,6 @@
 """The stored size of threads, and the values that share items to keep it linear."""
 
+import asyncio
 import copy
 import random
 from collections import deque
@@ -156,11 +157,21 @@ def test_reused_bytearray_changes_no_checkpoint(client: Client, namespace: str) 
     assert get_values(saver, config) == {"items": [b"first"]}
 
 
-def test_writes_with_more_logs_than_one_read_selects(client: Client, namespace: str) -> None:
+@pytest.mark.parametrize("task_count", [1, 5100])
+def test_step_with_many_writes_that_share_items(
+    client: Client, namespace: str, task_count: int
+) -> None:
     saver = TiermemSaver(client, namespace=namespace)
     config = put_values(saver, CONFIG, {"labels": ["shared"]})
-    values = [["shared", *(f"{index}-{n}" for n in range(7))] for index in range(5100)]
-    for start in range(0, 5100, 1700):
-        saver.put_writes(config, [("labels", v) for v in values[start : start + 1700]], f"{start}")
+    writes = [("labels", ["shared", *(f"{i}-{n}" for n in range(7))]) for i in range(5100)]
+
+    async def put_tasks() -> None:
+        for start in range(0, task_count, 100):
+            indexes = range(task_count)[start : start + 100]
+            await asyncio.gather(
+                *(saver.aput_writes(config, writes[i::task_count], f"{i:04}") for i in indexes)
+            )
+
+    asyncio.run(put_tasks())
     saved = TiermemSaver(client, namespace=namespace).get_tuple(CONFIG)
-    assert [value for _, _, value in saved.pending_writes] == values
+    assert [write[1:] for write in saved.pending_writes] == writes

@@ -12,7 +12,7 @@ from .._adapter import MAX_COUNT
 from .._types import Put
 from . import _layout as layout
 from ._cache import Head
-from ._layout import Channel, Record, Serialized, TranscriptPosition
+from ._layout import Channel, Record, Serialized, Slice, TranscriptPosition
 from ._lists import EncodedList, Source, encode_list
 from ._log import Log, merge_logs
 from ._trees import MIN_LIST_LENGTH, flatten_value
@@ -66,7 +66,30 @@ class _Encoder:
 
 
 class WritesEncoder(_Encoder):
-    """Encodes the pending writes of one task."""
+    """Encodes the pending writes of one task. They share a log, since a commit has few objects."""
+
+    def __init__(self, serde: SerializerProtocol, donors: Sequence[Head]) -> None:
+        super().__init__(serde, donors)
+        self._shared_log = Log()
+        self._shared_items: list[Serialized] = []
+
+    def finish_shared_log(self) -> None:
+        """Complete `puts` and `logs` after the last value."""
+        log = self._shared_log.append_chunk(self._shared_items, self.puts)
+        self.logs[log.log_id] = log
+
+    def _add_to_shared_log(self, encoded: EncodedList) -> Channel:
+        log_id, offset = self._shared_log.log_id, len(self._shared_items)
+        self._shared_items += encoded.new_items
+        merge_logs(self.logs, encoded.borrowed_logs)
+        slices = [
+            part
+            if part.log_id in encoded.borrowed_logs
+            else Slice(log_id, part.start + offset, part.end + offset)
+            for part in encoded.slices
+        ]
+        paged_counts = {key: log.paged_count for key, log in encoded.borrowed_logs.items()}
+        return Channel(0).replace_slices({log_id: 0} | paged_counts, slices)
 
     def encode_growing_list(self, value: Any, previous: Source | None) -> Channel:
         """Encode a value that continues `previous`, and that a later write may continue."""
@@ -83,7 +106,7 @@ class WritesEncoder(_Encoder):
         if items and len(items) >= MIN_LIST_LENGTH:
             encoded = self._encode_new_list(items)
             if encoded.borrowed_logs:
-                return self._add_list(0, encoded)
+                return self._add_to_shared_log(encoded)
         return Channel(0, inline=serialize_value(self._serde, value))
 
 

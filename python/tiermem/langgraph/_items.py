@@ -9,8 +9,8 @@ from __future__ import annotations
 
 import json
 import math
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
 from datetime import datetime, timezone
 from typing import Any, cast
 
@@ -19,7 +19,8 @@ import ormsgpack
 from langgraph.store.base import Item, SearchItem
 
 from .. import _group
-from .._errors import InvalidArgumentError
+from .._adapter import Namespace
+from .._errors import InvalidArgumentError, UnavailableError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, Put, RangeRead
@@ -44,8 +45,29 @@ def format_item_name(key: str) -> str:
     return NAME_PREFIX + key
 
 
+class UnconfirmedTime(float):
+    """A cluster time that may be wrong by any amount, so no TTL may depend on it."""
+
+
+def read_time(namespace: Namespace) -> Operation[float]:
+    now, is_confirmed = yield from namespace.get_cluster_time()
+    return now if is_confirmed else UnconfirmedTime(now)
+
+
+def require_confirmed(now: float) -> float:
+    if isinstance(now, UnconfirmedTime):
+        raise UnavailableError(
+            "no reachable node has a confirmed cluster time, which an item with a TTL needs"
+        )
+    return now
+
+
+def has_expired(expiry_time: float, now: float) -> bool:
+    return expiry_time < math.inf and expiry_time <= require_confirmed(now)
+
+
 def is_live(stored: Object, now: float) -> bool:
-    return "expires" not in stored.metadata or now < float(stored.metadata["expires"])
+    return not has_expired(float(stored.metadata.get("expires", math.inf)), now)
 
 
 def encode_vector(vector: Sequence[float]) -> bytes:
@@ -82,22 +104,16 @@ def get_vectors(item: Put) -> list[bytes]:
     return ormsgpack.unpackb(cast(bytes, item.data)[1:])[1] if item.kind == "vector" else []
 
 
-def visit_pages(
-    group: GroupBase,
-    visit_page: Callable[[list[Object]], bool],
-    first_page_length: int,
-    *,
-    metadata_only: bool,
-) -> Operation[None]:
-    """Pass pages of items to `visit_page` until it returns true. Only data reads touch."""
-    cursor, limit = None, min(first_page_length, PAGE_LENGTH)
+def list_descriptions(group: GroupBase) -> Operation[list[Object]]:
+    """Describe all items without a touch. The pages may be from different versions."""
+    objects: list[Object] = []
+    selection = RangeRead(NAME_PREFIX, limit=PAGE_LENGTH, metadata_only=True)
     while True:
-        selection = RangeRead(NAME_PREFIX, limit=limit, cursor=cursor, metadata_only=metadata_only)
-        snapshot = yield from _group.read(group, ranges=[selection], touch=not metadata_only)
-        (page,) = snapshot.ranges
-        if visit_page(page.objects) or not page.next_cursor:
-            return
-        cursor, limit = page.next_cursor, PAGE_LENGTH
+        (page,) = (yield from _group.read(group, ranges=[selection], touch=False)).ranges
+        objects += page.objects
+        if not page.next_cursor:
+            return objects
+        selection = replace(selection, cursor=page.next_cursor)
 
 
 def extend_expiry(stored: Object, now: float) -> Put:

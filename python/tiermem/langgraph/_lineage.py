@@ -46,6 +46,7 @@ class Lineage:
     """The data of one run in one checkpoint namespace.
 
     Attributes:
+        stored_names: The records that the run has read or stored.
         replayed_channels: The channels whose history the run has read.
         transcripts: All entries of each transcript, by stored ID.
         transcript_aliases: The stored ID of each transcript that was restored under another.
@@ -53,6 +54,7 @@ class Lineage:
     """
 
     def __init__(self) -> None:
+        self.stored_names: set[str] = set()
         self.replayed_channels: set[str] = set()
         self.transcripts: dict[str, list[TranscriptRow]] = {}
         self.transcript_aliases: dict[str, str] = {}
@@ -68,6 +70,7 @@ class Lineage:
     ) -> None:
         """Add a checkpoint that the run has read."""
         with self._lock:
+            self.stored_names.add(record.name)
             self._histories.setdefault(record.name, _collect_seeds(record, logs, values))
 
     def add_histories(self, record_name: str, histories: Mapping[str, History | None]) -> None:

@@ -83,37 +83,67 @@ def copy_thread(source_group: GroupBase, target_group: GroupBase) -> Operation[N
     source = yield from _read_thread(source_group, is_source=True)
     if not source.records and not source.batches:
         return
-    changes: list[_Change] = [(s.name, Put(s.data)) for s in source.values + source.entries]
-    # Both threads may append to a log, so the copy needs its own.
-    mover = _LogMover(source.chunks, source.records, source.batches, moves_all=True)
-    changes += mover.puts.items()
-    changes += tags.encode_tags(_collect_run_tags(source.records, source.batches)).items()
-    for batches in pending_writes.group_by_record(source.batches).values():
-        changes += [(batch.name, batch.encode()) for batch in mover.move_batches(batches)]
-    changes += [(record.name, mover.move_record(record).encode()) for record in source.records]
     backoff = Backoff(target_group)
     while True:
         target = yield from _read_thread(target_group, is_source=False)
-        existing_data = {stored.name: stored.data for stored in target.entries}
-        if any(existing_data.get(s.name, s.data) != s.data for s in source.entries):
-            raise ConflictError(
-                f"{source_group!r} and {target_group!r} have different entries in the same "
-                "transcript"
-            )
+        if reason := _find_divergence(source, target):
+            raise ConflictError(f"{source_group!r} and {target_group!r} have {reason}")
         version = target.fence.group_version
-        markers: list[_Change] = list(target.fence.create_successor().encode().items())
-        markers += (yield from tags.plan_thread_tags(target_group, version)).items()
-        existing_names = {r.name for r in target.records} | {b.name for b in target.batches}
-        markers += _encode_hidden_markers(source.hidden_names - existing_names)
-        restored_names = target.hidden_names & dict(changes).keys() - source.hidden_names
-        markers += [(layout.HIDDEN + name, None) for name in restored_names]
-        visible = target.list_visible_records() + source.list_visible_records()
-        pointers = order.encode_pointers(visible).items()
-        try:
-            yield from _commit_changes(target_group, [*markers, *changes, *pointers], version)
+        changes: list[_Change] = list(target.fence.create_successor().encode().items())
+        changes += (yield from tags.plan_thread_tags(target_group, version)).items()
+        with suppress(ConflictError):
+            yield from _commit_changes(target_group, changes + _plan_copy(source, target), version)
             return
-        except ConflictError:
-            yield from backoff.wait()
+        yield from backoff.wait()
+
+
+def _find_divergence(source: _Thread, target: _Thread) -> str | None:
+    """Describe a difference because of which one thread cannot hold the states of both."""
+    existing_data = {stored.name: stored.data for stored in target.entries}
+    if any(existing_data.get(s.name, s.data) != s.data for s in source.entries):
+        return "different entries in the same transcript"
+    shared_names = {r.name for r in source.records} & {r.name for r in target.records}
+    added = [
+        [r for r in thread.records if r.name not in shared_names] for thread in (source, target)
+    ]
+    fork_names = shared_names.intersection(*(map(Record.get_parent_name, side) for side in added))
+    if any(r.delta_steps and r.get_parent_name() in fork_names for side in added for r in side):
+        return "different writes to a delta channel after the same checkpoint"
+    return None
+
+
+def _plan_copy(source: _Thread, target: _Thread) -> list[_Change]:
+    """Add what `target` lacks, and replace nothing that it has got since an earlier copy."""
+    old_batches = {batch.name: batch for batch in target.batches}
+    existing_names = {r.name for r in target.records} | old_batches.keys()
+    existing_names |= {stored.name for stored in target.values + target.entries}
+    old_keys = {(b.get_record_name(), w.get_key()) for b in target.batches for w in b.writes}
+    records = [record for record in source.records if record.name not in existing_names]
+    batches = []
+    for record_name, stored in pending_writes.group_by_record(source.batches).items():
+        for batch in pending_writes.resolve_unnumbered(stored):
+            writes = [w for w in batch.writes if (record_name, w.get_key()) not in old_keys]
+            if batch.name not in old_batches:
+                batches.append(batch)
+            elif writes:
+                batches.append(batch._replace(writes=writes))
+    # Both threads may append to a log, so the copy needs its own.
+    mover = _LogMover(source.chunks, records, batches, moves_all=True)
+    changes = _encode_hidden_markers(source.hidden_names - existing_names)
+    changes += [
+        (s.name, Put(s.data))
+        for s in source.values + source.entries
+        if s.name not in existing_names
+    ]
+    changes += mover.puts.items()
+    changes += tags.encode_tags(_collect_run_tags(records, batches)).items()
+    for batch in map(mover.move_batch, batches):
+        if old := old_batches.get(batch.name):
+            batch = old._replace(writes=[*old.writes, *batch.writes])
+        changes.append((batch.name, batch.encode()))
+    changes += [(record.name, mover.move_record(record).encode()) for record in records]
+    pointers = order.encode_pointers(source.list_visible_records(), target.list_visible_records())
+    return changes + list(pointers.items())
 
 
 def delete_thread(group: GroupBase) -> Operation[None]:
@@ -202,9 +232,8 @@ def _plan_deletion(thread: _Thread, retained: retention.Retained) -> list[_Chang
     mover = _LogMover(thread.chunks, retained.records, retained.batches, moves_all=False)
     changes += mover.puts.items()
     for batches in pending_writes.group_by_record(retained.batches).values():
-        if (moved_batches := mover.move_batches(batches)) != pending_writes.resolve_unnumbered(
-            batches
-        ):
+        resolved = pending_writes.resolve_unnumbered(batches)
+        if (moved_batches := list(map(mover.move_batch, resolved))) != resolved:
             changes += [(batch.name, batch.encode()) for batch in moved_batches]
     for record in retained.records:
         if (moved := mover.move_record(record)) != record:
@@ -254,14 +283,9 @@ class _LogMover:
         channels = {name: self._move_channel(channel) for name, channel in record.channels.items()}
         return replace(record, channels=channels)
 
-    def move_batches(self, batches: Sequence[WriteBatch]) -> list[WriteBatch]:
-        """Move all `batches` of one record."""
-        return [
-            batch._replace(
-                writes=[w._replace(value=self._move_channel(w.value)) for w in batch.writes]
-            )
-            for batch in pending_writes.resolve_unnumbered(batches)
-        ]
+    def move_batch(self, batch: WriteBatch) -> WriteBatch:
+        writes = [write._replace(value=self._move_channel(write.value)) for write in batch.writes]
+        return batch._replace(writes=writes)
 
     def _move_channel(self, channel: Channel) -> Channel:
         log_ids = channel.list_log_ids()

@@ -96,16 +96,18 @@ def plan_pointer_move(pointer: Pointer, record: Record) -> tuple[dict[str, Put],
     return dict.fromkeys(names, _encode_rank(record.get_rank())), {name: pointer.object_version}
 
 
-def encode_pointers(records: Iterable[Record]) -> dict[str, Put]:
-    """Return a pointer to the last of `records` in each checkpoint namespace."""
-    ranks_by_name: dict[str, list[Rank]] = {}
-    for record in records:
-        name = _format_pointer_name(record.checkpoint_ns)
-        ranks_by_name.setdefault(name, []).append(record.get_rank())
-    return {
-        name: _encode_rank(max(ranks).create_successor(ranks[-1].checkpoint_id))
-        for name, ranks in ranks_by_name.items()
-    }
+def encode_pointers(*threads: Iterable[Record]) -> dict[str, Put]:
+    """Return a pointer to the latest record of each checkpoint namespace of sorted `threads`."""
+    latest: dict[str, Rank] = {}
+    for records in threads:
+        ranks_by_name: dict[str, list[Rank]] = {}
+        for record in records:
+            name = _format_pointer_name(record.checkpoint_ns)
+            ranks_by_name.setdefault(name, []).append(record.get_rank())
+        for name, ranks in ranks_by_name.items():
+            rank = max(ranks).create_successor(ranks[-1].checkpoint_id)
+            latest[name] = max(rank, latest.get(name, rank))
+    return {name: _encode_rank(rank) for name, rank in latest.items()}
 
 
 def sort_records(records: Sequence[Record], markers: Iterable[Object]) -> list[Record]:

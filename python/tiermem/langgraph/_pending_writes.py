@@ -18,18 +18,27 @@ from .._types import Object, Put
 from . import _layout as layout
 from ._layout import Write
 
+_EARLY_KEY = "early"
+
 
 class WriteBatch(NamedTuple):
-    """The content of the object `name`."""
+    """The content of the object `name`.
+
+    Attributes:
+        may_precede_record: The record may have been in flight when the batch was stored.
+    """
 
     name: str
     run_digest: str
     writes: Sequence[Write]
     object_version: int = 0
+    may_precede_record: bool = False
 
     def encode(self) -> Put:
         rows = [write.encode() for write in self.writes]
-        metadata = {layout.RUN_KEY: self.run_digest} if self.run_digest else None
+        metadata = {layout.RUN_KEY: self.run_digest} if self.run_digest else {}
+        if self.may_precede_record:
+            metadata[_EARLY_KEY] = "1"
         return Put(layout.encode_fields(rows, layout.FORMAT_VERSION), metadata=metadata)
 
     def get_record_name(self) -> str:
@@ -60,6 +69,7 @@ def decode_batches(objects: Iterable[Object]) -> list[WriteBatch]:
             stored.metadata.get(layout.RUN_KEY, ""),
             list(map(Write.decode, layout.decode_fields(stored))),
             stored.version,
+            _EARLY_KEY in stored.metadata,
         )
         for stored in objects
     ]

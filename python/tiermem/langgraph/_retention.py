@@ -50,9 +50,10 @@ def select_retained(
     removed_names = dependencies.keys() - names
     retained.hidden_names.update(r.name for r in retained.records if is_deleted(r))
     retained.hidden_names.update(_find_incomplete(removed_names, children, dependencies))
-    # Writes without a record stay, because their record may be in flight.
     for batch in reversed(batches):
         if (record_name := batch.get_record_name()) in removed_names:
+            continue
+        if record_name not in names and not batch.may_precede_record:
             continue
         if is_deleted(batch):
             channels = {write.channel for write in batch.writes}

@@ -105,13 +105,7 @@ class GroupSearch:
 
     def _read_all_items(self) -> Operation[None]:
         """Read the group in one call, with ranges that each fill half a page."""
-        names: list[str] = []
-
-        def add_names(objects: list[Object]) -> bool:
-            names.extend(stored.name for stored in objects)
-            return False
-
-        yield from items.visit_pages(self._group, add_names, PAGE_LENGTH, metadata_only=True)
+        names = [stored.name for stored in (yield from items.list_descriptions(self._group))]
         bounds = names[MAX_COUNT // 2 :: MAX_COUNT // 2]
         ranges = [
             replace(select_prefix(items.NAME_PREFIX), start=start, end=end)

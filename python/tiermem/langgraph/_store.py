@@ -8,6 +8,7 @@ import math
 import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent import futures
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 from langgraph.store.base import (
@@ -27,7 +28,14 @@ from langgraph.store.base import (
 from langgraph.store.base.embed import ensure_embeddings, get_text_at_path
 
 from .. import _group
-from .._adapter import MAX_ATTEMPT_COUNT, Namespace, preserve_age, split_list
+from .._adapter import (
+    MAX_ATTEMPT_COUNT,
+    Namespace,
+    preserve_age,
+    read_ranges,
+    select_prefix,
+    split_list,
+)
 from .._arguments import check_integer, create_type_error
 from .._client import AsyncClient, Client
 from .._errors import ConflictError, InvalidArgumentError, TiermemError
@@ -74,8 +82,9 @@ class _Put(NamedTuple):
         """Encode the item with the creation time of the live item `old` that it replaces."""
         if self.value_json is None:
             return None
-        created = float(old.metadata["created"]) if old and items.is_live(old, now) else now
-        expires = self.ttl_minutes and now + self.ttl_minutes * 60
+        is_kept = old and (isinstance(now, items.UnconfirmedTime) or items.is_live(old, now))
+        created = float(old.metadata["created"]) if old and is_kept else now
+        expires = self.ttl_minutes and items.require_confirmed(now) + self.ttl_minutes * 60
         times = items.encode_times(created, now, self.ttl_minutes, expires)
         return items.encode_item(self.value_json, self.vectors, times)
 
@@ -201,7 +210,7 @@ class TiermemStore(BaseStore):
                 raise create_type_error("an item of ops", "a LangGraph store operation", op)
         for group_name, puts in puts_by_group.items():
             for batch in split_list(puts, ITEMS_PER_COMMIT):
-                now, _ = yield from self._namespace.get_cluster_time()
+                now = yield from items.read_time(self._namespace)
                 yield from _commit_puts(self._namespace.get_group(group_name), batch, now)
         return results
 
@@ -244,7 +253,7 @@ class TiermemStore(BaseStore):
         group = self._namespace.get_group(items.format_group_name(op.namespace))
         name = items.format_item_name(op.key)
         stored = (yield from _group.read(group, [name])).objects.get(name)
-        now, _ = yield from self._namespace.get_cluster_time()
+        now = yield from items.read_time(self._namespace)
         if stored is None or not items.is_live(stored, now):
             return None
         item = StoredItem.decode(group.name, stored)
@@ -262,11 +271,11 @@ class TiermemStore(BaseStore):
         if embedder and op.query:
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
         prefix = items.format_group_name(op.namespace_prefix)
-        now, _ = yield from self._namespace.get_cluster_time()
+        now = yield from items.read_time(self._namespace)
         for _ in range(MAX_ATTEMPT_COUNT):
             matches = yield from self._search_groups(prefix, query, matches_filter, end, now)
             # An item may have expired during the reads, and another one then takes its rank.
-            now, _ = yield from self._namespace.get_cluster_time()
+            now = yield from items.read_time(self._namespace)
             if all(items.is_live(item.stored, now) for item in matches):
                 break
         results = [item for item in matches[op.offset :] if items.is_live(item.stored, now)]
@@ -304,16 +313,19 @@ class TiermemStore(BaseStore):
             if all(matches_condition(labels, condition) for condition in conditions)
         )
         found: dict[tuple[str, ...], None] = {}
-        now, _ = yield from self._namespace.get_cluster_time()
+        now = yield from items.read_time(self._namespace)
 
         def add_if_live(labels: tuple[str, ...]) -> Operation[None]:
-            def visit_page(objects: list[Object]) -> bool:
-                if any(items.is_live(stored, now) for stored in objects):
-                    found[labels[: op.max_depth]] = None
-                return labels[: op.max_depth] in found
-
             group = self._namespace.get_group(items.format_group_name(labels))
-            return items.visit_pages(group, visit_page, 1, metadata_only=True)
+            selection = select_prefix(items.NAME_PREFIX, metadata_only=True)
+            (page,) = (
+                yield from _group.read(group, ranges=[replace(selection, limit=1)], touch=False)
+            ).ranges
+            objects = page.objects
+            if page.next_cursor and not items.is_live(objects[0], now):
+                _, (objects,) = yield from read_ranges(group, [selection], touch=False)
+            if any(items.is_live(stored, now) for stored in objects):
+                found[labels[: op.max_depth]] = None
 
         for batch in split_list(candidates, _CONCURRENT_GROUP_COUNT):
             if len(found) < end:
@@ -334,7 +346,9 @@ class TiermemStore(BaseStore):
             batches = split_list(objects, ITEMS_PER_COMMIT)
             while batches:
                 batch = batches.pop()
-                now, _ = yield from self._namespace.get_cluster_time()
+                now = yield from items.read_time(self._namespace)
+                if isinstance(now, items.UnconfirmedTime):
+                    return
                 if not (batch := [stored for stored in batch if items.is_live(stored, now)]):
                     continue
                 try:

@@ -182,16 +182,11 @@ class _Commit:
 
 def sweep_group(group: GroupBase, now: float, is_unmarked: bool) -> Operation[int]:
     """Delete the items that have expired at `now`, and return their count."""
-    objects: list[Object] = []
-
-    def add_page(page: list[Object]) -> bool:
-        objects.extend(page)
-        return False
 
     def select_expired(current: Mapping[str, Object]) -> Changes:
         return {name: None for name, stored in current.items() if not items.is_live(stored, now)}
 
-    yield from items.visit_pages(group, add_page, items.PAGE_LENGTH, metadata_only=True)
+    objects = yield from items.list_descriptions(group)
     expired_names = list(select_expired({stored.name: stored for stored in objects}))
     deleted_count = 0
     for names in split_list(expired_names, items.PAGE_LENGTH):

@@ -22,7 +22,7 @@ from langgraph.checkpoint.serde.types import RESUME, _DeltaSnapshot, _Transcript
 from .. import _group
 from .._adapter import Backoff, Namespace, read_ranges, select_prefix
 from .._errors import ConflictError, InvalidArgumentError
-from .._operation import Operation
+from .._operation import MethodCall, Operation
 from .._types import NameRange, Object, ObjectRead, Put
 from . import _layout as layout
 from . import _order as order
@@ -40,6 +40,8 @@ from ._order import Pointer, ThreadState
 from ._reads import Reader
 from ._transcripts import TranscriptWriter, read_transcript
 from ._writers import Origin, WriterRegistry
+
+_FIRST_COMMIT_WAIT_SECONDS = 5.0
 
 
 class ThreadAccess:
@@ -168,6 +170,29 @@ class ThreadAccess:
         delete_ranges: Sequence[NameRange] = (),
     ) -> Operation[int | None]:
         """Commit under `fence`, and return the new group version, or `None` after a conflict."""
+        writer, arguments = self._context.writer, (run_digest, puts, conditions, delete_ranges)
+        if writer.origin is Origin.GRAPH and not writer.has_committed:
+            is_first, attempt_end = writer.claim_first_attempt()
+            if is_first:
+                try:
+                    return (yield from self._send_commit(fence, *arguments))
+                finally:
+                    attempt_end.set()
+            # The first commit rewrites the fence, so a concurrent one would only conflict.
+            if not attempt_end.is_set():
+                yield MethodCall(attempt_end.wait, _FIRST_COMMIT_WAIT_SECONDS)
+            if writer.has_committed:
+                fence = writer.fence or fence
+        return (yield from self._send_commit(fence, *arguments))
+
+    def _send_commit(
+        self,
+        fence: Fence,
+        run_digest: str,
+        puts: dict[str, Put],
+        conditions: dict[str, int],
+        delete_ranges: Sequence[NameRange],
+    ) -> Operation[int | None]:
         writer = self._context.writer
         is_import = writer.origin is Origin.MIGRATION
         if is_import and not fence.is_import:
@@ -282,6 +307,7 @@ class ThreadAccess:
         self._cache.set_head(self.group.name, head)
         self._writers.remove_read(self._address, checkpoint["id"])
         if self.lineage:
+            self.lineage.stored_names.add(name)
             transcripts.update_lineage()
             has_snapshot = any(isinstance(value, _DeltaSnapshot) for value in values.values())
             is_needed = has_snapshot or record.delta_steps or self.lineage.replayed_channels
@@ -358,9 +384,12 @@ class ThreadAccess:
                 else:
                     encoded = encoder.encode_value(value)
                 rows.append(Write(task_path, task_id, index, channel, encoded))
+            encoder.finish_shared_log()
             if self.lineage:
                 self.lineage.add_writes(record_name, rows, encoder.logs)
             batch = pending_writes.add_writes(prefix, stored, run_digest, rows)
+            has_record = self.lineage and record_name in self.lineage.stored_names
+            batch = batch._replace(may_precede_record=not (has_record or self._context.read_time))
             puts = encoder.puts | {batch.name: batch.encode()}
             conditions = encoder.conditions | {batch.name: batch.object_version}
             if (yield from self._commit(fence, run_digest, puts, conditions)):

@@ -46,6 +46,7 @@ class Writer:
     Attributes:
         fence: `None` before the first read.
         epoch: The least epoch for the next checkpoint of a graph.
+        first_attempt_end: Set when the first attempt to commit has ended.
     """
 
     def __init__(self, origin: Origin, control: object = None) -> None:
@@ -53,6 +54,7 @@ class Writer:
         self.fence: Fence | None = None
         self.epoch = 0
         self.has_committed = False
+        self.first_attempt_end: threading.Event | None = None
         self._control = control  # Its address is a key of the registry, so it must stay allocated.
         self._lock = threading.Lock()
 
@@ -64,6 +66,13 @@ class Writer:
         with self._lock:
             if self.get_required_incarnation() in (None, fence.incarnation):
                 self.fence = fence
+
+    def claim_first_attempt(self) -> tuple[bool, threading.Event]:
+        """Return whether this is the first attempt to commit, and `first_attempt_end`."""
+        with self._lock:
+            is_first = self.first_attempt_end is None
+            self.first_attempt_end = self.first_attempt_end or threading.Event()
+            return is_first, self.first_attempt_end
 
     def raise_epoch(self, epoch: int) -> int:
         with self._lock:

@@ -9,7 +9,7 @@ source if the later one has found something there that the earlier one copied.
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from ..._adapter import MAX_COUNT, read_ranges, select_prefix, split_list
@@ -46,7 +46,11 @@ def format_entry_name(group_name: str, item_name: str = "") -> str:
 
 
 class Ledger:
-    """The ledger of `namespace` during one run for the source at `location`."""
+    """The ledger of `namespace` during one run for the source at `location`.
+
+    Attributes:
+        deferred: By name, the replacements that must wait for `link_runs`.
+    """
 
     def __init__(self, client: Client, namespace: str, location: str) -> None:
         self.client, self.namespace, self.location = client, namespace, location
@@ -54,6 +58,7 @@ class Ledger:
         self._run_id = layout.create_random_id()
         self._linked_run_ids: set[str] = set()
         self._has_written = False
+        self.deferred: dict[str, Callable[[], bool]] = {}
 
     def read_entries(self, names: Iterable[str] | None = None) -> dict[str, Entry]:
         """Return the entries `names` that exist, or all entries."""
@@ -92,7 +97,7 @@ class Ledger:
         run_ids = self._linked_run_ids
         while added := [link for link in links if link & run_ids and link - run_ids]:
             run_ids.update(*added)
-        if run_ids and self._has_written:
+        if run_ids and (self._has_written or self.deferred):
             data = layout.encode_fields([self._run_id, *run_ids])
             self._group.commit({_LINK_PREFIX + self._run_id: data})
         run_ids.add(self._run_id)
@@ -108,19 +113,19 @@ class Ledger:
             and (entry.location == self.location or entry.run_id in self._linked_run_ids)
         }
 
-    def _is_same_source(self, entry: Entry) -> bool:
+    def is_same_source(self, entry: Entry) -> bool:
         return entry.location == self.location and entry.run_id in self._linked_run_ids
 
     def remove_obsolete(self, entries: Mapping[str, Entry]) -> None:
         """Remove those `entries`, which are absent on both sides, that come from this source."""
-        self.write_entries({n: None for n, entry in entries.items() if self._is_same_source(entry)})
+        self.write_entries({n: None for n, entry in entries.items() if self.is_same_source(entry)})
 
     def check_same_source(self, entry: Entry) -> None:
         """Raise an error unless both location and content show that this source had `entry`.
 
         An emptied source, an excerpt or another database at the same path must delete nothing.
         """
-        if not self._is_same_source(entry):
+        if not self.is_same_source(entry):
             raise ConflictError(
                 "an earlier run copied it and the source lacks it, but that run may have had "
                 "another source; delete it in tiermem if it is obsolete"

@@ -50,7 +50,7 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
         return False
     group = ledger.client.group(ledger.namespace, items.format_group_name(prefix.split(".")))
     target = preserve_age(group, last_access_time=decode_time(row["time"]))
-    now, _ = run_blocking(Namespace(ledger.client, ledger.namespace).get_cluster_time())
+    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
     conflicts: list[str] = []
     counts = [_import_page(target, ledger, p, now, conflicts) for p in _read_pages(source, prefix)]
     if conflicts:
@@ -117,10 +117,10 @@ def _import_page(
         entry = ledger.create_entry(matched, created, version.content, repr(version.expires))
         if name in found:
             if version.replaces(_Version.compute(found[name])):
-                changes[name] = puts[name] if version.expires > now else None
-        elif version.expires <= now:
+                changes[name] = None if items.has_expired(version.expires, now) else puts[name]
+        elif items.has_expired(version.expires, now):
             continue
-        elif old_entry and float(old_entry.expires) > now:
+        elif old_entry and not items.has_expired(float(old_entry.expires), now):
             # The copy cannot have expired, so the application has deleted it.
             if old_entry.content != entry.content:
                 conflicts.append(name.removeprefix(items.NAME_PREFIX))
@@ -165,15 +165,10 @@ def _delete_items(ledger: Ledger, group_name: str, missing: Mapping[str, Entry])
     group = ledger.client.group(ledger.namespace, group_name)
     target = preserve_age(group, idle_time=group.stat().idle_time.total_seconds())
     entries: dict[str, Entry] = {}
-
-    def add_page(objects: list[Object]) -> bool:
-        for stored in objects:
-            if entry := missing.get(format_entry_name(group_name, stored.name)):
-                ledger.check_same_source(entry)
-                entries[stored.name] = entry
-        return False
-
-    run_blocking(items.visit_pages(target, add_page, items.PAGE_LENGTH, metadata_only=True))
+    for stored in run_blocking(items.list_descriptions(target)):
+        if entry := missing.get(format_entry_name(group_name, stored.name)):
+            ledger.check_same_source(entry)
+            entries[stored.name] = entry
     conflicts = []
     for names in split_list(list(entries), items.PAGE_LENGTH):
         found = run_blocking(_group.read(target, names)).objects

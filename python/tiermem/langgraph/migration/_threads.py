@@ -94,7 +94,7 @@ def plan_thread_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[
         ledger.write_entries({format_entry_name(thread_id): None})
         return True
 
-    deletions: dict[str, Callable[[], bool]] = {}
+    deletions = dict(ledger.deferred)
     for thread_id in ledger.client.list_groups(ledger.namespace) if missing else ():
         if entry := missing.pop(format_entry_name(thread_id), None):
             deletions[thread_id] = functools.partial(delete_thread, thread_id, entry)
@@ -103,6 +103,7 @@ def plan_thread_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[
 
 
 def import_thread(source: Source, ledger: Ledger, thread_id: str) -> bool:
+    """Return whether anything was copied. `ledger` may get this call again for later."""
     return ThreadImport(source, ledger, thread_id).run()
 
 
@@ -152,7 +153,17 @@ class ThreadImport:
             if entry != old_entry:
                 self._ledger.write_entries({name: entry})
             return False
-        if fence.group_version and not fence.is_import:
+        is_replaceable = fence.is_import
+        if is_replaceable and self._has_unrelated_copy():
+            # Either the source has replaced the thread, or another source has the same thread ID.
+            if self._thread_id not in self._ledger.deferred:
+                arguments = self._source, self._ledger, self._thread_id
+                self._ledger.deferred[self._thread_id] = functools.partial(
+                    import_thread, *arguments
+                )
+                return False
+            is_replaceable = old_entry is not None and self._ledger.is_same_source(old_entry)
+        if fence.group_version and not is_replaceable:
             if old_entry and old_entry.content == digest:
                 return False
             if old_entry:
@@ -169,6 +180,13 @@ class ThreadImport:
                 raise
             self._copy_thread(fence, entry, is_replacement=True)
         return True
+
+    def _format_record_names(self) -> set[str]:
+        return {layout.format_record_name(key[1], key[0]) for key in self._keys}
+
+    def _has_unrelated_copy(self) -> bool:
+        stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
+        return bool(stored_names) and stored_names.isdisjoint(self._format_record_names())
 
     def _copy_thread(self, fence: Fence, entry: Entry, *, is_replacement: bool) -> None:
         last_access_time = decode_time(self._read_source(self._keys[-1]).checkpoint["ts"])
@@ -232,7 +250,7 @@ class ThreadImport:
     def _copy_checkpoints(self, saver: TiermemSaver) -> dict[tuple[str, ...], _Summary]:
         """Copy what is missing, and return the summary of each checkpoint of the source."""
         stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
-        if stored_names - {layout.format_record_name(key[1], key[0]) for key in self._keys}:
+        if stored_names - self._format_record_names():
             raise VerificationError("it has checkpoints in tiermem that the source lacks")
         summaries: dict[tuple[str, ...], _Summary] = {}
         for key in self._keys:
