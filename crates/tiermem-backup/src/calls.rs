@@ -11,14 +11,14 @@ use tiermem_shard::query;
 use tiermem_storage::index::IndexRead;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use crate::schedule::is_backup_current;
+use crate::schedule::Schedule;
 
 /// A request to the leader of a shard. With `is_forced`, backups expire ahead of their retention.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum BackupCall {
     /// Back up the present state. A later call must be `BackUpAfter`, because that state changes.
     BackUpNow,
-    /// Back up a state that began after `counter`.
+    /// Back up a state that began after `counter`. It fails if that backup lacks data.
     BackUpAfter { counter: u64 },
     /// Delete all objects of the backups with numbers up to `counter`.
     EraseThrough { counter: u64, is_forced: bool },
@@ -26,6 +26,8 @@ pub(crate) enum BackupCall {
     EraseShared { is_forced: bool },
     /// Replace the backups that pin those of `packs` that have no live bytes.
     UnpinPacks { packs: Vec<PackId>, is_forced: bool },
+    /// Replace a backup of an ancestor that has `counter`. It is done once the retention of that one has ended.
+    ReplaceAncestorBackup { counter: u64, is_forced: bool },
 }
 
 /// The answer to a [`BackupCall`].
@@ -77,18 +79,29 @@ fn demand_erasure(record: &BackupRecord, counter: u64, is_forced: bool) -> Optio
 }
 
 /// Answers `call` from a linearizable snapshot. The leader must commit the returned demand.
+/// `verified_number` is the last backup of which the leader knows whether it lacks data.
 pub(crate) fn answer_call(
     rows: &dyn IndexRead,
     call: &BackupCall,
+    schedule: Schedule,
+    verified_number: u64,
 ) -> tiermem_storage::Result<(BackupReply, Option<Demand>)> {
     let (record, shard) = (get_backups(rows)?, query::get_shard(rows)?);
     let demand = match *call {
-        BackupCall::BackUpNow => {
-            (!is_backup_current(rows, &record)?).then(|| demand_backup_after(shard.counter, false))
-        }
-        BackupCall::BackUpAfter { counter } => {
-            let is_done = record.backups.last().is_some_and(|backup| backup.number > counter);
-            (!is_done).then(|| demand_backup_after(counter.min(shard.counter), false))
+        // An unchanged shard writes one too, because the archive may have lost or gained objects.
+        BackupCall::BackUpNow => Some(demand_backup_after(shard.counter, false)),
+        BackupCall::BackUpAfter { counter } => match record.backups.last() {
+            Some(backup) if backup.number > counter => {
+                (backup.number > verified_number).then(|| demand_backup_after(backup.number, false))
+            }
+            _ => Some(demand_backup_after(counter.min(shard.counter), false)),
+        },
+        BackupCall::ReplaceAncestorBackup { counter, is_forced } => {
+            match record.backups.iter().find(|backup| backup.number > counter) {
+                Some(backup) if is_forced || schedule.has_retention_ended(backup.time_us) => None,
+                Some(_) => Some(Demand::default()),
+                None => Some(demand_backup_after(counter.min(shard.counter), false)),
+            }
         }
         BackupCall::EraseThrough { counter, is_forced } => {
             demand_erasure(&record, counter, is_forced)

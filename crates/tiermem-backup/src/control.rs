@@ -2,7 +2,12 @@
 //!
 //! The first backup of a shard causes the first one of the map. From then on the leader also backs up
 //! each change by itself, so that a restore brings no revoked token back.
+//!
+//! Invariants:
+//! - A new backup has a higher number than all in the archive, also those of other histories.
+//! - Backups expire in order, so the newest one before a time is the map of that time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -10,20 +15,25 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, Command, ControlBackup};
 use tiermem_holder::PayloadStore;
-use tiermem_proto::{BackupObjectKind, BootId, PackId, Result, ShardId, codec};
+use tiermem_member::get_ownership;
+use tiermem_proto::{BackupObjectKind, BootId, KeyRange, PackId, Result, ShardId, codec};
 use tiermem_storage::pack::PackBuilder;
 use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::{ControlManifest, add_block};
+use crate::calls::{BackupCall, call_owners};
+use crate::format::{ControlManifest, add_block, is_manifest};
 use crate::host::ArchiveAuthority;
+use crate::listing::list_objects;
 use crate::schedule::{Schedule, check_backups_enabled, is_copy};
 
 /// Exceeds the time after which a request to an unreachable archive fails.
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// The deletions that one authorization covers.
+const DELETION_BATCH_LENGTH: usize = 16;
 
-/// Asks the control leader for a backup of its map. The reply is the version of that backup.
+/// Asks the control leader for a backup of its map. The reply is the number of that backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct BackUpMap;
 
@@ -39,72 +49,80 @@ pub(crate) struct ControlBackups {
     /// The control leader has told this boot that the cluster is no copy. The map of a copy that has
     /// just started does not show that it is one.
     is_original: AtomicBool,
-    /// Serializes the work of the leader. It is true if the archive may differ from the record.
-    needs_listing: tokio::sync::Mutex<bool>,
+    /// Serializes the changes of the record. It has the last listing after which the record was accurate.
+    last_listing: tokio::sync::Mutex<Option<Listing>>,
+    /// The archive may have backups of the map that the record does not name.
+    needs_cleanup: AtomicBool,
+    /// The archive has lost backups, or another history has added some, so all shards must check theirs.
+    needs_shard_backups: AtomicBool,
     /// When this node last had no change of the map to back up.
     current_time: parking_lot::Mutex<Instant>,
+}
+
+/// A listing of the backups of the map.
+#[derive(Clone, Copy)]
+struct Listing {
+    start_time: Instant,
+    /// The claim at that time. It is replaced every few minutes, and at once if it vanishes.
+    claim: Option<u64>,
 }
 
 fn compute_digest(state: &ClusterMap) -> u64 {
     xxh3_64(&codec::encode(state))
 }
 
-/// The version of the newest backup of `map`, if it has all that a restore uses of `map`.
+/// The number of the newest backup of `map`, if it has all that a restore uses of `map`.
 fn find_current_version(map: &ClusterMap) -> Option<u64> {
     let newest = map.extension.backups.last()?;
     (newest.digest == compute_digest(&map.extract_restorable_state()))
         .then_some(newest.object.epoch.0)
 }
 
-/// Selects those of `backups` that are retained: the newest, and about one for each interval of the
-/// retention before it.
-fn select_retained_backups(backups: &[ControlBackup], schedule: Schedule) -> Vec<ControlBackup> {
-    let mut retained = Vec::<ControlBackup>::new();
-    for (index, backup) in backups.iter().enumerate() {
-        let is_retained = match backups.get(index + 1) {
-            None => true,
-            Some(successor) => {
-                let gap_us = retained.last().map(|last| successor.time_us.abs_diff(last.time_us));
-                !schedule.has_retention_ended(successor.time_us)
-                    && gap_us
-                        .is_none_or(|gap_us| u128::from(gap_us) > schedule.interval.as_micros())
-            }
-        };
-        retained.extend(is_retained.then_some(backup));
-    }
-    retained
+/// Counts the oldest of `backups` whose retention has ended.
+fn count_expired_backups(backups: &[ControlBackup], schedule: Schedule) -> usize {
+    let successors = backups.iter().skip(1);
+    successors.take_while(|successor| schedule.has_retention_ended(successor.time_us)).count()
 }
 
 impl ControlBackups {
     pub fn new(store: Arc<PayloadStore>, authority: Arc<dyn ArchiveAuthority>) -> Arc<Self> {
-        let (is_original, needs_listing) = (false.into(), true.into());
         Arc::new(Self {
             store,
             authority,
-            is_original,
-            needs_listing,
+            is_original: false.into(),
+            last_listing: None.into(),
+            needs_cleanup: true.into(),
+            needs_shard_backups: false.into(),
             current_time: Instant::now().into(),
         })
     }
 
     pub fn start(self: &Arc<Self>) {
-        let (member, backups) = (&self.store.member, self.clone());
-        member.calls.register(self, |backups, BackUpMap| async move {
-            backups.write_backup(&mut *backups.needs_listing.lock().await).await
-        });
-        member.tasks.spawn_background(async move {
-            loop {
-                let schedule = Schedule::new(&backups.store.member);
-                if let Err(error) = backups.maintain_backups(schedule).await {
-                    tracing::debug!(%error, "the work on the backups of the cluster map failed");
-                }
-                tokio::time::sleep(schedule.compute_poll_interval()).await;
-            }
+        self.store
+            .member
+            .calls
+            .register(self, |backups, BackUpMap| async move { backups.write_backup().await });
+        let backups = self.clone();
+        self.store.member.tasks.spawn_background(async move {
+            // Deletions have their own loop, so that they delay no backup.
+            futures::join!(
+                backups.run_periodically(|| backups.maintain_backups()),
+                backups.run_periodically(|| backups.clean_up_backups())
+            );
         });
     }
 
+    async fn run_periodically<F: Future<Output = Result<()>>>(&self, run_step: impl Fn() -> F) {
+        loop {
+            if let Err(error) = run_step().await {
+                tracing::debug!(%error, "the work on the backups of the cluster map failed");
+            }
+            tokio::time::sleep(Schedule::new(&self.store.member).compute_poll_interval()).await;
+        }
+    }
+
     /// Ensures that the archive has a backup with the state of the map of this node, and of the map with
-    /// `min_version`. Returns the version of that backup.
+    /// `min_version`. Returns the number of that backup.
     pub async fn back_up_map(&self, min_version: u64) -> Result<u64> {
         let map = self.store.member.get_map();
         if self.is_original.load(Ordering::Relaxed)
@@ -143,83 +161,134 @@ impl ControlBackups {
         control.propose_control(&Command::RecordBackups(backups)).await
     }
 
-    /// Backs up the map unless its newest backup is current, and returns the version of that backup.
-    async fn write_backup(&self, needs_listing: &mut bool) -> Result<u64> {
-        let member = &self.store.member;
+    async fn list_manifests(&self) -> Result<BTreeSet<PackId>> {
+        let objects = list_objects(&self.store.packs, ShardId::CONTROL).await?;
+        Ok(objects.into_iter().filter(is_manifest).collect())
+    }
+
+    /// Backs up the map unless a restore would select a current backup. Returns the number of that backup.
+    async fn write_backup(&self) -> Result<u64> {
+        let (member, call_time) = (&self.store.member, Instant::now());
+        let mut last_listing = self.last_listing.lock().await;
         self.store.replicas.get_led_shard(ShardId::CONTROL)?;
         self.authority.authorize_upload().await?;
         let map = self.read_committed_map().await?;
         check_backups_enabled(member)?;
-        if let Some(version) = find_current_version(&map) {
-            return Ok(version);
+        let current_number = find_current_version(&map);
+        // The callers that have waited for the lock share one listing.
+        if let Some(number) = current_number
+            && last_listing.is_some_and(|listing| listing.start_time > call_time)
+        {
+            return Ok(number);
         }
-        // An earlier attempt may have uploaded this version with another time.
+        *last_listing = None;
+        let listing =
+            Listing { start_time: Instant::now(), claim: get_ownership(&map).published_claim };
+        let newest_listed = self.list_manifests().await?.pop_last();
+        let newest_recorded = map.extension.backups.last().map(|backup| backup.object);
+        let number = match current_number {
+            Some(number) if newest_listed == newest_recorded => number,
+            _ => {
+                let has_diverged = newest_recorded.is_some() && newest_listed != newest_recorded;
+                self.needs_shard_backups.fetch_or(has_diverged, Ordering::Relaxed);
+                let previous = newest_listed.max(newest_recorded);
+                let number = map.version.max(previous.map_or(0, |object| object.epoch.0 + 1));
+                self.upload_map(&map, number).await.map(|()| number)?
+            }
+        };
+        *last_listing = Some(listing);
+        Ok(number)
+    }
+
+    async fn upload_map(&self, map: &ClusterMap, number: u64) -> Result<()> {
+        let member = &self.store.member;
+        // An earlier attempt may still upload this number with another time.
         let nonce = BootId(u128::from(member.draw_random()).to_be_bytes());
         let object =
-            PackId::for_backup(ShardId::CONTROL, map.version, nonce, BackupObjectKind::Manifest, 0);
+            PackId::for_backup(ShardId::CONTROL, number, nonce, BackupObjectKind::Manifest, 0);
         let (state, time_us) = (map.extract_restorable_state(), member.get_unix_time_us());
         let (digest, mut builder) = (compute_digest(&state), PackBuilder::default());
         add_block(&mut builder, &ControlManifest { time_us, state });
-        *needs_listing = true;
         self.store.packs.upload(object, builder).await?;
         let mut backups = self.read_committed_map().await?.extension.backups.clone();
         backups.push(ControlBackup { object, time_us, digest });
-        self.record_backups(backups).await.map(|()| map.version)
+        self.needs_cleanup.store(true, Ordering::Relaxed);
+        self.record_backups(backups).await
     }
 
-    async fn maintain_backups(&self, schedule: Schedule) -> Result<()> {
-        let (member, mut needs_listing) = (&self.store.member, self.needs_listing.lock().await);
-        let is_outdated = self.measure_age().is_some();
-        if !self.store.replicas.is_control_leader() || is_copy(member) {
-            *needs_listing = true;
+    /// Whether this node maintains the backups of the map, and there is one.
+    fn is_responsible(&self) -> bool {
+        let member = &self.store.member;
+        self.store.replicas.is_control_leader()
+            && !is_copy(member)
+            && !member.get_map().extension.backups.is_empty()
+    }
+
+    async fn maintain_backups(&self) -> Result<()> {
+        let (member, is_outdated) = (&self.store.member, self.measure_age().is_some());
+        if !self.is_responsible() || check_backups_enabled(member).is_err() {
+            *self.last_listing.lock().await = None;
             return Ok(());
         }
-        if member.get_map().extension.backups.is_empty() {
-            return Ok(());
+        let last_claim = self.last_listing.lock().await.map(|listing| listing.claim);
+        if is_outdated || last_claim != Some(get_ownership(&member.get_map()).published_claim) {
+            self.write_backup().await?;
         }
-        if is_outdated {
-            self.write_backup(&mut needs_listing).await?;
-        }
-        let backups = &member.get_map().extension.backups;
-        *needs_listing |= select_retained_backups(backups, schedule) != *backups;
-        if *needs_listing && !member.is_archive_shared() {
-            self.delete_expired_backups(schedule, &mut needs_listing).await?;
+        if self.needs_shard_backups.swap(false, Ordering::Relaxed) {
+            let all_keys = KeyRange::default();
+            let result = call_owners(&self.store.replicas, &all_keys, BackupCall::BackUpNow).await;
+            result.inspect_err(|_| self.needs_shard_backups.store(true, Ordering::Relaxed))?;
         }
         Ok(())
     }
 
-    /// Deletes every backup of the map that is not retained, also those of another history.
-    async fn delete_expired_backups(
-        &self,
-        schedule: Schedule,
-        needs_listing: &mut bool,
-    ) -> Result<()> {
-        let listed = self.store.packs.list_backup_objects(ShardId::CONTROL).await?;
-        let mut objects = Vec::from_iter(listed.into_iter().map(|(object, _)| object));
+    async fn clean_up_backups(&self) -> Result<()> {
+        let member = &self.store.member;
+        if !self.is_responsible() || member.is_archive_shared() {
+            self.needs_cleanup.store(true, Ordering::Relaxed);
+            return Ok(());
+        }
+        let schedule = Schedule::new(member);
+        if self.needs_cleanup.swap(false, Ordering::Relaxed)
+            || count_expired_backups(&member.get_map().extension.backups, schedule) > 0
+        {
+            let result = self.delete_expired_backups(schedule).await;
+            result.inspect_err(|_| self.needs_cleanup.store(true, Ordering::Relaxed))?;
+        }
+        Ok(())
+    }
+
+    /// Removes the expired backups from the record, and lists all that it does not name, oldest first.
+    async fn expire_backups(&self, schedule: Schedule) -> Result<Vec<PackId>> {
+        let mut last_listing = self.last_listing.lock().await;
+        let mut objects = self.list_manifests().await?;
         // No later leader has uploaded a listed object, and no earlier one can still record one.
         let map = self.read_committed_map().await?;
-        let mut present = map.extension.backups.clone();
-        present.retain(|backup| objects.contains(&backup.object));
-        if schedule.is_enabled && present.last() != map.extension.backups.last() {
-            // A digest of 0 marks the missing backup as outdated until another one has replaced it.
-            present.extend(
-                map.extension.backups.last().map(|last| ControlBackup { digest: 0, ..*last }),
-            );
-            return self.record_backups(present).await;
+        let backups = &map.extension.backups;
+        if schedule.is_enabled
+            && backups.last().is_none_or(|newest| !objects.contains(&newest.object))
+        {
+            *last_listing = None;
+            return Ok(Vec::new());
         }
-        let retained = select_retained_backups(&present, schedule);
-        objects.retain(|object| {
-            object.get_backup_kind() == Some(BackupObjectKind::Manifest)
-                && retained.iter().all(|backup| backup.object != *object)
-        });
-        for object in objects {
+        let retained = &backups[count_expired_backups(backups, schedule)..];
+        if retained.len() < backups.len() {
+            self.record_backups(retained.into()).await?;
+        }
+        for backup in retained {
+            objects.remove(&backup.object);
+        }
+        Ok(objects.into_iter().collect())
+    }
+
+    /// Deletes every backup of the map that is not retained, also those of another history.
+    async fn delete_expired_backups(&self, schedule: Schedule) -> Result<()> {
+        for batch in self.expire_backups(schedule).await?.chunks(DELETION_BATCH_LENGTH) {
             self.authority.authorize_deletions().await?;
-            self.store.packs.delete(object).await?;
+            for object in batch {
+                self.store.packs.delete(*object).await?;
+            }
         }
-        if retained != map.extension.backups {
-            self.record_backups(retained).await?;
-        }
-        *needs_listing = false;
         Ok(())
     }
 }

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiermem_control::ClusterMap;
-use tiermem_proto::{GroupKey, KeyRange, PackId, PayloadId, codec};
+use tiermem_proto::codec::{self, Extension};
+use tiermem_proto::{BackupObjectKind, GroupKey, KeyRange, PackId, PayloadId};
 use tiermem_storage::pack::{PackBuilder, PackStore};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{Payload, Result, StorageError};
@@ -27,12 +28,22 @@ pub(crate) struct Manifest {
     /// The counter in the copied state.
     pub counter: u64,
     pub range: KeyRange,
-    /// A restore needs a backup of the cluster map with at least this version.
+    /// A restore needs a backup of the cluster map with at least this number.
     pub map_version: u64,
     /// The objects whose rows precede those of the manifest object, in the order of their writes.
     pub row_objects: Vec<PackId>,
     /// The payload bytes in each payload pack to which a row refers.
     pub pack_sizes: BTreeMap<PackId, u64>,
+    pub extension: Extension<ManifestExtension>,
+}
+
+/// The fields that a manifest of format 4 lacks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct ManifestExtension {
+    /// The manifests that discarded histories of the cluster had written as this shard. A restore
+    /// prefers any other manifest, whatever their numbers are.
+    pub superseded_manifests: Vec<PackId>,
 }
 
 /// The only block of a backup of the control group.
@@ -74,15 +85,25 @@ pub(crate) fn decode_block<T: DeserializeOwned>(object: PackId, block: &[u8]) ->
 }
 
 /// Reads the last `max_count` blocks of `object`.
-pub(crate) async fn read_blocks(
-    packs: &PackStore,
-    object: PackId,
-    max_count: usize,
-) -> Result<Vec<Bytes>> {
+async fn read_blocks(packs: &PackStore, object: PackId, max_count: usize) -> Result<Vec<Bytes>> {
     let entries = packs.read_directory(object).await?;
     let selected = &entries[entries.len().saturating_sub(max_count)..];
     let extents = Vec::from_iter(selected.iter().map(|entry| entry.extent));
     packs.read(object, &extents, Priority::Repair).await
+}
+
+/// Reads the blocks with the rows of a row object or a manifest object.
+pub(crate) async fn read_row_blocks(packs: &PackStore, object: PackId) -> Result<Vec<Bytes>> {
+    let mut blocks = read_blocks(packs, object, usize::MAX).await?;
+    if is_manifest(&object) {
+        blocks.pop();
+    }
+    Ok(blocks)
+}
+
+/// Whether `object` ends with a manifest.
+pub(crate) fn is_manifest(object: &PackId) -> bool {
+    object.get_backup_kind() == Some(BackupObjectKind::Manifest)
 }
 
 /// Reads the last block of `object`.
@@ -105,7 +126,15 @@ mod tests {
         let (row_objects, pack_sizes) = (vec![object], [(object, 9)].into());
         (
             object,
-            Manifest { time_us: 5, counter: 8, range, map_version: 4, row_objects, pack_sizes },
+            Manifest {
+                time_us: 5,
+                counter: 8,
+                range,
+                map_version: 4,
+                row_objects,
+                pack_sizes,
+                extension: Extension::default(),
+            },
         )
     }
 

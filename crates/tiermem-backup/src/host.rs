@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use tiermem_holder::PayloadStore;
 use tiermem_proto::Result;
 use tiermem_replica::Shard;
@@ -22,12 +23,24 @@ pub trait ArchiveAuthority: Send + Sync {
     async fn authorize_deletions(&self) -> Result<()>;
 }
 
+/// What the leader of a shard has learned about its backups in this term.
+#[derive(Clone, Default)]
+pub(crate) struct VerificationState {
+    /// The next backup checks that the archive has the packs of the shard.
+    pub needs_pack_check: bool,
+    /// The number of the last backup whose manifest this leader wrote.
+    pub last_number: u64,
+    /// Why a restore would not return all data of the newest backup.
+    pub defect: Option<String>,
+}
+
 /// The replica of a shard on its leader.
 pub(crate) struct ShardHost {
     pub store: Arc<PayloadStore>,
     pub shard: Arc<Shard>,
     pub authority: Arc<dyn ArchiveAuthority>,
     pub control: Arc<ControlBackups>,
+    pub verification: Arc<Mutex<VerificationState>>,
 }
 
 impl ShardHost {

@@ -3,23 +3,27 @@
 mod cleanup;
 mod payloads;
 mod rows;
+mod salvage;
 mod uploads;
+mod verification;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_admission::{FlowId, Resource};
+use tiermem_proto::codec::Extension;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{BackupObjectKind, Error, ErrorKind, KeyRange, PackId, Result};
+use tiermem_proto::{BackupObjectKind, Error, ErrorKind, KeyRange, PackId, PayloadId, Result};
 use tiermem_shard::backup::export::is_payload_key;
 use tiermem_shard::backup::{Backup, BackupStep};
-use tiermem_shard::query;
+use tiermem_shard::{Command, query};
 use tiermem_storage::index::Keyspace;
+use tokio::time::Instant;
 
 use self::payloads::{PayloadCopier, PayloadCopies};
 use self::uploads::Uploader;
-use crate::format::{Manifest, add_block};
+use crate::format::{Manifest, ManifestExtension, add_block};
 use crate::host::ShardHost;
 use crate::schedule::Schedule;
 
@@ -32,6 +36,8 @@ const MAX_EARLY_ROUND_COUNT: usize = 4;
 const MAX_SNAPSHOT_COUNT: usize = 4;
 /// Gives repair time to replace the copies that a round could not read.
 const SNAPSHOT_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The time between two listings of the backups of an unchanged shard.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The keys of the changed rows; `None` stands for all rows.
 type ChangedKeys = Option<BTreeSet<Bytes>>;
@@ -66,6 +72,10 @@ struct Base {
 pub(crate) struct BackupLeader {
     base: Option<Base>,
     has_completed_backup: bool,
+    /// The time of the last listing, or else of the first work in this term.
+    verification_time: Option<Instant>,
+    /// The lost payloads that no backup has.
+    absent_payloads: BTreeSet<PayloadId>,
 }
 
 impl BackupLeader {
@@ -91,6 +101,10 @@ impl BackupLeader {
             result = self.back_up_shard(host).await;
         } else if !schedule.is_enabled {
             self.base = None;
+        } else if self.verification_time.get_or_insert_with(Instant::now).elapsed()
+            >= VERIFICATION_INTERVAL
+        {
+            result = self.verify_newest_backup(host).await;
         }
         if may_delete && result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TierFull) {
             cleanup::free_archive_space(host).await?;
@@ -103,20 +117,42 @@ impl BackupLeader {
         result
     }
 
+    async fn verify_newest_backup(&mut self, host: &ShardHost) -> Result<()> {
+        if !verification::verify_objects(host).await?.is_empty() {
+            verification::demand_backup(host, false).await?;
+        }
+        self.verification_time = Some(Instant::now());
+        Ok(())
+    }
+
     async fn back_up_shard(&mut self, host: &ShardHost) -> Result<()> {
         let (member, admission) = (&host.store.member, host.store.packs.get_admission());
         let _permit = admission.admit_step(Resource::Backups, FlowId::NODE, 1).await;
+        let superseded_manifests = verification::verify_objects(host).await?;
+        self.verification_time = Some(Instant::now());
         let mut uploader = Uploader::begin_backup(host).await?;
         reach_failpoint(member.id, "Backup.after_begin").await;
-        let result = self.write_backup(host, &mut uploader).await;
+        let result = self.write_backup(host, &mut uploader, superseded_manifests).await;
         if result.is_err() {
             host.propose_step(BackupStep::Abandon(uploader.number)).await?;
         }
         result
     }
 
-    async fn write_backup(&mut self, host: &ShardHost, uploader: &mut Uploader<'_>) -> Result<()> {
+    async fn write_backup(
+        &mut self,
+        host: &ShardHost,
+        uploader: &mut Uploader<'_>,
+        superseded_manifests: Vec<PackId>,
+    ) -> Result<()> {
         let (record, number) = (host.read_record()?, uploader.number);
+        // The demand may be one that an operator has sent to the previous leader.
+        if host.verification.lock().needs_pack_check
+            || !self.has_completed_backup && record.is_backup_demanded()
+        {
+            verification::verify_packs(host).await?;
+            host.verification.lock().needs_pack_check = false;
+        }
         let previous =
             record.backups.last().filter(|backup| record.demand.newest.admits_objects(backup));
         let base =
@@ -127,7 +163,14 @@ impl BackupLeader {
         let chain = chain.filter(|_| copier.has_previous_positions());
         let (rows, time_us, keys) = copy_payloads(host, &mut copier, uploader).await?;
         reach_failpoint(host.store.member.id, "Backup.after_snapshot").await;
+        let omitted_count =
+            copier.salvage_payloads(uploader, &rows, &mut self.absent_payloads).await?;
         let copies = copier.finish(uploader).await?;
+        let defect = verification::describe_defect(&rows, omitted_count).await?;
+        if defect.is_some() {
+            // Its only effect is to outdate this backup, so every leader repeats it until one is complete.
+            host.shard.propose(&Command::MarkDamaged(Vec::new())).await?;
+        }
 
         let shard = query::get_shard(&rows)?;
         let chain = chain.filter(|chain| keys.is_some() && chain.can_extend(&shard.range));
@@ -161,6 +204,7 @@ impl BackupLeader {
             map_version,
             row_objects: chain.objects.clone(),
             pack_sizes: copies.list_used_packs(),
+            extension: Extension(ManifestExtension { superseded_manifests }),
         };
         add_block(&mut written.remainder, &manifest);
         chain.objects.push(uploader.upload(BackupObjectKind::Manifest, written.remainder).await?);
@@ -174,10 +218,17 @@ impl BackupLeader {
             first_pack_number: pack_numbers.min().unwrap_or(number + 1),
         };
         reach_failpoint(host.store.member.id, "Backup.before_complete").await;
-        // After a loss of committed entries, the archive can have backups with higher numbers.
-        let needs_sweep = !self.has_completed_backup;
+        {
+            let mut verification = host.verification.lock();
+            (verification.last_number, verification.defect) = (number, defect);
+        }
+        // After a loss of committed entries, the archive can have objects that the record does not name.
+        let needs_sweep =
+            !self.has_completed_backup || !manifest.extension.superseded_manifests.is_empty();
         uploader.propose_if_running(BackupStep::Complete { backup, needs_sweep }).await?;
-        (self.base, self.has_completed_backup) = (Some(Base { number, chain, copies }), true);
+        // An increment would not read the unchanged rows of the omitted payloads again.
+        self.base = (omitted_count == 0).then_some(Base { number, chain, copies });
+        self.has_completed_backup = true;
         Ok(())
     }
 }

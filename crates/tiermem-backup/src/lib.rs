@@ -9,6 +9,8 @@
 //! - A manifest is written after every object that it names.
 //! - Before a manifest is written, the archive has a cluster map with the shard boundaries and the
 //!   tenants of its state.
+//! - A backup builds only on objects that the archive listed at its start, and supersedes the listed
+//!   backups of other histories.
 
 mod calls;
 mod control;
@@ -16,6 +18,7 @@ mod erasure;
 mod format;
 mod host;
 mod leader;
+mod listing;
 pub mod restore;
 mod schedule;
 mod service;

@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_config::Config;
-use tiermem_control::{ArchiveOwnership, ClusterMap, ClusterPolicy, Founder, RestoreOrigin};
+use tiermem_control::{
+    ArchiveOwnership, ClusterMap, ClusterPolicy, ControlBackup, Founder, RestoreOrigin,
+};
 use tiermem_member::get_ownership;
 use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
 use tiermem_storage::StorageError;
@@ -58,6 +60,8 @@ pub struct Founders {
     pub nodes: Vec<Founder>,
     /// The policy on which their configuration files agree.
     pub policy: ClusterPolicy,
+    /// Their configuration if the files set no key.
+    pub default_config: Config,
     /// The median of their wall clocks.
     pub time_us: u64,
 }
@@ -71,6 +75,18 @@ impl RestorePlan {
     /// The result of [`compute_claim_id`] for the nodes of the plan.
     pub fn get_claim_id(&self) -> u64 {
         get_ownership(&self.map).claim.expect("create_plan sets the claim")
+    }
+
+    /// Whether both plans were created from the same backups.
+    pub fn has_same_backups(&self, other: &Self) -> bool {
+        let get_newest_map = |plan: &Self| plan.map.extension.backups.last().map(|map| map.object);
+        self.manifests == other.manifests && get_newest_map(self) == get_newest_map(other)
+    }
+
+    /// Whether the source has written a claim between `earlier` and this plan, and so has run.
+    pub fn has_new_source_claim(&self, earlier: &Self) -> bool {
+        let earlier = get_ownership(&earlier.map);
+        get_ownership(&self.map).replaced_claims.iter().any(|id| !earlier.has_claim(*id))
     }
 
     /// Writes the first claim of the new cluster, which stops the deletions of all other clusters.
@@ -99,14 +115,19 @@ fn convert_error(error: StorageError) -> Error {
     }
 }
 
-/// Combines the policy of the `source` with that of the new `files`. A key that the files leave at its
-/// default keeps the value of the source, as an override.
-fn merge_policies(source: &ClusterPolicy, files: ClusterPolicy) -> ClusterPolicy {
-    let defaults = Config::default().extract_policy();
+/// Combines the policy of the `source` with that of the new `files`. A key keeps the value of the source,
+/// as an override, unless the files differ both from `default_config` and from the files of the source.
+fn merge_policies(
+    source: &ClusterPolicy,
+    files: ClusterPolicy,
+    default_config: &Config,
+) -> ClusterPolicy {
+    let defaults = default_config.extract_policy();
     let mut overrides = source.compute_effective_values();
     overrides.retain(|key, value| {
-        let default = defaults.get(key);
-        default != Some(value) && files.file_values.get(key).or(default) == default
+        let file_value = files.file_values.get(key).or(defaults.get(key));
+        file_value != Some(value)
+            && [defaults.get(key), source.file_values.get(key)].contains(&file_value)
     });
     ClusterPolicy { overrides, ..files }
 }
@@ -117,7 +138,13 @@ pub fn compute_claim_id(founders: &[Founder]) -> u64 {
     xxh3_64(&codec::encode(&Vec::from_iter(founders.iter().map(|founder| &founder.info))))
 }
 
-/// Selects the backups of the cluster of `packs`. `restore_id` is random.
+/// Derives the ID of a restore from the upper half of `nonce`. The lower half identifies `options` and the
+/// nodes with `claim_id`, so the function maps an ID to itself only if those are the same.
+pub fn compute_restore_id(nonce: u64, options: RestoreOptions, claim_id: u64) -> u64 {
+    nonce >> 32 << 32 | xxh3_64(&codec::encode(&(options, claim_id))) >> 32
+}
+
+/// Selects the backups of the cluster of `packs`. `restore_id` is from [`compute_restore_id`].
 pub async fn create_plan(
     packs: &PackStore,
     options: RestoreOptions,
@@ -126,10 +153,9 @@ pub async fn create_plan(
 ) -> Result<RestorePlan> {
     let (nodes, time_us) = (&founders.nodes, founders.time_us);
     let claim_id = compute_claim_id(nodes);
-    let Selection { state, manifests, backup_time_us, max_counter } =
+    let Selection { state, maps, source_addresses, manifests, backup_time_us, max_counter } =
         select_backups(packs, options).await?;
-    let source_addresses =
-        state.nodes.values().map(|node| node.info.peer_address.clone()).collect();
+    let source_addresses = source_addresses.into_iter().collect();
     let mut map = state.assign_to_founders(nodes, max_counter + COUNTER_STEP)?;
     let RestoreOptions { is_clone, .. } = options;
     let mut ownership =
@@ -138,7 +164,11 @@ pub async fn create_plan(
         adopt_source_claims(packs, &mut ownership).await?;
     }
     map.extension.ownership = Some(Box::new(ownership));
-    map.extension.policy = merge_policies(&map.extension.policy, founders.policy.clone());
+    map.extension.policy =
+        merge_policies(&map.extension.policy, founders.policy.clone(), &founders.default_config);
+    // The cluster backs up its map at once, because no digest matches, and retains those of its source.
+    let inherit_backup = |object| ControlBackup { object, time_us, digest: 0 };
+    map.extension.backups = maps.into_iter().map(inherit_backup).collect();
     map.extension.restore_origin =
         Some(Box::new(RestoreOrigin { restore_id, is_clone, backup_time_us }));
     Ok(RestorePlan { options, time_us, manifests, source_addresses, map })
@@ -170,10 +200,34 @@ mod tests {
         };
         let mut source = parse_policy("policy = { recall_window = '90d', upload_delay = '1h' }");
         source.overrides.insert("prices.nvme".into(), "0.5".into());
-        let actual = merge_policies(&source, parse_policy("policy.upload_delay = '2h'"));
+        let actual =
+            merge_policies(&source, parse_policy("policy.upload_delay = '2h'"), &Config::default());
         let expected = parse_policy(
             "policy = { recall_window = '90d', upload_delay = '2h' }\nprices.nvme = 0.5",
         );
         assert_eq!(actual.compute_effective_values(), expected.file_values);
+    }
+
+    #[test]
+    fn restored_policy_keeps_a_durable_archive_unless_the_files_change_it() {
+        // (name, old files, override, new files, default of the new nodes, expected)
+        let cases = [
+            ("override beyond loopback", false, Some(true), false, false, true),
+            ("override of an unchanged file", false, Some(true), false, true, true),
+            ("key of the old files only", true, None, false, false, true),
+            ("changed file", true, None, false, true, false),
+        ];
+        for (case_name, old_value, override_value, new_value, default_value, expected) in cases {
+            let parse_config =
+                |value| Config::parse(&format!("archive.durable = {value}")).unwrap();
+            let [mut source, files] = [old_value, new_value].map(|value| ClusterPolicy {
+                file_values: parse_config(value).extract_policy(),
+                ..ClusterPolicy::default()
+            });
+            let key = "archive.durable";
+            source.overrides.extend(override_value.map(|value| (key.into(), value.to_string())));
+            let actual = merge_policies(&source, files, &parse_config(default_value));
+            assert_eq!(actual.compute_effective_values()[key], expected.to_string(), "{case_name}");
+        }
     }
 }

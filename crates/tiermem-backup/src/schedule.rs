@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{Error, ErrorKind, ShardId};
-use tiermem_shard::backup::{Backup, BackupRecord, BackupState, RESTORED_BACKUP_NUMBER, Threshold};
+use tiermem_shard::backup::{Backup, BackupRecord, BackupState, RESTORED_BACKUP_NUMBER};
 use tiermem_shard::query;
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
@@ -58,15 +58,12 @@ impl Schedule {
         age: Option<Duration>,
     ) -> bool {
         let own_backup = record.backups.last().filter(|own| own.number != RESTORED_BACKUP_NUMBER);
-        let (is_demanded, interval) = match own_backup {
-            Some(backup) => (!record.demand.newest.admits(backup), self.interval),
+        let interval = match own_backup {
+            Some(_) => self.interval,
             // The first backups of the shards are spread over the second half of the interval.
-            None => {
-                let percentage = 50 + xxh3_64(&shard.0.to_le_bytes()) as u32 % 50;
-                (record.demand.newest != Threshold::default(), self.interval * percentage / 100)
-            }
+            None => self.interval * (50 + xxh3_64(&shard.0.to_le_bytes()) as u32 % 50) / 100,
         };
-        self.is_enabled && (is_demanded || age.is_some_and(|age| age >= interval))
+        self.is_enabled && (record.is_backup_demanded() || age.is_some_and(|age| age >= interval))
     }
 
     /// Selects the backups that expire, provided that all their keys have a newer backup.
@@ -102,6 +99,7 @@ pub(crate) fn check_backups_enabled(member: &Member) -> tiermem_proto::Result<()
 /// Whether the newest backup has all data of the shard.
 pub(crate) fn is_backup_current(rows: &dyn IndexRead, record: &BackupRecord) -> Result<bool> {
     Ok(record.running_number.is_none()
+        && !record.is_backup_demanded()
         && query::get_shard_extension(rows)?.backup_state == BackupState::Current)
 }
 
@@ -114,17 +112,19 @@ pub(crate) struct ChangeClock {
 }
 
 impl ChangeClock {
-    /// The age of a shard without any backup counts from `node_start_time`.
+    /// The age of a shard without any backup counts from `node_start_time` at the latest.
     pub fn new(node_start_time: Instant) -> Self {
         Self { node_start_time, current_time: None }
     }
 
     /// An upper bound of the age of the oldest such change at the cluster time `time_us`, if there is one.
+    /// Restarts do not reset `cluster_age`, which is a lower bound.
     pub fn measure_age(
         &mut self,
         rows: &dyn IndexRead,
         record: &BackupRecord,
         time_us: u64,
+        cluster_age: Duration,
     ) -> Result<Option<Duration>> {
         if is_backup_current(rows, record)? {
             self.current_time = Some(Instant::now());
@@ -132,13 +132,16 @@ impl ChangeClock {
         }
         // A time in the future counts too, so that a clock that was set back delays no backup.
         let backup_age = record.latest_time_us.map(|latest_us| time_us.abs_diff(latest_us));
-        let age = backup_age.map_or(self.node_start_time.elapsed(), Duration::from_micros);
+        let cluster_age = cluster_age.max(self.node_start_time.elapsed());
+        let age = backup_age.map_or(cluster_age, Duration::from_micros);
         Ok(Some(self.current_time.map_or(age, |time| time.elapsed().min(age))))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tiermem_shard::backup::Threshold;
+
     use super::*;
 
     fn create_record(retained: Threshold) -> BackupRecord {

@@ -7,22 +7,24 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tiermem_holder::PayloadStore;
 use tiermem_member::{Member, Warning};
-use tiermem_proto::{Error, KeyRange, Result, ShardId, api, codec};
+use tiermem_proto::{Error, ErrorKind, KeyRange, Result, ShardId, api, codec};
 use tiermem_replica::Shard;
 use tiermem_shard::Command;
-use tiermem_shard::backup::{BackupRecord, BackupStep, get_backups};
+use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
 use tiermem_storage::Tasks;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::calls::{BackupCall, BackupReply, answer_call, call_owners};
 use crate::control::ControlBackups;
-use crate::host::{ArchiveAuthority, ShardHost};
+use crate::host::{ArchiveAuthority, ShardHost, VerificationState};
 use crate::leader::BackupLeader;
 use crate::schedule::{ChangeClock, Schedule, check_backups_enabled, is_copy};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const INCOMPLETE_BACKUP_REMEDY: &str = "wait for the repairs that `tiermem status` lists, or delete the \
+    groups that cannot be read; then run `tiermem backup`";
 
 /// The backups of one node.
 pub struct BackupService {
@@ -42,6 +44,7 @@ struct Term {
     demand: Notify,
     change_clock: Mutex<ChangeClock>,
     last_error: Mutex<Option<Error>>,
+    verification: Arc<Mutex<VerificationState>>,
 }
 
 impl Term {
@@ -49,9 +52,20 @@ impl Term {
     fn measure_age(&self, member: &Member) -> Result<(BackupRecord, Option<Duration>)> {
         let (rows, time_us) = (self.shard.take_snapshot().rows, member.get_unix_time_us());
         let record = member.check_index(get_backups(&rows))?;
-        let age =
-            member.check_index(self.change_clock.lock().measure_age(&rows, &record, time_us))?;
-        Ok((record, age))
+        let origin_us = member.get_map().clock.wall_origin_us;
+        let confirmed_us = member.clock.get_confirmed_time_us().unwrap_or(origin_us);
+        let cluster_age = Duration::from_micros(confirmed_us.saturating_sub(origin_us));
+        let age = self.change_clock.lock().measure_age(&rows, &record, time_us, cluster_age);
+        Ok((record, member.check_index(age)?))
+    }
+
+    /// Describes the data that the newest backup is known to lack.
+    fn describe_defect(&self) -> Option<String> {
+        let defect = self.verification.lock().defect.clone()?;
+        Some(format!(
+            "the newest backup of shard {} is incomplete, because {defect}",
+            self.shard.id
+        ))
     }
 }
 
@@ -85,6 +99,7 @@ impl BackupService {
             demand: Notify::new(),
             change_clock: Mutex::new(ChangeClock::new(self.start_time)),
             last_error: Mutex::default(),
+            verification: Arc::default(),
         });
         term.tasks.spawn_background(self.clone().run_term(term.clone()));
         self.terms.lock().insert(shard.id, term);
@@ -104,6 +119,7 @@ impl BackupService {
             shard: term.shard.clone(),
             authority: self.authority.clone(),
             control: self.control.clone(),
+            verification: term.verification.clone(),
         };
         member.clock.wait_for_estimate().await;
         member.policy.wait_until_decided().await;
@@ -138,17 +154,29 @@ impl BackupService {
 
     async fn serve_call(&self, shard: &Shard, call: BackupCall) -> Result<BackupReply> {
         let rows = shard.take_linearizable_snapshot().await?.rows;
-        let (reply, demand) = self.store.member.check_index(answer_call(&rows, &call))?;
+        let term = self.terms.lock().get(&shard.id).cloned();
+        let term = term.ok_or_else(|| Error::not_leader(None))?;
+        let (member, verified_number) = (&self.store.member, term.verification.lock().last_number);
+        let answer = answer_call(&rows, &call, Schedule::new(member), verified_number);
         drop(rows);
+        let (reply, demand) = member.check_index(answer)?;
+        match (call, reply, term.describe_defect()) {
+            (BackupCall::BackUpNow, ..) => term.verification.lock().needs_pack_check = true,
+            (BackupCall::BackUpAfter { .. }, BackupReply::Done, Some(cause)) => {
+                let message = format!("{cause}; {INCOMPLETE_BACKUP_REMEDY}");
+                return Err(Error::new(ErrorKind::Conflict, message));
+            }
+            _ => {}
+        }
         if let Some(demand) = demand {
             shard.propose(&Command::Backup(BackupStep::Request(demand))).await?;
-            self.terms.lock().get(&shard.id).inspect(|term| term.demand.notify_one());
+            term.demand.notify_one();
         }
         Ok(reply)
     }
 
-    /// Describes the backups of the led shards, with a warning if one is overdue.
-    pub fn get_status(&self) -> (api::BackupStatus, Option<Warning>) {
+    /// Describes the backups of the led shards, with warnings if one is overdue or incomplete.
+    pub fn get_status(&self) -> (api::BackupStatus, Vec<Warning>) {
         let member = &self.store.member;
         let max_age = member.policy.get_config().backup.max_age;
         let mut status = api::BackupStatus {
@@ -157,6 +185,8 @@ impl BackupService {
             ..api::BackupStatus::default()
         };
         let (terms, mut overdue) = (Vec::from_iter(self.terms.lock().values().cloned()), None);
+        let defect =
+            terms.iter().find_map(|term| term.describe_defect()).filter(|_| status.enabled);
         for term in terms {
             let Ok((record, age)) = term.measure_age(member) else { continue };
             status.stored_bytes += record.runs.iter().map(|run| run.bytes).sum::<u64>();
@@ -179,10 +209,24 @@ impl BackupService {
             let cause = "the backup of the cluster map is older than backup.max_age";
             overdue = overdue.or((age > max_age).then(|| cause.into()));
         }
-        let remedy =
-            "restore access to the archive; if it works, raise scheduler.rate or add nodes";
-        let warning = overdue.map(|cause| Warning::new("backup_overdue", cause, remedy));
-        (status, warning)
+        let remedy = "restore access to the archive, or add space to a full one; if it works, raise \
+                      scheduler.rate or add nodes";
+        let overdue = overdue.map(|cause| Warning::new("backup_overdue", cause, remedy));
+        let incomplete =
+            defect.map(|cause| Warning::new("backup_incomplete", cause, INCOMPLETE_BACKUP_REMEDY));
+        (status, overdue.into_iter().chain(incomplete).collect())
+    }
+
+    /// Counts the shards of a restored cluster that have no backup of their own yet. Until it is 0,
+    /// another restore could select other backups of the source.
+    pub async fn poll_first_backups(&self) -> Result<u32> {
+        if check_backups_enabled(&self.store.member).is_err() {
+            return Ok(0);
+        }
+        self.control.back_up_map(0).await?;
+        let call =
+            BackupCall::ReplaceAncestorBackup { counter: RESTORED_BACKUP_NUMBER, is_forced: true };
+        Ok(call_owners(&self.store.replicas, &KeyRange::default(), call).await?.len() as u32)
     }
 
     /// Serves `Admin.CreateBackup`.

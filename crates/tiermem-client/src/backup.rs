@@ -10,7 +10,8 @@ use crate::{Client, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Client {
-    /// Backs up every write that was acknowledged before the call, and waits for that.
+    /// Backs up every write that was acknowledged before the call, and waits for that. It fails with
+    /// `Conflict` if the backup lacks data that cannot be read.
     ///
     /// Each poll that is not the last passes the number of remaining shards to `report_progress`. The
     /// timeout of the client applies to one poll, so the wait has no limit while the archive is down.
@@ -34,7 +35,7 @@ impl Client {
     }
 
     /// Builds a cluster on running nodes from the backups in their archive, and waits until they have
-    /// started as members. One of this client's endpoints coordinates.
+    /// started as members and written their first backup. One of this client's endpoints coordinates.
     ///
     /// Each poll that is not the last is passed to `report_progress`. After an error, a call with the same
     /// `request` resumes the restore.

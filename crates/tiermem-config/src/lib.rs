@@ -111,6 +111,9 @@ pub struct ArchiveConfig {
     /// Whether the archive survives the loss of machines. If not, every payload keeps three local
     /// copies. A node that uses the bundled service beyond loopback replaces `None` with `false`.
     pub durable: Option<bool>,
+    /// The value of `durable` if the node has chosen it, because the file does not set it.
+    #[serde(skip)]
+    pub inferred_durable: Option<bool>,
     /// The bundled service.
     pub emulator: EmulatorConfig,
 }

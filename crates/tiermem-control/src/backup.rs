@@ -8,7 +8,7 @@ use crate::{ClusterMap, Founder, MapExtension, NodeState};
 /// A copy of the cluster map in the archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlBackup {
-    /// The object. Its epoch is the version of the map.
+    /// The object. Its epoch is at least the version of the map.
     pub object: PackId,
     /// The cluster time of the copy.
     pub time_us: u64,
@@ -19,7 +19,7 @@ pub struct ControlBackup {
 /// Identifies the restore that created a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreOrigin {
-    /// Random.
+    /// The upper half is random, and the lower one a hash of the options and the nodes.
     pub restore_id: u64,
     /// The cluster is a drill beside its source, and can never own the archive.
     pub is_clone: bool,

@@ -1,7 +1,9 @@
 //! Coordinates `tiermem restore`.
 //!
 //! The coordinator keeps no state. Each call compares the nodes with the request, and takes the next
-//! step: it creates a plan, hands it to the nodes that lack it, or starts them once all have loaded.
+//! step: it creates a plan, hands it to the nodes that lack it, starts them once all have loaded, or
+//! waits for their first backup. A source can return at any time, so a plan is checked again when a command
+//! resumes it, and before the nodes start.
 
 mod participant;
 
@@ -9,7 +11,8 @@ use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
 use tiermem_backup::restore::{
-    Founders, RestoreOptions, RestorePlan, compute_claim_id, create_plan, find_source_cluster,
+    Founders, RestoreOptions, RestorePlan, compute_claim_id, compute_restore_id, create_plan,
+    find_source_cluster,
 };
 use tiermem_proto::{BootId, Error, ErrorKind, Result, api};
 use tiermem_storage::pack::PackStore;
@@ -17,7 +20,7 @@ use tiermem_transport::PeerCall;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::participant::RestoreState;
-use self::participant::{FinishRestore, GetPlan, PollRestore, Progress, SetPlan};
+use self::participant::{FinishRestore, GetPlan, PollFirstBackups, PollRestore, Progress, SetPlan};
 use crate::NodeService;
 use crate::cluster::{ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders};
 
@@ -56,17 +59,28 @@ impl NodeService {
             try_join_all(addresses.iter().map(|address| self.fetch_description(address))).await?;
         let mut founders = describe_founders(&nodes);
         founders.nodes.sort_by(|left, right| left.info.name.cmp(&right.info.name));
+        founders.default_config.archive.durable = self.config().archive.inferred_durable;
         let claim_id = compute_claim_id(&founders.nodes);
+        let is_requested_cluster =
+            |id: BootId| ["", &id.to_string()].contains(&request.cluster_id.as_str());
         let is_requested = |report: &Progress| {
             (report.options, report.claim_id) == (options, claim_id)
-                && ["", &report.cluster_id.to_string()].contains(&request.cluster_id.as_str())
+                && is_requested_cluster(report.cluster_id)
         };
         let mut current = addresses.iter().zip(&reports).filter_map(|(address, report)| {
             Some((address, report.as_ref().filter(|report| is_requested(report))?))
         });
         let current = current.next();
 
-        let restore_id = current.map_or(request.restore_id, |(_, report)| report.origin.restore_id);
+        let member_map = nodes.iter().find_map(|node| node.map.as_ref());
+        // An earlier command with the same options was interrupted after the start of all nodes.
+        let started_id = member_map
+            .filter(|map| is_requested_cluster(map.cluster_id))
+            .filter(|_| nodes.iter().all(|node| node.map.is_some()))
+            .and_then(|map| map.get_restore_id())
+            .filter(|id| compute_restore_id(*id, options, claim_id) == *id);
+        let planned_id = current.map(|(_, report)| report.origin.restore_id);
+        let restore_id = planned_id.or(started_id).unwrap_or(request.restore_id);
         let mut outsiders = Vec::new();
         for ((address, node), report) in addresses.iter().zip(&nodes).zip(&reports) {
             self.check_archive_url(node)?;
@@ -77,14 +91,25 @@ impl NodeService {
                     .push((address, report.as_ref().filter(|r| r.origin.restore_id == restore_id))),
             }
         }
-        let member_map = nodes.iter().find_map(|node| node.map.as_ref());
         let Some((plan_address, first_report)) = current else {
             // A node whose directory was emptied after the start of the others joins them.
             return Ok(match member_map {
-                Some(map) => describe_restore(map, outsiders.is_empty()),
+                Some(map) if outsiders.is_empty() => {
+                    // The shards have no leaders at first, and `tiermem status` reports other causes.
+                    let counts = self.call_addresses(&addresses[..1], PollFirstBackups).await;
+                    let pending_backup_count =
+                        counts.map_or(map.data_shards().count() as u32, |counts| counts[0]);
+                    let is_complete = pending_backup_count == 0;
+                    api::RestoreResponse {
+                        is_complete,
+                        pending_backup_count,
+                        ..describe_restore(map)
+                    }
+                }
+                Some(map) => describe_restore(map),
                 None => {
                     let plan = self.plan_restore(request, options, founders, &nodes).await?;
-                    let response = describe_restore(&plan.map, false);
+                    let response = describe_restore(&plan.map);
                     self.call_addresses(addresses, SetPlan(Some(plan))).await.map(|_| response)?
                 }
             });
@@ -100,9 +125,19 @@ impl NodeService {
         }
         let without_plan = outsiders.iter().filter(|(_, report)| report.is_none());
         let without_plan = Vec::from_iter(without_plan.map(|(address, _)| *address));
-        let is_complete =
+        let is_loaded =
             without_plan.is_empty() && own_reports.iter().all(|report| report.is_loaded);
-        if is_complete {
+        let is_resumed = request.restore_id != restore_id;
+        if member_map.is_none() && (is_loaded || is_resumed) {
+            let plan = self.call_addresses([plan_address], GetPlan).await?.remove(0);
+            let plan =
+                plan.ok_or_else(|| Error::unavailable("another command has discarded the plan"))?;
+            if !self.is_plan_current(&plan, &founders, is_resumed).await? {
+                self.call_addresses(addresses, SetPlan(None)).await?;
+                return Ok(describe_restore(&plan.map));
+            }
+        }
+        if is_loaded {
             let addresses = Vec::from_iter(outsiders.iter().map(|(address, _)| *address));
             self.call_addresses(addresses, FinishRestore(restore_id)).await?;
         } else if !without_plan.is_empty()
@@ -111,7 +146,8 @@ impl NodeService {
             self.call_addresses(without_plan, SetPlan(Some(plan))).await?;
         }
         Ok(api::RestoreResponse {
-            is_complete,
+            is_complete: false,
+            pending_backup_count: 0,
             restore_id,
             cluster_id: first_report.cluster_id.to_string(),
             backup_time_us: first_report.origin.backup_time_us,
@@ -131,8 +167,9 @@ impl NodeService {
     ) -> Result<RestorePlan> {
         let cluster_id = find_source_cluster(&request.cluster_id, |id| self.open_packs(id)).await?;
         let packs = self.open_packs(cluster_id);
-        let restore_id =
+        let nonce =
             xxh3_64_with_seed(&self.options.boot.0, self.environment.clock.get_unix_time_us());
+        let restore_id = compute_restore_id(nonce, options, compute_claim_id(&founders.nodes));
         let plan = create_plan(&packs, options, &founders, restore_id).await?;
         for node in nodes {
             let version = plan.map.extension.cluster_version;
@@ -146,6 +183,32 @@ impl NodeService {
         self.check_source_stopped(&plan).await?;
         plan.reserve_counter(&packs).await?;
         plan.write_claim(&packs).await.map(|()| plan)
+    }
+
+    /// Whether the claim of `plan` still protects its backups, and they are the newest ones. It fails if
+    /// the source runs. `is_resumed` means that an earlier command has created `plan`.
+    async fn is_plan_current(
+        &self,
+        plan: &RestorePlan,
+        founders: &Founders,
+        is_resumed: bool,
+    ) -> Result<bool> {
+        let packs = self.open_packs(plan.map.cluster_id);
+        let has_claim = packs.read_claim(plan.get_claim_id()).await?.is_some();
+        if plan.options.is_clone {
+            return Ok(has_claim);
+        }
+        let new_plan =
+            create_plan(&packs, plan.options, founders, plan.get_origin().restore_id).await?;
+        self.check_source_stopped(&new_plan).await?;
+        let has_source_run = new_plan.has_new_source_claim(plan);
+        if has_source_run && !is_resumed {
+            return Err(Error::invalid_argument(
+                "the source cluster has written a claim to the archive during the restore; stop all its \
+                 nodes for good, and repeat the command",
+            ));
+        }
+        Ok(has_claim && !has_source_run && new_plan.has_same_backups(plan))
     }
 
     /// Fails if a node of the source answers, because the restored cluster will delete its packs.
@@ -170,10 +233,11 @@ impl NodeService {
 }
 
 /// Describes the restore of the cluster with `map`, without the progress of its nodes.
-fn describe_restore(map: &tiermem_control::ClusterMap, is_complete: bool) -> api::RestoreResponse {
+fn describe_restore(map: &tiermem_control::ClusterMap) -> api::RestoreResponse {
     let origin = map.extension.restore_origin.as_deref();
     api::RestoreResponse {
-        is_complete,
+        is_complete: false,
+        pending_backup_count: 0,
         restore_id: map.get_restore_id().unwrap_or_default(),
         cluster_id: map.cluster_id.to_string(),
         backup_time_us: origin.map_or(0, |origin| origin.backup_time_us),

@@ -103,9 +103,9 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
     status.archive_traffic = Some(node.store.packs.get_traffic());
     status.migrations = Some(migrations);
     status.conditions = node.member.warnings.list();
-    let (backups, backup_warning) = node.backups.get_status();
+    let (backups, backup_warnings) = node.backups.get_status();
     status.backups = Some(backups);
-    status.conditions.extend(backup_warning.map(Into::into));
+    status.conditions.extend(backup_warnings.into_iter().map(Into::into));
     status
         .scrub
         .insert(get_scrub_status(&node.store))

@@ -58,6 +58,17 @@ pub struct Backup {
     pub first_pack_number: u64,
 }
 
+impl Backup {
+    /// Whether the backup retains the objects of `run`, unless those belong to an abandoned backup.
+    pub fn uses_run(&self, run: &ObjectRun) -> bool {
+        let first_number = match run.first.get_backup_kind() {
+            Some(BackupObjectKind::Payloads) => self.first_pack_number,
+            _ => self.first_row_number,
+        };
+        (first_number..=self.number).contains(&run.first.epoch.0)
+    }
+}
+
 /// Lower bounds for the numbers of a backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Threshold {
@@ -209,6 +220,11 @@ fn has_foreign_garbage(index: &dyn IndexRead, range: &KeyRange) -> Result<bool> 
 }
 
 impl BackupRecord {
+    /// Whether the demand asks for another backup.
+    pub fn is_backup_demanded(&self) -> bool {
+        !self.demand.newest.admits(self.backups.last().unwrap_or(&Backup::default()))
+    }
+
     /// Whether a backup may refer to `pack`, whose row `file` has no live bytes.
     pub fn pins_pack(&self, pack: PackId, file: &FileRecord) -> bool {
         let retained = self.backups.iter().filter(|backup| pack.epoch.0 <= backup.counter);
@@ -231,16 +247,9 @@ impl BackupRecord {
     /// Lists the runs that no retained or running backup uses, and that no later one will use.
     pub fn list_unused_runs(&self) -> Vec<ObjectRun> {
         let is_unused = |run: &&ObjectRun| {
-            let number = run.first.epoch.0;
-            let is_used_by = |backup: &Backup| {
-                match run.first.get_backup_kind() {
-                    Some(BackupObjectKind::Payloads) => backup.first_pack_number..=backup.number,
-                    _ => backup.first_row_number..=backup.number,
-                }
-                .contains(&number)
-            };
-            self.abandoned_numbers.contains(&number)
-                || self.running_number.is_none() && !self.backups.iter().any(is_used_by)
+            let is_used = self.backups.iter().any(|backup| backup.uses_run(run));
+            self.abandoned_numbers.contains(&run.first.epoch.0)
+                || self.running_number.is_none() && !is_used
         };
         self.runs.iter().filter(is_unused).copied().collect()
     }

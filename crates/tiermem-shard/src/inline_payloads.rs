@@ -24,9 +24,9 @@ use crate::{PayloadRecord, Slot};
 
 /// The value in `Table::InlinePayloads`.
 #[derive(Serialize, Deserialize)]
-struct InlineRow {
-    group: GroupKey,
-    data: Bytes,
+pub(crate) struct InlineRow {
+    pub group: GroupKey,
+    pub data: Bytes,
 }
 
 /// An inline payload with its bytes. Its object may have been deleted and await collection.

@@ -61,7 +61,7 @@ fn create_progress_printer() -> impl FnMut(String) {
 }
 
 impl BackupArguments {
-    /// Starts a backup of all changed shards, and waits for it.
+    /// Starts a backup of all shards, and waits for it.
     pub async fn run(self) -> Result<()> {
         let (client, mut print_progress) =
             (self.connection.create_client()?, create_progress_printer());
@@ -95,10 +95,16 @@ impl RestoreArguments {
             accept_data_loss: self.accept_data_loss,
             restore_id: 0,
         };
-        let mut print_progress = create_progress_printer();
+        let (mut print_progress, mut has_loaded_replicas) = (create_progress_printer(), false);
         let restore = client.restore(request, |progress| {
             let (loaded_count, count) = (progress.loaded_replica_count, progress.replica_count);
-            print_progress(format!("{loaded_count} of {count} replicas are loaded"));
+            has_loaded_replicas |= progress.pending_backup_count == 0;
+            print_progress(match progress.pending_backup_count {
+                0 => format!("{loaded_count} of {count} replicas are loaded"),
+                shard_count => format!(
+                    "waiting until every shard has a leader and a backup; {shard_count} remain"
+                ),
+            });
         });
         let response = match restore.await {
             Err(error) if error.kind() != ErrorKind::InvalidArgument => {
@@ -109,6 +115,14 @@ impl RestoreArguments {
         while client.get_status().await?.health == "unavailable" {
             print_progress("waiting until every shard has a leader".into());
             tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+        }
+        if !has_loaded_replicas {
+            print_diagnostic(
+                "warning: an earlier command has restored these nodes, and they keep their data",
+            );
+        }
+        if !self.clone && client.get_status().await?.backups.is_some_and(|status| !status.enabled) {
+            print_diagnostic("warning: the restored cluster writes no backups");
         }
         let time: SystemTime = UNIX_EPOCH + Duration::from_micros(response.backup_time_us);
         let time = humantime::format_rfc3339_seconds(time);

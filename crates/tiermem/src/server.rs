@@ -142,6 +142,7 @@ impl NodeArguments {
                 let is_local = config.endpoint.as_deref().is_none_or(is_loopback_endpoint);
                 let is_one_machine = is_local && is_loopback(self.listen);
                 if has_bundled_key || is_one_machine {
+                    config.inferred_durable = config.durable.is_none().then_some(is_one_machine);
                     config.durable.get_or_insert(is_one_machine);
                 }
                 return Ok(Vec::new());

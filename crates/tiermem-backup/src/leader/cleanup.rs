@@ -1,11 +1,13 @@
 //! Expires backups, and deletes the objects that no retained backup uses.
 
 use futures::future::try_join_all;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BackupObjectKind, PackId, Result};
 use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
 use tiermem_shard::query;
 
 use crate::calls::{BackupCall, call_owners};
+use crate::format::is_manifest;
 use crate::host::ShardHost;
 use crate::schedule::Schedule;
 
@@ -16,17 +18,27 @@ const PACK_PAGE_LENGTH: usize = 256;
 /// Stops retaining the backups that `schedule` has expired.
 pub(super) async fn expire_backups(host: &ShardHost, schedule: Schedule) -> Result<()> {
     let (record, mut numbers, mut result) = (host.read_record()?, Vec::new(), Ok(()));
-    for backup in schedule.select_expired_backups(&record) {
+    let expired = schedule.select_expired_backups(&record);
+    for backup in &record.backups {
+        let is_expired = expired.contains(&backup);
+        // Erasure has a deadline, so the relatives write their backups before the retention has ended.
+        if !is_expired && record.demand.newest.admits_objects(backup) {
+            continue;
+        }
         // A backup from before a split or a restore may be the only one of the keys of another shard.
         if schedule.is_enabled && backup.range != query::get_shard(&host.take_snapshot())?.range {
-            let call = BackupCall::BackUpAfter { counter: backup.counter };
+            let (counter, is_forced) = (backup.counter, !record.demand.retained.admits(backup));
+            let call = match host.store.member.get_map().extension.cluster_version {
+                version if version < ClusterVersion::V5 => BackupCall::BackUpAfter { counter },
+                _ => BackupCall::ReplaceAncestorBackup { counter, is_forced },
+            };
             let pending = call_owners(&host.store.replicas, &backup.range, call).await;
             if !pending.as_ref().is_ok_and(Vec::is_empty) {
                 result = result.and(pending.map(drop));
                 continue;
             }
         }
-        numbers.push(backup.number);
+        numbers.extend(is_expired.then_some(backup.number));
     }
     if !numbers.is_empty() {
         host.propose_step(BackupStep::Expire(numbers)).await?;
@@ -34,36 +46,13 @@ pub(super) async fn expire_backups(host: &ShardHost, schedule: Schedule) -> Resu
     result
 }
 
-/// Expires backups early, because the archive has refused a new one.
-///
-/// Only a new backup releases the packs that the newest one pins. If those are deleted data, it expires
-/// too, because the archive would otherwise stay full, and erasure would never end.
+/// Expires the replaced backups early, because the archive has refused a new one. The newest one stays
+/// even if it pins deleted packs, because the shard could not be restored without it.
 pub(super) async fn free_archive_space(host: &ShardHost) -> Result<()> {
     let mut record = host.read_record()?;
     let Some(newest) = record.backups.pop() else { return Ok(()) };
-    let mut is_blocking = !record.demand.newest.admits_objects(&newest);
     let replaced = record.backups.extract_if(.., |backup| backup.range == newest.range);
-    let mut numbers = Vec::from_iter(replaced.map(|backup| backup.number));
-    record.backups.push(newest);
-    // The next attempt shows whether the space of the replaced backups and the unused objects suffices.
-    let may_free_space = !numbers.is_empty()
-        || (record.list_unused_runs().iter())
-            .any(|run| !record.abandoned_numbers.contains(&run.first.epoch.0));
-    record.abandoned_numbers.clear();
-    let mut after = None;
-    while !may_free_space && !is_blocking {
-        let page = query::list_packs(&host.take_snapshot(), after, PACK_PAGE_LENGTH)?;
-        let Some((last_pack, _)) = page.last() else { break };
-        after = Some(*last_pack);
-        is_blocking =
-            page.iter().any(|(pack, file)| file.live_bytes == 0 && record.pins_pack(*pack, file));
-        host.pace_step().await;
-    }
-    if is_blocking && !may_free_space {
-        let shard = host.shard.id;
-        tracing::warn!(%shard, "deleting the last backup of a shard, because the archive is full");
-        numbers.extend(record.backups.iter().map(|backup| backup.number));
-    }
+    let numbers = Vec::from_iter(replaced.map(|backup| backup.number));
     if !numbers.is_empty() {
         host.propose_step(BackupStep::Expire(numbers)).await?;
     }
@@ -76,8 +65,7 @@ async fn delete_objects(
     record: &BackupRecord,
     objects: Vec<PackId>,
 ) -> Result<()> {
-    let (manifests, others): (Vec<_>, Vec<_>) = (objects.into_iter())
-        .partition(|object| object.get_backup_kind() == Some(BackupObjectKind::Manifest));
+    let (manifests, others): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_manifest);
     let delete_object = |object: PackId| async move {
         match record.open_uploads.contains(&object) || record.fenced_uploads.contains(&object) {
             true => host.store.packs.replace_with_tombstone(object).await,
@@ -87,8 +75,7 @@ async fn delete_objects(
     let objects = [manifests, others].concat();
     for batch in objects.chunks(DELETION_BATCH_LENGTH) {
         host.authority.authorize_deletions().await?;
-        let manifest_count = batch
-            .partition_point(|object| object.get_backup_kind() == Some(BackupObjectKind::Manifest));
+        let manifest_count = batch.partition_point(is_manifest);
         for part in [&batch[..manifest_count], &batch[manifest_count..]] {
             try_join_all(Vec::from_iter(part.iter().copied().map(delete_object))).await?;
         }

@@ -17,9 +17,9 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{Payload, StorageError};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::ChangedKeys;
 use super::rows::RowCursor;
 use super::uploads::Uploader;
+use super::{ChangedKeys, salvage};
 use crate::host::ShardHost;
 
 pub(super) const PACK_BYTES: u64 = 16 << 20;
@@ -114,6 +114,8 @@ pub(super) struct PayloadCopier<'a> {
     inherited: BTreeMap<PayloadId, CopyPosition>,
     /// The rows that the next round reads even if they have not changed; `None` stands for all.
     unread_keys: ChangedKeys,
+    /// The rows whose payload had no readable local copy.
+    lost_keys: BTreeSet<Bytes>,
     builder: PackBuilder,
     copied_bytes: u64,
     last_error: Option<StorageError>,
@@ -151,6 +153,7 @@ impl<'a> PayloadCopier<'a> {
             unread_keys: copies.is_some().then(BTreeSet::new),
             copies: copies.unwrap_or_default(),
             inherited: BTreeMap::new(),
+            lost_keys: BTreeSet::new(),
             builder: PackBuilder::default(),
             copied_bytes: 0,
             last_error: None,
@@ -283,7 +286,9 @@ impl<'a> PayloadCopier<'a> {
                 match result {
                     Ok(data) => self.add_payload(uploader, row, data).await?,
                     // One lost payload must not keep all others out of the backup.
-                    Err(_) if self.is_payload_lost(row).await? => {}
+                    Err(_) if self.is_payload_lost(row).await? => {
+                        self.lost_keys.insert(row.key.clone());
+                    }
                     Err(error) => {
                         self.unread_keys.get_or_insert_default().insert(row.key.clone());
                         self.last_error = Some(error);
@@ -333,6 +338,44 @@ impl<'a> PayloadCopier<'a> {
         let current = self.host.take_snapshot().get(key)?;
         let current = current.map(|value| decode_fresh_payload(key, &value)).transpose()?.flatten();
         Ok(current.is_some_and(|(_, current)| current == *payload))
+    }
+
+    /// Copies the lost payloads of `rows` from earlier backups, and returns the number of those that remain
+    /// without a copy. `absent` has the payloads that an earlier search has not found, and is updated.
+    pub async fn salvage_payloads(
+        &mut self,
+        uploader: &mut Uploader<'_>,
+        rows: &Keyspace,
+        absent: &mut BTreeSet<PayloadId>,
+    ) -> Result<usize> {
+        let (range, mut lost) = (query::get_shard(rows)?.range, BTreeMap::new());
+        for key in std::mem::take(&mut self.lost_keys) {
+            let fresh = rows.get(&key)?.map(|value| decode_fresh_payload(&key, &value));
+            if let Some((group, payload)) = fresh.transpose()?.flatten()
+                && range.contains(group.as_bytes())
+                && self.copies.find_location(&key).is_none()
+            {
+                lost.insert(key.clone(), FreshRow { key, group, payload });
+            }
+        }
+        let unknown = lost.values().filter(|row| !absent.contains(&row.payload.id));
+        let mut unknown =
+            BTreeMap::from_iter(unknown.map(|row| (row.key.clone(), row.payload.clone())));
+        if unknown.is_empty() {
+            return Ok(lost.len());
+        }
+        for object in salvage::list_candidate_objects(self.host).await? {
+            for (key, data) in salvage::read_payloads(self.host, object, &unknown).await? {
+                unknown.remove(&key);
+                let row = lost.remove(&key).expect("unknown is a subset of lost");
+                self.add_payload(uploader, &row, data).await?;
+            }
+            if unknown.is_empty() {
+                break;
+            }
+        }
+        *absent = lost.values().map(|row| row.payload.id).collect();
+        Ok(lost.len())
     }
 
     /// Uploads the last pack.

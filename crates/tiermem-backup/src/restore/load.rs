@@ -4,20 +4,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tiermem_proto::{BackupObjectKind, Error, KeyRange, Membership, PackId, ShardId};
-use tiermem_shard::backup::export::PAYLOAD_KEYS;
+use tiermem_proto::{Error, KeyRange, Membership, PackId, ShardId};
+use tiermem_shard::backup::export::{PAYLOAD_KEYS, get_absent_pack};
 use tiermem_shard::backup::import::{
-    BackupPackReferences, RestoreParameters, import_row, list_tenants, reset_shard,
+    BackupPackReferences, RestoreParameters, get_restore_version, import_row, list_tenants,
+    reset_shard,
 };
 use tiermem_shard::erasure::get_garbage_queue;
-use tiermem_shard::{Command, Half, Outcome, query};
-use tiermem_storage::Result;
+use tiermem_shard::{Command, Half, Outcome};
 use tiermem_storage::index::{Direction, Index, IndexRead, Keyspace, Transaction, WriteBatch};
 use tiermem_storage::pack::PackStore;
+use tiermem_storage::{Result, StorageError};
 use tokio::task::yield_now;
 
 use super::{RestorePlan, convert_error};
-use crate::format::{Manifest, decode_block, read_blocks, read_manifest};
+use crate::format::{Manifest, decode_block, is_manifest, read_manifest, read_row_blocks};
+use crate::listing::{list_objects, read_live_packs, select_missing_packs};
 
 const OBJECT_CONCURRENCY: usize = 4;
 /// Bounds the memory of a load, because [`Index::write`] never waits for the disk.
@@ -45,10 +47,16 @@ pub async fn load_replica(
     replica.load_shard(packs, plan, shard).await.map_err(convert_error)?;
     if checks_packs && !plan.options.accepts_data_loss {
         let missing = list_missing_packs(packs, &replica.take_snapshot()).await?;
+        if missing.contains(&get_absent_pack()) {
+            return Err(Error::invalid_argument(format!(
+                "the backup of shard {shard} lacks payloads that its source could not read; select \
+                 another time with --at, or restore the other data with --accept-data-loss"
+            )));
+        }
         if let Some(pack) = missing.first() {
             return Err(Error::invalid_argument(format!(
-                "the archive lacks {} packs of the backup of shard {shard}, such as {pack:?}; \
-                 select a later time, or restore the other data with --accept-data-loss",
+                "the archive lacks {} packs of the backup of shard {shard}, or they are damaged, such as \
+                 {pack:?}; select another time, or restore the other data with --accept-data-loss",
                 missing.len()
             )));
         }
@@ -56,22 +64,30 @@ pub async fn load_replica(
     Ok(())
 }
 
-/// Lists the packs with live payloads that are absent, and that the source did not know to be damaged.
+/// Lists the packs with live payloads that are absent, or that the source found damaged and still are.
 async fn list_missing_packs(packs: &PackStore, rows: &Keyspace) -> Result<BTreeSet<PackId>> {
-    let files = query::list_packs(rows, None, usize::MAX)?.into_iter();
-    let needed = files.filter(|(_, file)| file.live_bytes > 0 && !file.is_damaged);
-    let mut missing = BTreeSet::from_iter(needed.map(|(pack, _)| pack));
-    let prefixes = missing.iter().map(|pack| (pack.shard, pack.get_backup_kind().is_some()));
-    for (writer, is_backup) in BTreeSet::from_iter(prefixes) {
-        let listed = match is_backup {
-            true => packs.list_backup_objects(writer).await?,
-            false => packs.list_packs(writer).await?,
-        };
-        for (pack, _) in listed {
-            missing.remove(&pack);
+    let files = read_live_packs(rows).await?;
+    let mut missing = select_missing_packs(packs, files.keys().copied().collect()).await?;
+    for (pack, file) in files {
+        if file.is_damaged && missing.is_empty() {
+            match packs.verify_in_one_request(pack, packs.fetch_size(pack).await?).await {
+                Err(StorageError::Corrupt(_) | StorageError::NotFound(_)) => {
+                    missing.insert(pack);
+                }
+                result => result?,
+            }
         }
     }
     Ok(missing)
+}
+
+/// Finds the first map version of the last restore before the backup `manifest` from the markers in the
+/// archive, or 0. The shards that format 4 restored have no record of it.
+async fn find_restore_marker(packs: &PackStore, manifest: PackId) -> Result<u64> {
+    let objects = list_objects(packs, ShardId::CONTROL).await?;
+    let marker =
+        objects.iter().rfind(|object| !is_manifest(object) && object.epoch < manifest.epoch);
+    Ok(marker.map_or(0, |marker| marker.epoch.0))
 }
 
 impl Replica<'_> {
@@ -122,7 +138,8 @@ impl Replica<'_> {
             self.load_rows(packs, manifest.row_objects).await?;
             self.count_references(&manifest.pack_sizes).await?;
             self.narrow_range(&manifest.range, range).await?;
-            self.delete_tenants(plan).await?;
+            self.delete_tenants(packs, plan, object).await?;
+            self.collect_garbage().await?;
         } else {
             self.update_rows(|rows| {
                 tiermem_shard::initialize(rows, range.clone());
@@ -141,13 +158,10 @@ impl Replica<'_> {
 
     async fn load_rows(&mut self, packs: &PackStore, objects: Vec<PackId>) -> Result<()> {
         let read_object = |object| async move {
-            read_blocks(packs, object, usize::MAX).await.map(|blocks| (object, blocks))
+            read_row_blocks(packs, object).await.map(|blocks| (object, blocks))
         };
         let mut objects = stream::iter(objects).map(read_object).buffered(OBJECT_CONCURRENCY);
-        while let Some((object, mut blocks)) = objects.try_next().await? {
-            if object.get_backup_kind() == Some(BackupObjectKind::Manifest) {
-                blocks.pop();
-            }
+        while let Some((object, blocks)) = objects.try_next().await? {
             for block in blocks {
                 let mut rows: WriteBatch = decode_block(object, &block)?;
                 for (key, value) in &mut rows {
@@ -200,10 +214,23 @@ impl Replica<'_> {
     }
 
     /// Repeats the deletions of tenants that followed the backup, so that a later tenant of the same name
-    /// cannot read their data. The fence of an earlier deletion keeps it from having an effect.
-    async fn delete_tenants(&mut self, plan: &RestorePlan) -> Result<()> {
+    /// cannot read their data. The fence of an earlier deletion keeps it from having an effect. A restore
+    /// before the backup `manifest` has left no fence in a shard without data of that tenant.
+    async fn delete_tenants(
+        &mut self,
+        packs: &PackStore,
+        plan: &RestorePlan,
+        manifest: PackId,
+    ) -> Result<()> {
+        let mut restore_version = get_restore_version(&self.take_snapshot())?;
         for tenant in list_tenants(&self.take_snapshot())? {
             let Some(map_version) = plan.map.find_deletion_version(&tenant) else { continue };
+            if restore_version.is_none() {
+                restore_version = Some(find_restore_marker(packs, manifest).await?);
+            }
+            if Some(map_version) <= restore_version {
+                continue;
+            }
             let command = Command::DeleteTenant { tenant, map_version };
             while self.apply_command(command.clone()).await?
                 != Outcome::DeletedNamespaces(Vec::new())

@@ -1,16 +1,17 @@
 //! Finds the backups from which a cluster is restored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_control::ClusterMap;
-use tiermem_proto::{BackupObjectKind, BootId, Error, KeyRange, PackId, Result, ShardId};
+use tiermem_proto::{BootId, Error, KeyRange, PackId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackStore;
 
 use super::{RestoreOptions, convert_error};
-use crate::format::{ControlManifest, Manifest, read_manifest};
+use crate::format::{ControlManifest, Manifest, is_manifest, read_manifest};
+use crate::listing::list_objects;
 
 const SHARD_CONCURRENCY: usize = 32;
 
@@ -18,6 +19,10 @@ const SHARD_CONCURRENCY: usize = 32;
 pub(super) struct Selection {
     /// The restorable state of the cluster map.
     pub state: ClusterMap,
+    /// All backups of the map, oldest first.
+    pub maps: Vec<PackId>,
+    /// The peer addresses in the selected and in the newest map.
+    pub source_addresses: BTreeSet<String>,
     pub manifests: BTreeMap<ShardId, PackId>,
     /// The time of the newest of `manifests`.
     pub backup_time_us: u64,
@@ -30,16 +35,16 @@ struct ShardBackups {
     /// The newest manifest of each chain within the time limit, newest first. A split starts a chain, and
     /// an earlier one may be the only backup of the keys of the child.
     selected: Vec<(PackId, Manifest)>,
+    /// The damaged or deleted manifests that may be within the time limit.
+    unreadable: Vec<(PackId, StorageError)>,
     max_counter: u64,
 }
 
 /// Lists the manifests of `shard`, oldest first, and the highest number among all its objects.
 async fn list_manifests(packs: &PackStore, shard: ShardId) -> Result<(Vec<PackId>, u64)> {
-    let objects = packs.list_backup_objects(shard).await?.into_iter().map(|(object, _)| object);
-    let max_number = objects.clone().map(|object| object.epoch.0).max().unwrap_or(0);
-    let is_manifest =
-        |object: &PackId| object.get_backup_kind() == Some(BackupObjectKind::Manifest);
-    Ok((objects.filter(is_manifest).collect(), max_number))
+    let objects = list_objects(packs, shard).await?;
+    let max_number = objects.last().map_or(0, |object| object.epoch.0);
+    Ok((objects.into_iter().filter(is_manifest).collect(), max_number))
 }
 
 /// Returns `cluster_id`, or if that is empty, the only cluster with backups in the archive.
@@ -59,13 +64,14 @@ pub async fn find_source_cluster(
     for id in open_packs(BootId::default()).list_cluster_ids().await? {
         let packs = open_packs(id);
         if let Some(object) = list_manifests(&packs, ShardId::CONTROL).await?.0.pop() {
-            let manifest: ControlManifest =
-                read_manifest(&packs, object).await.map_err(convert_error)?;
-            clusters.push((id, manifest.time_us));
+            let manifest = read_manifest::<ControlManifest>(&packs, object).await;
+            clusters.push((id, manifest.map(|manifest| manifest.time_us)));
         }
     }
-    let describe =
-        |(id, time_us): &(BootId, u64)| format!("{id} (map of {})", format_time(*time_us));
+    let describe = |(id, time_us): &(BootId, Result<u64, StorageError>)| match time_us {
+        Ok(time_us) => format!("{id} (map of {})", format_time(*time_us)),
+        Err(error) => format!("{id} ({error})"),
+    };
     match clusters[..] {
         [(id, _)] => Ok(id),
         [] => Err(Error::invalid_argument(
@@ -82,60 +88,109 @@ fn format_time(time_us: u64) -> impl std::fmt::Display {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time_us))
 }
 
+/// Reads the manifests of `shard` that `is_within_limit`, which must hold for all earlier ones too.
 async fn read_shard_backups(
     packs: &PackStore,
     shard: ShardId,
-    max_time_us: u64,
+    is_within_limit: impl Fn(&Manifest) -> bool,
 ) -> Result<ShardBackups> {
     let (mut objects, mut max_counter) = list_manifests(packs, shard).await?;
-    let mut selected = Vec::new();
+    let (mut selected, mut unreadable) = (Vec::new(), Vec::new());
     while let Some(object) = objects.pop() {
         let manifest: Manifest = match read_manifest(packs, object).await {
-            // A running source has deleted this replaced backup since the listing.
-            Err(StorageError::NotFound(_)) if !selected.is_empty() => continue,
+            Err(error @ (StorageError::NotFound(_) | StorageError::Corrupt(_))) => {
+                unreadable.push((object, error));
+                continue;
+            }
             result => result.map_err(convert_error)?,
         };
         max_counter = max_counter.max(manifest.counter);
-        if manifest.time_us <= max_time_us {
+        if is_within_limit(&manifest) {
             objects.retain(|object| !manifest.row_objects.contains(object));
             selected.push((object, manifest));
+        } else {
+            unreadable.retain(|(later, _)| manifest.extension.superseded_manifests.contains(later));
         }
     }
-    Ok(ShardBackups { selected, max_counter })
+    Ok(ShardBackups { selected, unreadable, max_counter })
 }
 
-/// Finds the newest backup with the keys of `range`. It is from that shard or from an ancestor, and
-/// a child continues the counter of its parent, so numbers order them without a clock.
-fn find_newest_backup<'a>(
-    backups: &'a [ShardBackups],
-    range: &KeyRange,
-) -> Option<&'a (PackId, Manifest)> {
-    let selected = backups.iter().flat_map(|shard| &shard.selected);
-    let covering = selected.filter(|(_, Manifest { range: source, .. })| {
-        let has_end =
-            source.end == range.end || !range.end.is_empty() && source.contains(&range.end);
-        source.contains(&range.start) && has_end
-    });
-    covering.max_by_key(|(object, _)| object.epoch)
+fn contains_range(outer: &KeyRange, inner: &KeyRange) -> bool {
+    let has_end = outer.end == inner.end || !inner.end.is_empty() && outer.contains(&inner.end);
+    outer.contains(&inner.start) && has_end
 }
 
-/// Reads the newest of the backups `objects` up to `max_time_us`, but none below `min_version`.
+/// The manifests from which the shards of one map can be restored.
+struct Candidates {
+    backups: Vec<ShardBackups>,
+    superseded: BTreeSet<PackId>,
+}
+
+impl Candidates {
+    fn new(backups: Vec<ShardBackups>) -> Self {
+        let manifests = backups.iter().flat_map(|shard| &shard.selected);
+        let superseded =
+            manifests.flat_map(|(_, manifest)| &manifest.extension.superseded_manifests);
+        Self { superseded: superseded.copied().collect(), backups }
+    }
+
+    /// Orders the manifests of a shard and its ancestors. A child continues the counter of its parent, so
+    /// within one history, numbers order them without a clock.
+    fn compute_rank(&self, object: &PackId) -> (bool, u64) {
+        (!self.superseded.contains(object), object.epoch.0)
+    }
+
+    /// Finds the newest backup with the keys of `range`.
+    fn find_newest_backup(&self, range: &KeyRange) -> Option<&(PackId, Manifest)> {
+        let selected = self.backups.iter().flat_map(|shard| &shard.selected);
+        let covering = selected.filter(|(_, manifest)| contains_range(&manifest.range, range));
+        covering.max_by_key(|(object, _)| self.compute_rank(object))
+    }
+
+    /// Fails if an unreadable manifest may be a newer backup of `shard` than `selected`. Its writer would
+    /// lie between the two in the line of splits, each of which leaves the parent its lower keys.
+    fn check_unreadable_manifests(
+        &self,
+        map: &ClusterMap,
+        shard: ShardId,
+        (selected, manifest): &(PackId, Manifest),
+    ) -> Result<()> {
+        let starts = &manifest.range.start..=&map.shards[&shard].range.start;
+        for (object, error) in self.backups.iter().flat_map(|shard| &shard.unreadable) {
+            let writer = map.shards.get(&object.shard).filter(|_| object.shard <= shard);
+            if writer.is_some_and(|writer| starts.contains(&&writer.range.start))
+                && self.compute_rank(object) > self.compute_rank(selected)
+            {
+                return Err(Error::invalid_argument(format!(
+                    "cannot read the newest backup of shard {shard}: {error}; --accept-data-loss \
+                     restores its backup of {}",
+                    format_time(manifest.time_us)
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the newest of the backups `objects` up to `max_time_us`, with its number.
 async fn read_control_state(
     packs: &PackStore,
     objects: &[PackId],
-    min_version: u64,
     max_time_us: u64,
-) -> Result<Option<ClusterMap>> {
-    let mut state = None;
-    for object in objects.iter().rev().take_while(|object| object.epoch.0 >= min_version) {
-        let manifest: ControlManifest =
-            read_manifest(packs, *object).await.map_err(convert_error)?;
-        state = Some(manifest.state);
-        if manifest.time_us <= max_time_us {
-            break;
+) -> Result<Option<(u64, ClusterMap)>> {
+    // An unreadable map is not needed if an earlier one is beyond the limit.
+    let mut result = Ok(());
+    for object in objects.iter().rev() {
+        match read_manifest::<ControlManifest>(packs, *object).await {
+            Ok(manifest) if manifest.time_us <= max_time_us => {
+                return result.map(|()| Some((object.epoch.0, manifest.state)));
+            }
+            Ok(_) => result = Ok(()),
+            Err(error @ StorageError::Corrupt(_)) => result = Err(convert_error(error)),
+            Err(error) => return Err(convert_error(error)),
         }
     }
-    Ok(state)
+    result.map(|()| None)
 }
 
 /// Selects a backup of the cluster map, and one for each of its shards.
@@ -145,41 +200,66 @@ pub(super) async fn select_backups(
 ) -> Result<Selection> {
     let max_time_us = options.max_time_us.unwrap_or(u64::MAX);
     let (maps, max_map_version) = list_manifests(packs, ShardId::CONTROL).await?;
-    let newest_state = read_control_state(packs, &maps, 0, u64::MAX).await?.ok_or_else(|| {
+    let newest_map = *maps.last().ok_or_else(|| {
         Error::invalid_argument("the archive has no backup of the cluster with that ID")
     })?;
-    let shards = Vec::from_iter(newest_state.data_shards().map(|(id, _)| id));
-    let reads = stream::iter(shards).map(|shard| read_shard_backups(packs, shard, max_time_us));
-    let backups: Vec<ShardBackups> = reads.buffered(SHARD_CONCURRENCY).try_collect().await?;
-
-    let selected = backups.iter().filter_map(|shard| shard.selected.first());
-    let min_version = selected.map(|(_, manifest)| manifest.map_version).max().unwrap_or(0);
-    // A running source may have written a newer map since the first listing.
-    let state =
-        read_control_state(packs, &maps, min_version, max_time_us).await?.ok_or_else(|| {
-            Error::unavailable(format!(
-                "the archive lacks version {min_version} of the cluster map"
-            ))
+    let (map_number, state) =
+        read_control_state(packs, &maps, max_time_us).await?.ok_or_else(|| {
+            Error::invalid_argument("the cluster map has no backup from before the time of --at")
         })?;
+    // The nodes of a later map may still run, and its shards have assigned versions.
+    let newest_state = match read_manifest::<ControlManifest>(packs, newest_map).await {
+        Err(StorageError::Corrupt(_)) => state.clone(),
+        result => result.map_err(convert_error)?.state,
+    };
+    let nodes = state.nodes.values().chain(newest_state.nodes.values());
+    let source_addresses = nodes.map(|node| node.info.peer_address.clone()).collect();
+    let shards = state.data_shards().chain(newest_state.data_shards()).map(|(id, _)| id);
+    let shards = BTreeSet::from_iter(shards);
+
+    // A backup whose map was written after the limit was not complete by then.
+    let later_maps = maps.iter().map(|object| object.epoch.0).filter(|number| *number > map_number);
+    let later_maps = &BTreeSet::from_iter(later_maps);
+    let is_within_limit = move |manifest: &Manifest| {
+        manifest.time_us <= max_time_us && !later_maps.contains(&manifest.map_version)
+    };
+    let reads = stream::iter(shards).map(|shard| read_shard_backups(packs, shard, is_within_limit));
+    let candidates = Candidates::new(reads.buffered(SHARD_CONCURRENCY).try_collect().await?);
+
     let (mut manifests, mut missing_shards, mut backup_time_us) = (BTreeMap::new(), Vec::new(), 0);
     for (id, shard) in state.data_shards() {
-        match find_newest_backup(&backups, &shard.range) {
-            Some((object, manifest)) => {
-                manifests.insert(id, *object);
-                backup_time_us = backup_time_us.max(manifest.time_us);
-            }
-            None => missing_shards.push(id.0),
+        let Some(selected @ (object, manifest)) = candidates.find_newest_backup(&shard.range)
+        else {
+            missing_shards.push(id.0);
+            continue;
+        };
+        if !options.accepts_data_loss {
+            candidates.check_unreadable_manifests(&state, id, selected)?;
         }
+        if manifest.map_version > map_number {
+            let message =
+                format!("the archive lacks version {} of the cluster map", manifest.map_version);
+            // A running source may have written that map since the listing.
+            return Err(match manifest.map_version > newest_map.epoch.0 {
+                true => Error::unavailable(message),
+                false => Error::invalid_argument(format!("{message}; select another time")),
+            });
+        }
+        manifests.insert(id, *object);
+        backup_time_us = backup_time_us.max(manifest.time_us);
     }
+    let backups = candidates.backups;
     if manifests.is_empty() || !missing_shards.is_empty() && !options.accepts_data_loss {
         let limit =
             if options.max_time_us.is_some() { " from before the time of --at" } else { "" };
+        let unreadable = backups.iter().flat_map(|shard| &shard.unreadable).next();
+        let cause = unreadable.map_or(String::new(), |(_, error)| format!(" ({error})"));
         let remedy =
             if manifests.is_empty() { "" } else { "; --accept-data-loss starts them empty" };
         return Err(Error::invalid_argument(format!(
-            "the shards {missing_shards:?} have no backup{limit}{remedy}"
+            "the shards {missing_shards:?} have no backup{limit}{cause}{remedy}"
         )));
     }
     let max_counter = backups.iter().map(|shard| shard.max_counter).fold(max_map_version, u64::max);
-    Ok(Selection { state, manifests, backup_time_us, max_counter })
+    Ok(Selection { state, maps, source_addresses, manifests, backup_time_us, max_counter })
 }

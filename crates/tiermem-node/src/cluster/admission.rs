@@ -300,7 +300,7 @@ impl NodeService {
             self.check_archive_url(description)?;
             cluster_version = cluster_version.min(description.versions.max);
         }
-        let Founders { nodes: founders, policy: cluster_policy, time_us: now_us } =
+        let Founders { nodes: founders, policy: cluster_policy, time_us: now_us, .. } =
             describe_founders(descriptions);
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
         let cluster_id = boots.iter().copied().min().unwrap_or_default();
@@ -327,6 +327,7 @@ pub(crate) fn describe_founders(descriptions: &[Description]) -> Founders {
     Founders {
         nodes: descriptions.iter().map(|node| node.identity.clone()).collect(),
         policy,
+        default_config: Default::default(),
         time_us: times_us.get(times_us.len() / 2).copied().unwrap_or_default(),
     }
 }

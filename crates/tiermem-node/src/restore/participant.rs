@@ -97,6 +97,15 @@ impl PeerCall for FinishRestore {
     type Reply = ();
 }
 
+/// Asks a member for the number of shards that have no backup since the restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PollFirstBackups;
+
+impl PeerCall for PollFirstBackups {
+    const NAME: &str = "PollFirstBackups";
+    type Reply = u32;
+}
+
 /// The state of a restore within one boot.
 #[derive(Default)]
 pub(crate) struct RestoreState {
@@ -125,6 +134,9 @@ impl NodeService {
     pub(crate) fn register_restore_calls(self: &Arc<Self>) {
         let calls = &self.admission_calls;
         calls.register(self, |service, PollRestore| async move { service.poll_load().await });
+        calls.register(self, |service, PollFirstBackups| async move {
+            service.get_node()?.backups.poll_first_backups().await
+        });
         calls.register(self, |service, GetPlan| async move {
             Ok(service.read_restore_row()?.map(|row| row.plan))
         });

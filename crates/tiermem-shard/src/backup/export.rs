@@ -9,6 +9,7 @@ use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
 use crate::PayloadRecord;
+use crate::inline_payloads::InlineRow;
 use crate::keys::{self, KeyReader, REQUEST_BUCKET_US, RowRange, Table};
 use crate::rows::{TimeCursor, get_shard_row};
 
@@ -51,6 +52,16 @@ pub fn decode_fresh_payload(
         return Ok(None);
     }
     Ok(Some((KeyReader::new(key).read_group()?, payload)))
+}
+
+/// If the row `key` has the bytes of an inline payload, returns the key of its payload row and them.
+pub fn decode_inline_row(key: &Bytes, value: &[u8]) -> Result<Option<(Bytes, Bytes)>> {
+    if !is_in_table(key, Table::InlinePayloads) {
+        return Ok(None);
+    }
+    let InlineRow { group, data } = codec::decode(value)?;
+    let payload_key = keys::encode_payload(&group, KeyReader::new(key).read_slot()?);
+    Ok(Some((Bytes::copy_from_slice(&payload_key), data)))
 }
 
 /// Converts the `value` of the row `key` in `index`. `find_copy` locates the copy that the backup has

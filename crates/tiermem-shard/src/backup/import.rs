@@ -10,11 +10,11 @@ use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError};
 
 use super::export::{get_absent_pack, is_in_table};
-use super::{Backup, BackupRecord, BackupState, RESTORED_BACKUP_NUMBER};
+use super::{Backup, BackupRecord, BackupState, Demand, RESTORED_BACKUP_NUMBER, Threshold};
 use crate::counter::Counter;
 use crate::erasure::get_erasure;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
-use crate::rows::{get_group_row, get_shard_row};
+use crate::rows::{get_group_row, get_row, get_shard_row};
 use crate::uploads::encode_inventory_flag;
 use crate::writer::{Writer, put_row};
 use crate::{
@@ -68,7 +68,10 @@ impl BackupPackReferences {
         pack_sizes: &BTreeMap<PackId, u64>,
     ) -> Result<()> {
         for (pack, mut record) in self.0 {
-            if query::get_file(transaction, FileId::Pack(pack))?.is_none() {
+            // An earlier restore may have left a row of the absent pack, without the later references.
+            if pack == get_absent_pack()
+                || query::get_file(transaction, FileId::Pack(pack))?.is_none()
+            {
                 record.length = record.length.max(pack_sizes.get(&pack).copied().unwrap_or(0));
                 record.is_damaged = pack == get_absent_pack();
                 put_row(transaction, &keys::encode_file(FileId::Pack(pack)), &record);
@@ -117,6 +120,12 @@ pub fn list_tenants(index: &dyn IndexRead) -> Result<Vec<String>> {
     Ok(tenants)
 }
 
+/// The first map version of the restore that created the shard or an ancestor. It has applied the
+/// deletions of tenants up to that version. No command reads or changes this row.
+pub fn get_restore_version(index: &dyn IndexRead) -> Result<Option<u64>> {
+    get_row(index, &Key::new(Table::TenantFences))
+}
+
 /// The values with which a restored shard starts.
 #[derive(Clone, Copy, Debug)]
 pub struct RestoreParameters {
@@ -156,6 +165,8 @@ pub fn reset_shard(transaction: &mut Transaction<'_>, parameters: RestoreParamet
     // The next listing registers the packs that the source uploaded after the backup.
     writer.delete(&encode_inventory_flag());
 
+    writer.put(&Key::new(Table::TenantFences), &counter);
+
     let mut erasure = get_erasure(&writer.rows)?;
     erasure.nodes.clear();
     erasure.archive_wait_start_us = None;
@@ -167,6 +178,11 @@ pub fn reset_shard(transaction: &mut Transaction<'_>, parameters: RestoreParamet
     writer.put_backups(BackupRecord {
         backups: vec![Backup { number, counter, range, time_us, ..Backup::default() }],
         latest_time_us: Some(time_us),
+        // The archive does not record which backups the restore has selected.
+        demand: Demand {
+            newest: Threshold { number: counter, object_number: 0 },
+            ..Demand::default()
+        },
         sweep_number: Some(counter),
         ..BackupRecord::default()
     });

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -37,7 +37,6 @@ struct Shared {
     latency_ms: Mutex<Range<u64>>,
     random: Mutex<SmallRng>,
     deletion_count: AtomicU64,
-    has_been_full: AtomicBool,
 }
 
 /// The archive that all simulated nodes share.
@@ -57,7 +56,6 @@ impl SimulatedArchive {
     fn with_objects(objects: InMemory, seed: u64) -> Self {
         Self(Arc::new(Shared {
             objects,
-            has_been_full: AtomicBool::new(false),
             faults: Mutex::default(),
             latency_ms: Mutex::new(100..200),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
@@ -88,11 +86,6 @@ impl SimulatedArchive {
         let objects = self.0.objects.list(None).try_filter(is_pack);
         let listing = objects.try_collect().now_or_never();
         listing.and_then(Result::ok).expect("listing memory neither waits nor fails")
-    }
-
-    /// Whether the archive has refused an upload for lack of space.
-    pub fn has_been_full(&self) -> bool {
-        self.0.has_been_full.load(Ordering::Relaxed)
     }
 
     pub(super) fn count_deletions(&self) -> u64 {
@@ -154,7 +147,6 @@ impl ObjectStore for SimulatedArchive {
         let path = path.clone();
         self.perform(|shared| async move {
             if shared.faults.lock().is_full {
-                shared.has_been_full.store(true, Ordering::Relaxed);
                 return Err(create_error(StorageError::Full("507".into())));
             }
             shared.objects.put_opts(&path, data, options).await

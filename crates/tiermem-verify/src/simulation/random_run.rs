@@ -157,7 +157,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     let has_copy = nemesis.drill.take().map(RestoreDrill::finish).transpose()?.is_some();
     // A copy that has stopped while it replaced its claim leaves more than one.
     cluster.forget_copies(if has_copy { usize::MAX } else { 0 }).await?;
-    let disaster = OptionFuture::from(disaster).await.transpose()?.flatten();
+    let disaster = OptionFuture::from(disaster).await.transpose()?;
     workload.stop();
     clock_audit.await?;
     for client in clients {

@@ -43,7 +43,7 @@ impl Cluster {
         self.auditor.lock().excuse_file(FileId::Pack(get_absent_pack()));
     }
 
-    /// As `tiermem backup`, through any running node, and with retries of all errors.
+    /// As `tiermem backup`, through any running node, and with retries of all errors but an incomplete backup.
     pub async fn create_backup(&self) -> Result<()> {
         let (mut cursor, mut last_error) = (Default::default(), None);
         let poll = async {
@@ -56,15 +56,20 @@ impl Cluster {
                 let request: bytes::Bytes = Clone::clone(&cursor);
                 let call = boot.tasks.bind(async move { service.create_backup(&request).await });
                 match timeout(OPERATOR_TIMEOUT / 10, call).await.ok().flatten() {
-                    Some(Ok(response)) if response.pending_shard_count == 0 => return,
+                    Some(Ok(response)) if response.pending_shard_count == 0 => return Ok(()),
                     Some(Ok(response)) => cursor = response.cursor,
+                    Some(Err(error)) if error.message.contains("is incomplete") => {
+                        return Err(error);
+                    }
                     Some(Err(error)) => last_error = Some(error),
                     None => {}
                 }
             }
+            unreachable!("the cluster has no machine")
         };
         let result = timeout(OPERATOR_TIMEOUT, poll).await;
-        result.with_context(|| format!("the backup is not complete: last_error={last_error:?}"))
+        Ok(result
+            .with_context(|| format!("the backup is not complete: last_error={last_error:?}"))??)
     }
 
     /// Sends one call of a restore to the first running node.
@@ -132,13 +137,12 @@ impl Disaster {
         Self { archive, backup_time, time: workload.recorder.advance_time() }
     }
 
-    /// Captures the archive at a random time within `max_delay`. A backup must exist. There is no
-    /// result after the archive was full, because a shard may then have deleted its last backup.
+    /// Captures the archive at a random time within `max_delay`. A backup must exist.
     pub async fn capture_later(
         cluster: Arc<Cluster>,
         workload: Arc<Workload>,
         max_delay: Duration,
-    ) -> Option<Self> {
+    ) -> Self {
         let (delay, mut backup_time) =
             (cluster.random.lock().random_range(Duration::ZERO..max_delay), -1);
         let request_backups = async {
@@ -151,7 +155,7 @@ impl Disaster {
             }
         };
         let _ = timeout(delay, request_backups).await;
-        (!cluster.archive.has_been_full()).then(|| Self::capture(&cluster, &workload, backup_time))
+        Self::capture(&cluster, &workload, backup_time)
     }
 
     /// Reads each group of `workload` in the restored cluster `target`. Returns the answers as reads of

@@ -1,13 +1,18 @@
 //! Backups, restores and clones.
 
+mod chains;
+mod completeness;
 mod costs;
 mod erasure;
+mod maps;
 mod restores;
+mod resumption;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use tiermem_node::NodeService;
 use tiermem_proto::api;
 use tiermem_verify::history::Snapshot;
 use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
@@ -61,11 +66,43 @@ fn create_isolated_nodes(scenario: &Scenario) -> Arc<Cluster> {
 
 /// Checks that a clone from the present archive has the groups `expected`.
 async fn check_backup(scenario: &Scenario, expected: &[Snapshot]) -> Result<()> {
+    check_backup_at(scenario, 0, expected).await
+}
+
+/// As [`check_backup`], with the `max_time_us` of a `RestoreRequest`.
+async fn check_backup_at(
+    scenario: &Scenario,
+    max_time_us: u64,
+    expected: &[Snapshot],
+) -> Result<()> {
     let clone = create_isolated_nodes(scenario);
-    clone.restore(CLONE).await?;
+    clone.restore(api::RestoreRequest { max_time_us, ..CLONE }).await?;
     check_groups(scenario, &clone, expected).await?;
     clone.power_off_all();
     Ok(())
+}
+
+/// Checks that a clone from the present archive has the present groups of the scenario.
+async fn check_current_backup(scenario: &Scenario) -> Result<()> {
+    check_backup(scenario, &read_groups(scenario, &scenario.cluster).await?).await
+}
+
+/// Stops `source`, and restores it on a copy of its archive with the `max_time_us` of a `RestoreRequest`.
+async fn replace_cluster(
+    scenario: &Scenario,
+    source: &Cluster,
+    max_time_us: u64,
+) -> Result<Arc<Cluster>> {
+    source.power_off_all();
+    let target = scenario.cluster.create_empty_nodes(5, source.archive.fork(0));
+    target.restore(api::RestoreRequest { max_time_us, ..Default::default() }).await?;
+    Ok(target)
+}
+
+fn get_leader_service(cluster: &Cluster, shard_id: u32) -> Result<Arc<NodeService>> {
+    let leader =
+        cluster.find_leader(shard_id).and_then(|index| cluster.get_machine(index).get_service());
+    leader.with_context(|| format!("shard {shard_id} has no leader"))
 }
 
 async fn expect_refusal(
@@ -83,9 +120,23 @@ async fn expect_refusal(
 
 /// Splits the shard of `group` after that group.
 async fn split_after_group(scenario: &Scenario, group: usize) -> Result<()> {
+    split_cluster_after_group(scenario, &scenario.cluster, group).await
+}
+
+async fn split_cluster_after_group(
+    scenario: &Scenario,
+    cluster: &Cluster,
+    group: usize,
+) -> Result<()> {
     let (namespace, group) = scenario.workload.name_group(group);
     let request = api::SplitShardRequest { namespace, group, ..Default::default() };
-    Ok(scenario.get_service(0)?.split_shard(&request).await.map(drop)?)
+    Ok(cluster
+        .get_machine(0)
+        .get_service()
+        .context("node 0 does not run")?
+        .split_shard(&request)
+        .await
+        .map(drop)?)
 }
 
 /// The paths and sizes of the objects of the backups of data shards.

@@ -10,15 +10,15 @@ use crate::fixture::{
     DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
 };
 
-const TENANT: &str = "a";
+pub const TENANT: &str = "a";
 
-async fn create_tenant(service: &NodeService) -> tiermem_proto::Result<Caller<'static>> {
+pub async fn create_tenant(service: &NodeService) -> tiermem_proto::Result<Caller<'static>> {
     let (name, change) = (TENANT.into(), Default::default());
     let command = AccessCommand::PutTenant { name, change, may_create: true };
     Ok(Caller { tenant: TENANT, map_version: service.change_access(command).await?.version })
 }
 
-fn build_commit(namespace: &str) -> api::CommitRequest {
+pub fn build_commit(namespace: &str) -> api::CommitRequest {
     let puts = vec![api::Put { name: "state".into(), data: "value".into(), ..Default::default() }];
     api::CommitRequest {
         namespace: namespace.into(),

@@ -43,7 +43,7 @@ fn cost_follows_the_changes() -> Result<()> {
 
         scenario.write_turn(0).await?;
         let [request_count, bytes] = measure_traffic(scenario, 60).await;
-        ensure!(request_count == 2 && bytes < 5000, "request_count={request_count}, bytes={bytes}");
+        ensure!(request_count == 3 && bytes < 5000, "request_count={request_count}, bytes={bytes}");
 
         scenario.cluster.power_off(scenario.find_leader()?);
         scenario.wait_until_healthy().await?;
@@ -102,7 +102,7 @@ fn stalled_backup_keeps_the_packs_of_the_last_one_and_is_reported() -> Result<()
 }
 
 #[test]
-fn deletions_free_a_full_archive() -> Result<()> {
+fn full_archive_keeps_the_last_backup_until_the_next_one() -> Result<()> {
     run_script_with_options(create_options(6, 3600), async |scenario| {
         scenario.write_turns().await?;
         scenario.move_group(0, Tier::Archive).await?;
@@ -117,6 +117,16 @@ fn deletions_free_a_full_archive() -> Result<()> {
         sleep_seconds(30).await;
         check_backup(scenario, &expected).await?;
         scenario.delete_group(0).await?;
+        sleep_seconds(60).await;
+        check_backup(scenario, &expected).await?;
+        scenario.cluster.heal();
+        scenario.cluster.create_backup().await?;
+        // A full archive ends the retention of the replaced backup, which pins the deleted pack.
+        scenario
+            .cluster
+            .archive
+            .set_faults(ArchiveFaults { is_full: true, ..ArchiveFaults::default() });
+        scenario.write_turn(1).await?;
         scenario.wait_for_pack_collection(60).await?;
         scenario.cluster.heal();
         scenario.cluster.create_backup().await?;

@@ -367,36 +367,6 @@ fn restored_cluster_refuses_old_requests_and_survives_a_second_loss() -> Result<
 }
 
 #[test]
-fn payload_without_a_readable_copy_stops_no_backup() -> Result<()> {
-    run_script_with_options(create_options(900, 0), async |scenario| {
-        let (cluster, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
-        scenario.commit(lost_group, scenario.build_puts(&[(0, 500)])).await?;
-        scenario.write_turns().await?;
-        let has_copies = async || scenario.list_locations(lost_group).len() == 3;
-        wait_until("the payload is in segments", 30, has_copies).await?;
-        cluster.accept_payload_loss();
-        for location in scenario.list_locations(lost_group) {
-            let holder = location.holder().and_then(|node| cluster.find_machine(node));
-            cluster.flip_bit(holder.context("the copy has no holder")?.index, location);
-        }
-        cluster.create_backup().await?;
-        let target = create_isolated_nodes(scenario);
-        target.accept_payload_loss();
-        target.excuse_absent_packs();
-        let is_complete =
-            async || target.poll_restore(&CLONE).await.is_ok_and(|response| response.is_complete);
-        wait_until("the restore is complete", 60, is_complete).await?;
-        check_groups(scenario, &target, &read_groups(scenario, cluster).await?).await?;
-        let reader = Workload::new(scenario.workload.options.clone());
-        let result =
-            reader.read(&SimulatedClient::new(target.clone()), lost_group, None, false).await;
-        ensure!(result.is_err(), "result={result:?}");
-        target.power_off_all();
-        scenario.delete_group(lost_group).await
-    })
-}
-
-#[test]
 fn copy_of_the_directories_writes_backups_only_as_the_owner() -> Result<()> {
     run_script_with_options(create_options(6, 0), async |scenario| {
         let source = &scenario.cluster;

@@ -1,0 +1,78 @@
+//! Checks that a restore would select the newest backup of a shard, and find all its objects.
+
+use std::collections::BTreeSet;
+
+use tiermem_proto::{FileId, PackId, Result};
+use tiermem_shard::backup::{
+    BackupRecord, BackupStep, Demand, ObjectRun, RESTORED_BACKUP_NUMBER, Threshold,
+};
+use tiermem_shard::{Command, query};
+use tiermem_storage::index::Keyspace;
+
+use crate::format::is_manifest;
+use crate::host::ShardHost;
+use crate::listing::{list_objects, read_live_packs, select_missing_packs};
+
+/// The files of one `Command::MarkDamaged`.
+const FILE_BATCH_LENGTH: usize = 256;
+
+/// Commits the demand for a new backup. With `is_full`, it shares no object with the earlier ones.
+pub(super) async fn demand_backup(host: &ShardHost, is_full: bool) -> Result<()> {
+    let number = query::get_shard(&host.take_snapshot())?.counter + 1;
+    let newest = Threshold { number, object_number: if is_full { number } else { 0 } };
+    host.propose_step(BackupStep::Request(Demand { newest, ..Demand::default() })).await.map(drop)
+}
+
+fn find_missing_object(record: &BackupRecord, listed: &BTreeSet<PackId>) -> Option<PackId> {
+    let newest = record.backups.last()?;
+    let is_used = |run: &ObjectRun| {
+        newest.uses_run(run) && !record.abandoned_numbers.contains(&run.first.epoch.0)
+    };
+    let runs = record.runs.iter().copied().filter(is_used);
+    runs.flat_map(ObjectRun::list_objects).find(|object| !listed.contains(object))
+}
+
+/// Lists the backups of the shard, and demands a full one if the newest has lost an object. Returns the
+/// manifests of discarded histories of the cluster.
+pub(super) async fn verify_objects(host: &ShardHost) -> Result<Vec<PackId>> {
+    let record = host.read_record()?;
+    let listed = list_objects(&host.store.packs, host.shard.id).await?;
+    if let Some(object) = find_missing_object(&record, &listed) {
+        demand_backup(host, true).await?;
+        tracing::warn!(?object, "the archive has lost an object of the newest backup of a shard");
+        let mut verification = host.verification.lock();
+        verification.needs_pack_check = true;
+        verification.defect = Some(format!("the archive has lost its object {object:?}"));
+    }
+    let restored = record.backups.first().filter(|backup| backup.number == RESTORED_BACKUP_NUMBER);
+    let source_counter = restored.map_or(0, |backup| backup.counter);
+    let is_foreign =
+        |object: &PackId| object.epoch.0 > source_counter && !record.has_object(*object);
+    Ok(listed.into_iter().filter(is_manifest).filter(is_foreign).collect())
+}
+
+/// Marks the packs that the archive has lost as damaged. A running backup must pin the live ones.
+pub(super) async fn verify_packs(host: &ShardHost) -> Result<()> {
+    let mut packs = read_live_packs(&host.take_snapshot()).await?;
+    packs.retain(|_, file| !file.is_damaged);
+    let missing = select_missing_packs(&host.store.packs, packs.into_keys().collect()).await?;
+    for files in Vec::from_iter(missing.into_iter().map(FileId::Pack)).chunks(FILE_BATCH_LENGTH) {
+        host.shard.propose(&Command::MarkDamaged(files.into())).await?;
+    }
+    Ok(())
+}
+
+/// Describes the data that a backup of `rows` lacks. It could not copy `omitted_count` payloads.
+pub(super) async fn describe_defect(
+    rows: &Keyspace,
+    omitted_count: usize,
+) -> Result<Option<String>> {
+    if omitted_count > 0 {
+        return Ok(Some(format!("{omitted_count} payloads have no readable copy")));
+    }
+    if query::get_shard(rows)?.damaged_file_count == 0 {
+        return Ok(None);
+    }
+    let pack_count = read_live_packs(rows).await?.values().filter(|file| file.is_damaged).count();
+    Ok((pack_count > 0).then(|| format!("{pack_count} of its packs are damaged or missing")))
+}

@@ -1,0 +1,185 @@
+//! A confirmed backup has every byte, whatever the archive or the disks have lost before.
+
+use anyhow::{Context, Result, ensure};
+use object_store::ObjectStoreExt;
+use tiermem_proto::Tier;
+
+use super::*;
+use crate::fixture::{run_script_with_options, sleep_seconds, wait_until};
+
+/// Damages all three copies of the only payload of `group`.
+async fn damage_local_copies(scenario: &Scenario, group: usize) -> Result<()> {
+    let has_copies = async || scenario.list_locations(group).len() == 3;
+    wait_until("the payload is in segments", 30, has_copies).await?;
+    scenario.cluster.accept_payload_loss();
+    for location in scenario.list_locations(group) {
+        let holder = location.holder().and_then(|node| scenario.cluster.find_machine(node));
+        scenario.cluster.flip_bit(holder.context("the copy has no holder")?.index, location);
+    }
+    Ok(())
+}
+
+async fn expect_incomplete_backup(scenario: &Scenario) -> Result<()> {
+    let result = scenario.cluster.create_backup().await;
+    ensure!(format!("{result:?}").contains("is incomplete"), "result={result:?}");
+    scenario.wait_for_condition("backup_incomplete").await.map(drop)
+}
+
+async fn delete_objects(cluster: &Cluster, is_selected: impl Fn(&str) -> bool) -> Result<()> {
+    for object in cluster.archive.list_objects() {
+        if is_selected(object.location.as_ref()) {
+            cluster.archive.objects().delete(&object.location).await?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn payload_without_a_readable_copy_is_reported_and_stops_no_backup() -> Result<()> {
+    run_script_with_options(create_options(900, 0), async |scenario| {
+        let (cluster, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
+        scenario.commit(lost_group, scenario.build_puts(&[(0, 500)])).await?;
+        scenario.write_turns().await?;
+        damage_local_copies(scenario, lost_group).await?;
+        expect_incomplete_backup(scenario).await?;
+        let target = create_isolated_nodes(scenario);
+        target.accept_payload_loss();
+        target.excuse_absent_packs();
+        expect_refusal(&target, CLONE, "lacks payloads").await?;
+        let request = api::RestoreRequest { accept_data_loss: true, ..CLONE };
+        let is_complete =
+            async || target.poll_restore(&request).await.is_ok_and(|response| response.is_complete);
+        wait_until("the restore is complete", 60, is_complete).await?;
+        check_groups(scenario, &target, &read_groups(scenario, cluster).await?).await?;
+        let reader = Workload::new(scenario.workload.options.clone());
+        let result =
+            reader.read(&SimulatedClient::new(target.clone()), lost_group, None, false).await;
+        ensure!(result.is_err(), "result={result:?}");
+        target.power_off_all();
+        scenario.delete_group(lost_group).await?;
+        cluster.create_backup().await?;
+        scenario.wait_for_no_conditions().await
+    })
+}
+
+#[test]
+fn lost_payload_is_copied_from_an_earlier_backup() -> Result<()> {
+    for is_inline in [true, false] {
+        let options = create_options(900, 0);
+        let options = if is_inline { options.with_inline_commits() } else { options };
+        run_script_with_options(options, async |scenario| {
+            let cluster = &scenario.cluster;
+            cluster.create_backup().await?;
+            scenario.commit(0, scenario.build_puts(&[(0, 500)])).await?;
+            cluster.create_backup().await?;
+            let expected = read_groups(scenario, cluster).await?;
+            damage_local_copies(scenario, 0).await?;
+            // The restart empties DRAM, and a missing manifest keeps a backup from sharing packs.
+            cluster.power_off_all();
+            if !is_inline {
+                let (manifest, _) = list_backup_objects(cluster).remove(0);
+                delete_objects(cluster, |path| path == manifest).await?;
+            }
+            cluster.heal();
+            scenario.write_turn(WRITTEN_GROUP_COUNT).await?;
+            cluster.create_backup().await?;
+            check_backup(scenario, &expected).await?;
+            scenario.delete_group(0).await
+        })
+        .with_context(|| format!("is_inline={is_inline}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn backup_replaces_each_lost_object_of_its_chain() -> Result<()> {
+    run_script_with_options(create_options(900, 0), async |scenario| {
+        let cluster = &scenario.cluster;
+        for index in 0..4 {
+            for _ in 0..2 {
+                scenario.write_turns().await?;
+                cluster.create_backup().await?;
+            }
+            sleep_seconds(20).await;
+            let (lost_path, _) = list_backup_objects(cluster).remove(index);
+            delete_objects(cluster, |path| path == lost_path || path.contains("/shard-0/")).await?;
+            cluster.create_backup().await?;
+            check_current_backup(scenario).await.context(lost_path)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn idle_cluster_replaces_the_backups_of_an_emptied_archive() -> Result<()> {
+    run_script_with_options(create_options(900, 0), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        sleep_seconds(30).await;
+        delete_objects(&scenario.cluster, |_| true).await?;
+        let service = scenario.get_service(0)?;
+        let packs = &service.get_node()?.store.packs;
+        for id in packs.list_claims().await? {
+            packs.delete_claim(id).await?;
+        }
+        sleep_seconds(30).await;
+        check_current_backup(scenario).await
+    })
+}
+
+#[test]
+fn backup_with_a_lost_pack_is_not_confirmed() -> Result<()> {
+    run_script_with_options(create_options(900, 0), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.move_group(0, Tier::Archive).await?;
+        scenario.cluster.create_backup().await?;
+        scenario.cluster.accept_payload_loss();
+        scenario.cluster.skip_deletion_audits();
+        let packs = scenario.list_referenced_packs();
+        delete_objects(&scenario.cluster, |path| packs.contains(path)).await?;
+        expect_incomplete_backup(scenario).await?;
+        scenario.delete_group(0).await?;
+        scenario.cluster.create_backup().await?;
+        check_current_backup(scenario).await
+    })
+}
+
+#[test]
+fn damaged_manifest_stops_only_a_restore_that_needs_it() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        let (cluster, mut manifests) = (&scenario.cluster, Vec::new());
+        for group in [2, 1] {
+            scenario.write_turns().await?;
+            split_after_group(scenario, group).await?;
+            cluster.create_backup().await?;
+            let objects = list_backup_objects(cluster).into_iter();
+            manifests
+                .extend(objects.map(|(path, _)| path).rfind(|path| path.contains("/shard-1/")));
+        }
+        cluster.archive.objects().put(&manifests[0].as_str().into(), "damaged".into()).await?;
+        check_current_backup(scenario).await?;
+        scenario.write_turns().await?;
+        cluster.create_backup().await?;
+        let objects = list_backup_objects(cluster).into_iter();
+        let newest = objects.map(|(path, _)| path).rfind(|path| path.contains("/shard-1/"));
+        cluster
+            .archive
+            .objects()
+            .put(&newest.context("no backup")?.into(), "damaged".into())
+            .await?;
+        expect_refusal(&create_isolated_nodes(scenario), CLONE, "newest backup of shard 1").await
+    })
+}
+
+#[test]
+fn restarts_do_not_postpone_the_first_backup() -> Result<()> {
+    run_script_with_options(create_options(90, 0), async |scenario| {
+        scenario.write_turns().await?;
+        while scenario.cluster.get_elapsed_time() < Duration::from_secs(75) {
+            scenario.cluster.power_off_all();
+            scenario.wait_until_healthy().await?;
+            sleep_seconds(12).await;
+        }
+        check_current_backup(scenario).await
+    })
+}
