@@ -1,20 +1,24 @@
 """A client that grpcio-tools generates from the .proto files, used as docs/api.md describes."""
 
 import importlib
+import itertools
 import os
+import queue
 import re
 import secrets
+import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 import grpc
 import pytest
-from cluster import REPOSITORY, Cluster
+from cluster import REPOSITORY, Cluster, run_cluster
 from secure_cluster import SecureCluster
 
 PROTO_DIRECTORY = REPOSITORY / "crates/tiermem-proto/proto"
@@ -136,3 +140,46 @@ def test_tls_client_with_a_token_works_on_every_node(
             assert get_stat(request, metadata=admin_metadata).version == 0
             tenant_metadata = [*admin_metadata, ("tiermem-tenant", "acme")]
             assert get_stat(request, metadata=tenant_metadata).version > 0
+
+
+def test_reused_nonce_does_not_confirm_a_read(generated):
+    api, pipeline = generated.memory_pb2, generated.pipeline_pb2
+    with run_cluster() as cluster, ExitStack() as stack:
+        endpoints = cluster.endpoints.split(",")
+        channels = [stack.enter_context(grpc.insecure_channel(address)) for address in endpoints]
+        queues = [queue.SimpleQueue() for _ in channels]
+        streams = [
+            generated.pipeline_pb2_grpc.PipelineStub(channel).Run(iter(requests.get, None))
+            for channel, requests in zip(channels, queues, strict=True)
+        ]
+        for requests in queues:
+            stack.callback(requests.put, None)
+        memory = generated.memory_pb2_grpc.MemoryStub(channels[0])
+        confirmations = [
+            pipeline.ReadConfirmation(shard_id=shard.shard_id, nonce=bytes(16))
+            for shard in memory.GetRouting(api.GetRoutingRequest()).shards
+        ]
+        read = api.ReadRequest(namespace="bela", group="trip")
+        memory.Read(read)
+
+        def is_read_served(index):
+            queues[index].put(pipeline.PipelineRequest(read=read, confirmation=confirmations[0]))
+            return next(streams[index]).HasField("read")
+
+        indexes = range(len(channels))
+        leader_index = next(filter(is_read_served, [*indexes] * 1000))
+        for requests, confirmation in itertools.product(queues, confirmations):
+            requests.put(pipeline.PipelineRequest(confirmation=confirmation))
+        time.sleep(0.03)
+        for pid in set(cluster.node_pids) - {cluster.node_pids[leader_index]}:
+            os.kill(pid, signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+            wait_until_stopped(pid)
+        assert not is_read_served(leader_index), "the leader has answered without a quorum"
+
+
+def wait_until_stopped(pid):
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            while path.read_text().rpartition(") ")[2][0] != "T":
+                time.sleep(0.001)

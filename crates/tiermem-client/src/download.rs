@@ -94,14 +94,11 @@ impl PartReader {
 }
 
 pub(crate) async fn read_whole(
-    client: &Client,
-    target: Target<'_>,
     attempt: Attempt,
     request: &ReadRequest,
 ) -> Result<ReadResponse, Failure> {
     if attempt.can_use_pipeline()
-        && let Some(response) =
-            attempt.send_pipelined_read(request.clone(), &client.router, target).await?
+        && let Some(response) = attempt.send_pipelined_read(request.clone()).await?
     {
         return Ok(response);
     }
@@ -141,9 +138,7 @@ impl Client {
             if let Some(route) = self.router.open_first_route() {
                 return Box::pin(self.read_through_seed(route, target, request)).await;
             }
-            return self
-                .call(target, state, |attempt| read_whole(self, target, attempt, request))
-                .await;
+            return self.call(target, state, |attempt| read_whole(attempt, request)).await;
         }
         self.call_unary(target, state, |attempt| async move {
             attempt.create_memory_stub().read(attempt.wrap_message(request.clone())).await

@@ -16,20 +16,15 @@ use crate::api::pipeline_client::PipelineClient;
 use crate::api::pipeline_request::Call;
 use crate::api::pipeline_response::Result as CallResult;
 use crate::api::{CommitRequest, CommitResponse, PipelineRequest, PipelineResponse};
-use crate::api::{ReadConfirmation, ReadRequest, ReadResponse};
+use crate::api::{ReadRequest, ReadResponse};
 use crate::call::Attempt;
 use crate::peer::{Connection, describe_status};
 use crate::retry::Failure;
-use crate::router::Router;
-use crate::shard_map::Target;
 use crate::window::{CallKind, MAX_LIMIT, Window, WindowPermit};
 use crate::{Error, ErrorKind, limits};
 
-/// The result of a call, and `PipelineResponse::voter_ids`.
-type Answer = (CallResult, Vec<u32>);
-type Reply = oneshot::Sender<Result<Answer, Status>>;
-/// A request without a call has no reply.
-type QueuedRequest = (PipelineRequest, Option<Reply>);
+type Reply = oneshot::Sender<Result<CallResult, Status>>;
+type QueuedRequest = (PipelineRequest, Reply);
 /// The calls that have been sent, by ID.
 type PendingCalls = Arc<Mutex<HashMap<u64, Reply>>>;
 
@@ -38,8 +33,6 @@ type PendingCalls = Arc<Mutex<HashMap<u64, Reply>>>;
 pub(crate) struct Pipeline {
     stream: Mutex<Option<OpenStream>>,
     window: Window,
-    /// By shard, the nodes that this leader has named for the confirmation of reads.
-    voter_ids: Mutex<HashMap<u32, Arc<[u32]>>>,
 }
 
 struct OpenStream {
@@ -60,7 +53,7 @@ impl Attempt {
     ) -> Result<CommitResponse, Failure> {
         let permit = self.wait_for_window(CallKind::Commit).await?;
         let request = PipelineRequest { call: Some(Call::Commit(request)), ..Default::default() };
-        match self.send_pipelined(request, permit).await?.0 {
+        match self.send_pipelined(request, permit).await? {
             CallResult::Commit(response) => Ok(response),
             _ => Err(Failure::Rejected(Error::internal("a commit had the response of a read"))),
         }
@@ -70,63 +63,30 @@ impl Attempt {
     pub async fn send_pipelined_read(
         &self,
         request: ReadRequest,
-        router: &Arc<Router>,
-        target: Target<'_>,
     ) -> Result<Option<ReadResponse>, Failure> {
         let permit = self.wait_for_window(CallKind::Read).await?;
-        let shard_id = router.find_shard_id(target).unwrap_or_default();
-        let voters_by_shard = &self.route.connection.pipeline.voter_ids;
-        let known_ids = voters_by_shard.lock().entry(shard_id).or_default().clone();
-        let confirmation = Some(Self::request_confirmations(router, shard_id, &known_ids));
-        let request =
-            PipelineRequest { call: Some(Call::Read(request)), confirmation, ..Default::default() };
-        let (result, voter_ids) = self.send_pipelined(request, permit).await?;
-        if *voter_ids != *known_ids {
-            voters_by_shard.lock().insert(shard_id, voter_ids.into());
-        }
-        match result {
+        let request = PipelineRequest { call: Some(Call::Read(request)), ..Default::default() };
+        match self.send_pipelined(request, permit).await? {
             CallResult::Read(response) => Ok(Some(response).filter(|response| !response.streamed)),
             _ => Err(Failure::Rejected(Error::internal("a read had the response of a commit"))),
         }
-    }
-
-    /// Sends a new nonce to the voters that the leader has named. The result has no nonce unless
-    /// all of them have a connection.
-    fn request_confirmations(
-        router: &Arc<Router>,
-        shard_id: u32,
-        voter_ids: &[u32],
-    ) -> ReadConfirmation {
-        let connections = router.get_connections(voter_ids);
-        let Some(connections) = connections.filter(|connections| !connections.is_empty()) else {
-            return ReadConfirmation { shard_id, ..Default::default() };
-        };
-        let nonce = rand::random::<[u8; 16]>().to_vec().into();
-        let confirmation = ReadConfirmation { shard_id, nonce };
-        for connection in connections {
-            let request =
-                PipelineRequest { confirmation: Some(confirmation.clone()), ..Default::default() };
-            // A full queue means that the voter is late anyway.
-            let _ = connection.get_queue().try_send((request, None));
-        }
-        confirmation
     }
 
     async fn send_pipelined(
         &self,
         request: PipelineRequest,
         permit: WindowPermit,
-    ) -> Result<Answer, Failure> {
+    ) -> Result<CallResult, Failure> {
         let (reply, response) = oneshot::channel();
         let request = PipelineRequest { timeout_ms: self.get_admission_timeout_ms(), ..request };
-        let _ = self.route.connection.get_queue().send((request, Some(reply))).await;
+        let _ = self.route.connection.get_queue().send((request, reply)).await;
         let response = response.await;
         if matches!(response, Ok(Ok(_))) {
             // A probe may wait behind the megabytes of other calls, on a connection that works.
             self.route.connection.peer.record_activity();
         }
         match response {
-            Ok(Ok((CallResult::Failure(failure), _))) => {
+            Ok(Ok(CallResult::Failure(failure))) => {
                 let error = Error::from(failure);
                 if error.kind() == ErrorKind::Unavailable && error.detail.retry_after_ms > 0 {
                     permit.record_refusal();
@@ -184,8 +144,7 @@ impl Connection {
             // With the queue locked, no call can become pending after the others have failed.
             let mut queue = queue.lock();
             queue.close();
-            let unsent =
-                std::iter::from_fn(|| queue.try_recv().ok()).filter_map(|(_, reply)| reply);
+            let unsent = std::iter::from_fn(|| queue.try_recv().ok()).map(|(_, reply)| reply);
             for reply in pending.lock().drain().map(|(_, reply)| reply).chain(unsent) {
                 let _ = reply.send(Err(status.clone()));
             }
@@ -203,9 +162,9 @@ fn produce_requests(
     stream::poll_fn(move |context| {
         let mut queue = queue.lock();
         while let Some((request, reply)) = std::task::ready!(queue.poll_recv(context)) {
-            if !reply.as_ref().is_some_and(Reply::is_closed) {
+            if !reply.is_closed() {
                 call_id += 1;
-                pending.lock().extend(reply.map(|reply| (call_id, reply)));
+                pending.lock().insert(call_id, reply);
                 return Some(PipelineRequest { call_id, ..request }).into();
             }
         }
@@ -220,9 +179,9 @@ async fn deliver_responses(
 ) -> Status {
     loop {
         match responses.message().await {
-            Ok(Some(PipelineResponse { call_id, result: Some(result), voter_ids })) => {
+            Ok(Some(PipelineResponse { call_id, result: Some(result), .. })) => {
                 if let Some(reply) = pending.lock().remove(&call_id) {
-                    let _ = reply.send(Ok((result, voter_ids)));
+                    let _ = reply.send(Ok(result));
                 }
             }
             Ok(Some(_)) => return Status::unavailable("a response of the stream has no result"),

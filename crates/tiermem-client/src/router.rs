@@ -4,7 +4,6 @@
 //! demand, at most one for each peer, and all calls share their results.
 
 mod first_read;
-mod voters;
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -25,8 +25,8 @@ mod state;
 
 pub use message::{Envelope, Standing};
 pub use replica::{
-    CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS, Output, ReadId, ReadNonce,
-    Replica, ReplicaOptions, TICK_INTERVAL,
+    CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS, Output, ReadId, Replica,
+    ReplicaOptions, TICK_INTERVAL,
 };
 pub use state::{AppliedState, Tombstone};
 pub use tiermem_proto::VOTER_COUNT;

@@ -5,7 +5,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{BootId, NodeId};
 
-use crate::{ReadNonce, Tombstone};
+use crate::Tombstone;
 
 /// How far a replica can be trusted since its node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,10 +77,10 @@ pub(crate) enum Body {
     Removed(Tombstone),
     /// The sender is no member any more, and ignores the older configuration of the recipient.
     Veto(Tombstone),
-    /// The sender was in `term` when it received `nonce` from a client.
+    /// Only a build of cluster version 4 sends it, and it is ignored.
     ReadConfirmation {
         term: u64,
-        nonce: ReadNonce,
+        nonce: [u8; 16],
     },
 }
 

@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock};
 
 use tiermem_config::Config;
-use tiermem_consensus::ReadNonce;
 use tiermem_control::ClusterMap;
 use tiermem_holder::poll_erasure;
 use tiermem_member::{Environment, NodeOptions};
@@ -112,24 +111,7 @@ impl NodeService {
         tenant: &str,
         request: &api::ReadRequest,
     ) -> Result<api::ReadResponse> {
-        self.read_with_nonce(tenant, request, None).await
-    }
-
-    /// As [`Self::read`], for a client that passes `nonce` to [`Self::confirm_read`] of other nodes.
-    pub async fn read_with_nonce(
-        &self,
-        tenant: &str,
-        request: &api::ReadRequest,
-        nonce: Option<ReadNonce>,
-    ) -> Result<api::ReadResponse> {
-        data::read_inline(self.get_node()?, tenant, request, nonce).await
-    }
-
-    /// Tells the leader of `shard_id` that this node still follows it. It does not block.
-    pub fn confirm_read(&self, shard_id: u32, nonce: ReadNonce) {
-        if let Some(node) = self.node.get() {
-            node.replicas.confirm_read(ShardId(shard_id), nonce);
-        }
+        data::read_inline(self.get_node()?, tenant, request).await
     }
 
     /// Serves `Memory.ReadStream`. The stream is present if the response is `streamed`.

@@ -23,8 +23,6 @@ pub enum Bug {
     EarlyRelease,
     /// A leader reads without confirming its leadership.
     UnconfirmedRead,
-    /// The confirmation of one read counts for any other.
-    IgnoredReadNonce,
     /// A read returns what it has fetched before the confirmation, although the group has changed.
     UncheckedEarlyFetch,
     /// DRAM copies are keyed by the name of the object.
@@ -51,13 +49,12 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 14] = [
+    pub const ALL: [(Self, &str); 13] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
         (Self::EarlyRelease, "early-release"),
         (Self::UnconfirmedRead, "unconfirmed-read"),
-        (Self::IgnoredReadNonce, "ignored-read-nonce"),
         (Self::UncheckedEarlyFetch, "unchecked-early-fetch"),
         (Self::DramKeyedByName, "dram-keyed-by-name"),
         (Self::VoteAfterRestart, "vote-after-restart"),

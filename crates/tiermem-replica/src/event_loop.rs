@@ -247,14 +247,9 @@ impl EventLoop {
                 Some(hosted) => hosted.queue_proposal(data, reply),
                 None => drop(reply.send(Err(Error::not_leader(None)))),
             },
-            Input::ConfirmRead(id, nonce, _permit) => {
+            Input::Read(id, reply) => {
                 if let Some(hosted) = self.get_replica(id) {
-                    hosted.replica.confirm_read(nonce);
-                }
-            }
-            Input::Read(id, nonce, reply) => {
-                if let Some(hosted) = self.get_replica(id) {
-                    hosted.request_read(&host, nonce, reply);
+                    hosted.request_read(&host, reply);
                 }
             }
             Input::Persisted(tokens) => {

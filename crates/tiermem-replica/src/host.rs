@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
-use tiermem_consensus::{ReadNonce, Standing};
+use tiermem_consensus::Standing;
 use tiermem_member::Member;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, ShardId};
 use tiermem_shard::Outcome;
@@ -86,13 +86,6 @@ impl ReplicaHost {
             if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
                 let _ = self.inbox.send(Input::Messages(from.id, batch.messages, permit));
             }
-        }
-    }
-
-    /// Tells the leader of `shard` that this node still follows it. It does not block.
-    pub fn confirm_read(&self, shard: ShardId, nonce: ReadNonce) {
-        if let Some(permit) = self.inbox_budget.admit_confirmation() {
-            let _ = self.inbox.send(Input::ConfirmRead(shard, nonce, permit));
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tiermem_consensus::{
-    AppliedState, CommittedCommand, Envelope, ReadId, ReadNonce, Replica, ReplicaOptions, Standing,
+    AppliedState, CommittedCommand, Envelope, ReadId, Replica, ReplicaOptions, Standing,
     TICK_INTERVAL,
 };
 use tiermem_control::ClusterMap;
@@ -27,10 +27,6 @@ use crate::split::CommittedSplit;
 use crate::succession::order_desired_voters;
 use crate::waiters::{Reply, Waiters};
 
-/// One more than a read needs, so that it does not wait for the slower of two.
-const CONFIRMING_VOTER_COUNT: usize = 3;
-/// Above this many reads in a tick, shared rounds cost less than a confirmation for each read.
-const MAX_NONCE_READS_PER_TICK: usize = 25;
 /// Well above the time after which an empty child downloads its state.
 const STRAY_TICKS: u64 = 100;
 /// Bounds the time for which applying blocks the event loop.
@@ -56,10 +52,6 @@ pub(crate) struct HostedReplica {
     /// The outcomes of applied commands whose state has not been published yet.
     replies: Vec<(Reply<Outcome>, Result<Outcome, Error>)>,
     reads: Waiters<ShardSnapshot>,
-    /// Reads whose confirmations are already on their way, so that they are late sooner.
-    nonce_reads: Waiters<ShardSnapshot>,
-    /// The reads since the last tick.
-    read_count: usize,
     pub latency_samples: LatencySamples,
 }
 
@@ -85,7 +77,6 @@ impl HostedReplica {
             index: host.member.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, false)),
             final_snapshot: OnceLock::new(),
-            confirming_voters: RwLock::default(),
             inline: Default::default(),
             halt: Default::default(),
             key_log: Default::default(),
@@ -107,8 +98,6 @@ impl HostedReplica {
             proposals: Waiters::default(),
             replies: Vec::new(),
             reads: Waiters::default(),
-            nonce_reads: Waiters::default(),
-            read_count: 0,
             latency_samples: LatencySamples::default(),
         }
     }
@@ -181,7 +170,6 @@ impl HostedReplica {
         self.claim_inherited_leadership(host);
         self.proposals.remove_expired(self.tick_count);
         self.reads.remove_expired(self.tick_count);
-        self.nonce_reads.remove_expired(self.tick_count);
         if self.replica.is_leader() && !self.replica.is_idle() && self.has_data() {
             self.shard
                 .inline
@@ -197,10 +185,6 @@ impl HostedReplica {
         let mut peers: Vec<_> = voters.filter(|voter| *voter != host.member.id).collect();
         host.member.rank_holders(&mut peers);
         self.replica.set_ranked_peers(peers);
-        let is_busy = std::mem::take(&mut self.read_count) > MAX_NONCE_READS_PER_TICK;
-        let mut voters = self.replica.list_ready_voters();
-        voters.truncate(if is_busy { 0 } else { CONFIRMING_VOTER_COUNT });
-        *self.shard.confirming_voters.write() = voters;
     }
 
     pub fn receive_message(&mut self, host: &ReplicaHost, from: NodeId, envelope: Envelope) {
@@ -211,8 +195,7 @@ impl HostedReplica {
 
     /// When [`Self::hedge_late_requests`] has work.
     pub fn get_hedge_time(&self) -> Option<Instant> {
-        let read_times = [&self.reads, &self.nonce_reads].map(Waiters::get_hedge_time);
-        read_times.into_iter().flatten().chain(self.proposals.get_hedge_time()).min()
+        self.reads.get_hedge_time().into_iter().chain(self.proposals.get_hedge_time()).min()
     }
 
     /// Brings in the lazy voters for the requests that the preferred ones have not answered in time.
@@ -220,7 +203,7 @@ impl HostedReplica {
         if self.proposals.take_due_hedge(now) {
             self.replica.hedge_proposals();
         }
-        if self.reads.take_due_hedge(now) | self.nonce_reads.take_due_hedge(now) {
+        if self.reads.take_due_hedge(now) {
             self.replica.hedge_reads();
         }
     }
@@ -229,17 +212,10 @@ impl HostedReplica {
         self.queued_proposals.push((data, reply));
     }
 
-    pub fn request_read(
-        &mut self,
-        host: &ReplicaHost,
-        nonce: Option<ReadNonce>,
-        reply: Reply<ShardSnapshot>,
-    ) {
+    pub fn request_read(&mut self, host: &ReplicaHost, reply: Reply<ShardSnapshot>) {
         self.observe_term(host);
-        self.read_count += 1;
-        let waiters = if nonce.is_some() { &mut self.nonce_reads } else { &mut self.reads };
-        match self.replica.request_read(nonce) {
-            Some(id) => waiters.add_waiter(id, self.tick_count, reply),
+        match self.replica.request_read() {
+            Some(id) => self.reads.add_waiter(id, self.tick_count, reply),
             None => drop(reply.send(Err(Error::not_leader(self.replica.leader())))),
         }
     }
@@ -271,7 +247,6 @@ impl HostedReplica {
     pub fn stop_leading(&mut self, host: &ReplicaHost) {
         self.proposals.clear();
         self.reads.clear();
-        self.nonce_reads.clear();
         self.latency_samples = LatencySamples::default();
         if self.end_leadership() {
             host.dram.evict_range(&self.shard.get_range());
@@ -383,9 +358,7 @@ impl HostedReplica {
     pub fn answer_reads(&mut self, host: &ReplicaHost, ids: Vec<ReadId>) {
         let mut snapshot = None;
         for id in ids {
-            if let Some(reply) =
-                self.reads.take_reply(id).or_else(|| self.nonce_reads.take_reply(id))
-            {
+            if let Some(reply) = self.reads.take_reply(id) {
                 let snapshot = snapshot.get_or_insert_with(|| self.take_read_snapshot(host));
                 let _ = reply.send(snapshot.clone());
             }

@@ -7,14 +7,12 @@ use tiermem_proto::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const APPEND_BYTES: usize = 256 << 20;
-const CONFIRMATION_COUNT: usize = 4096;
 const CONTROL_BYTES: usize = 32 << 20;
 
 /// Appends have their own budget, so that they cannot displace heartbeats and votes.
 pub(crate) struct InboxBudget {
     append_bytes: Arc<Semaphore>,
     control_bytes: Arc<Semaphore>,
-    confirmations: Arc<Semaphore>,
 }
 
 impl Default for InboxBudget {
@@ -22,7 +20,6 @@ impl Default for InboxBudget {
         Self {
             append_bytes: Arc::new(Semaphore::new(APPEND_BYTES)),
             control_bytes: Arc::new(Semaphore::new(CONTROL_BYTES)),
-            confirmations: Arc::new(Semaphore::new(CONFIRMATION_COUNT)),
         }
     }
 }
@@ -32,11 +29,6 @@ impl InboxBudget {
     pub fn admit_messages(&self, messages: &[(ShardId, Envelope)]) -> Option<OwnedSemaphorePermit> {
         let bytes = messages.iter().map(|(_, envelope)| envelope.estimate_bytes()).sum();
         self.reserve_bytes(bytes, messages.iter().any(|(_, envelope)| envelope.is_append()))
-    }
-
-    /// Admits the request of a client to confirm a read, or returns `None` if it must be dropped.
-    pub fn admit_confirmation(&self) -> Option<OwnedSemaphorePermit> {
-        self.confirmations.clone().try_acquire_owned().ok()
     }
 
     /// A batch counts for at most half of its budget, so that none is too large to be admitted.

@@ -1,7 +1,7 @@
 //! The inputs of the event loop.
 
 use bytes::Bytes;
-use tiermem_consensus::{AppliedState, Envelope, ReadNonce};
+use tiermem_consensus::{AppliedState, Envelope};
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
 use tokio::sync::OwnedSemaphorePermit;
@@ -17,9 +17,7 @@ pub(crate) enum Input {
     /// The permit is the share of the messages in the `InboxBudget`.
     Messages(NodeId, Vec<(ShardId, Envelope)>, OwnedSemaphorePermit),
     Propose(ShardId, Bytes, Reply<Outcome>),
-    Read(ShardId, Option<ReadNonce>, Reply<ShardSnapshot>),
-    /// A client has sent a read with this nonce to the leader.
-    ConfirmRead(ShardId, ReadNonce, OwnedSemaphorePermit),
+    Read(ShardId, Reply<ShardSnapshot>),
     /// The log updates with these tokens are durable.
     Persisted(Vec<(ShardId, (u64, u64))>),
     /// The index files hold these applied indexes.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
-use tiermem_consensus::{AppliedState, ReadNonce, Standing};
+use tiermem_consensus::{AppliedState, Standing};
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
@@ -60,8 +60,6 @@ pub struct Shard {
     pub(crate) view: RwLock<ShardView>,
     /// The last state of a removed replica, for tasks that still have this handle.
     pub(crate) final_snapshot: OnceLock<ShardSnapshot>,
-    /// The voters that clients should ask to confirm their reads; empty if they should ask none.
-    pub confirming_voters: RwLock<Vec<NodeId>>,
     /// The limits and signals of its inline payloads.
     pub inline: crate::InlineState,
     pub(crate) halt: parking_lot::Mutex<crate::row_repair::HaltState>,
@@ -132,17 +130,12 @@ impl Shard {
 
     /// Confirms the leadership, then returns a state with every write acknowledged before the call.
     pub async fn take_linearizable_snapshot(&self) -> Result<ShardSnapshot> {
-        self.take_confirmed_snapshot(None).await
-    }
-
-    /// As [`Shard::take_linearizable_snapshot`], for a read that began before the voters got `nonce`.
-    pub async fn take_confirmed_snapshot(&self, nonce: Option<ReadNonce>) -> Result<ShardSnapshot> {
         if is_planted(Bug::UnconfirmedRead) {
             return Ok(self.take_snapshot());
         }
         self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
-        let _ = self.inbox.send(Input::Read(self.id, nonce, reply));
+        let _ = self.inbox.send(Input::Read(self.id, reply));
         receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))
     }
 

@@ -53,7 +53,7 @@ impl Client {
     ) -> Result<ReadResponse> {
         let start = Instant::now();
         let attempt = self.create_attempt(route, None, start + self.options.timeout);
-        let mut seed_read = pin!(read_whole(self, target, attempt.clone(), request).fuse());
+        let mut seed_read = pin!(read_whole(attempt.clone(), request).fuse());
         tokio::select! {
             biased;
             result = &mut seed_read => if let Ok(response) = result {
@@ -65,9 +65,7 @@ impl Client {
         }
         let deadline = attempt.progress.lock().last_time.unwrap_or(start) + self.options.timeout;
         let state = RetryState::new(Semantics::Read, None);
-        let call = self.call_until(target, state, deadline, |attempt| {
-            read_whole(self, target, attempt, request)
-        });
+        let call = self.call_until(target, state, deadline, |attempt| read_whole(attempt, request));
         tokio::select! {
             biased;
             Ok(response) = seed_read => Ok(response),

@@ -19,7 +19,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot};
 use raft::{RawNode, StateRole};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-pub use reads::{MAX_WAIT_TICKS, ReadId, ReadNonce};
+pub use reads::{MAX_WAIT_TICKS, ReadId};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, NodeId, codec};
 

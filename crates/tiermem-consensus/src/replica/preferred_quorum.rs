@@ -33,7 +33,7 @@ impl Replica {
 
     /// The other voters that are active and get each entry, the most preferred first. Any two of
     /// them form a quorum with this leader, so the list is empty while that does not hold.
-    pub fn list_ready_voters(&self) -> Vec<NodeId> {
+    fn list_ready_voters(&self) -> Vec<NodeId> {
         let is_steady = self.is_leader()
             && self.standing() == Standing::Active
             && self.applied.membership.outgoing_voters.is_empty()

@@ -47,9 +47,7 @@ impl Replica {
                 self.send(from, Body::Removed(own_configuration));
             }
             Body::Probe => {}
-            Body::ReadConfirmation { term, nonce } => {
-                self.record_confirmation((from, standing), term, nonce);
-            }
+            Body::ReadConfirmation { .. } => {}
             Body::Rejoin { boot, observed_index } => {
                 self.propose_rejoin(from, boot, observed_index);
             }

@@ -7,7 +7,7 @@ use raft::eraftpb::{Entry, HardState};
 use tiermem_proto::{BootId, NodeId};
 
 use crate::message::Body;
-use crate::{AppliedState, Envelope, ReadNonce, Replica, ReplicaOptions, Tombstone};
+use crate::{AppliedState, Envelope, Replica, ReplicaOptions, Tombstone};
 
 pub const NODES: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
 
@@ -66,8 +66,8 @@ impl Group {
         }
     }
 
-    pub fn begin_read(&mut self, node: NodeId, nonce: Option<ReadNonce>) {
-        if self.get_replica(node).request_read(nonce).is_none() {
+    pub fn begin_read(&mut self, node: NodeId) {
+        if self.get_replica(node).request_read().is_none() {
             self.lines.push(format!("n{node} refuses the read"));
         }
     }

@@ -4,8 +4,7 @@
 //! |---|---|
 //! | `campaign NODE` | Starts an election |
 //! | `propose NODE` | Proposes a command |
-//! | `read NODE [nonce=N]` | Begins a linearizable read |
-//! | `confirm NODE... nonce=N` | Passes the nonce of a read to these nodes |
+//! | `read NODE` | Begins a linearizable read |
 //! | `prefer NODE` | Makes the node prefer the voters with the lowest IDs |
 //! | `hedge NODE` | Reports that its proposals and reads are late |
 //! | `tick NODE... [count=N]` | Advances the clock of these nodes, or of all |
@@ -25,14 +24,12 @@ use std::error::Error;
 use goldenscript::{Command, Runner};
 use tiermem_proto::NodeId;
 
-use crate::ReadNonce;
 use group::{Group, NODES};
 
 impl Runner for Group {
     fn run(&mut self, command: &Command) -> Result<String, Box<dyn Error>> {
         let mut arguments = command.consume_args();
         let count = arguments.lookup_parse("count")?.unwrap_or(1);
-        let nonce = arguments.lookup_parse("nonce")?.map(|byte| ReadNonce([byte; 16]));
         let disk = arguments.lookup("disk").map(|argument| argument.value.as_str());
         let nodes = arguments.rest_pos().into_iter().map(|argument| argument.parse().map(NodeId));
         let mut nodes = nodes.collect::<Result<Vec<_>, _>>()?;
@@ -46,8 +43,7 @@ impl Runner for Group {
                 match command.name.as_str() {
                     "campaign" => self.get_replica(node).campaign(),
                     "propose" => self.propose_command(node),
-                    "read" => self.begin_read(node, nonce),
-                    "confirm" => self.get_replica(node).confirm_read(nonce.ok_or("no nonce")?),
+                    "read" => self.begin_read(node),
                     "prefer" => self
                         .get_replica(node)
                         .set_ranked_peers(NODES.into_iter().filter(|peer| *peer != node).collect()),

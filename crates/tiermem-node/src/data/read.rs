@@ -13,7 +13,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tiermem_admission::{BULK_STEP_BYTES, FlowId, Resource, SMALL_CALL_BYTES};
-use tiermem_consensus::ReadNonce;
 use tiermem_holder::{is_cached_on_read, is_only_in_archive};
 use tiermem_migration::get_serving_tier;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
@@ -80,9 +79,8 @@ pub(crate) async fn read_inline(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
-    nonce: Option<ReadNonce>,
 ) -> Result<api::ReadResponse> {
-    Ok(read(node, tenant, request, nonce, LargeData::Inline).await?.0)
+    Ok(read(node, tenant, request, LargeData::Inline).await?.0)
 }
 
 /// Returns a `streamed` response without data if the read is too large or slow for a shared stream.
@@ -90,9 +88,8 @@ pub async fn read_small(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
-    nonce: Option<ReadNonce>,
 ) -> Result<api::ReadResponse> {
-    Ok(read(node, tenant, request, nonce, LargeData::Omitted).await?.0)
+    Ok(read(node, tenant, request, LargeData::Omitted).await?.0)
 }
 
 pub(crate) async fn read_stream(
@@ -100,14 +97,13 @@ pub(crate) async fn read_stream(
     tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
-    read(node, tenant, request, None, LargeData::Streamed).await
+    read(node, tenant, request, LargeData::Streamed).await
 }
 
 async fn read(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::ReadRequest,
-    nonce: Option<ReadNonce>,
     large_data: LargeData,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
     limits::validate_read(request)?;
@@ -118,8 +114,7 @@ async fn read(
     let start_time = Instant::now();
     let touch_time = (!request.no_touch).then(|| node.member.get_access_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time, flow };
-    let mut first_attempt =
-        Some(reader.confirm_while_fetching(request, nonce, &mut permits).await?);
+    let mut first_attempt = Some(reader.confirm_while_fetching(request, &mut permits).await?);
     for _ in 0..MAX_RESTARTS {
         let (snapshot, early_fetch) = match first_attempt.take() {
             Some(attempt) => attempt,

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::Rng;
-use tiermem_consensus::ReadNonce;
 use tiermem_node::NodeService;
-use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, GroupKey, Result, api};
+use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Result, api};
 use tokio::time::Instant;
 
 use super::Cluster;
@@ -72,23 +71,6 @@ impl SimulatedClient {
         api::RequestId { issue_time_us, nonce_high, nonce_low }
     }
 
-    /// For half of all reads, sends a nonce to random machines, whether or not they are voters.
-    fn request_confirmations(&self, request: &api::ReadRequest) -> Option<ReadNonce> {
-        let machine_count = self.cluster.list_machines().len();
-        let mut random = self.cluster.random.lock();
-        let nonce = random.random_bool(0.5).then(|| ReadNonce(random.random()))?;
-        for machine in (0..machine_count).filter(|_| random.random_bool(0.7)) {
-            let key = GroupKey::new(DEFAULT_TENANT, &request.namespace, &request.group);
-            let confirm_read = move |service: Arc<NodeService>| async move {
-                let map = service.get_map();
-                map.map(|map| service.confirm_read(map.find_shard(key.as_bytes()).0, nonce))
-            };
-            let cluster = self.cluster.clone();
-            tokio::spawn(async move { cluster.call_node(None, machine, confirm_read).await });
-        }
-        Some(nonce)
-    }
-
     /// Retries until a final answer or the timeout. Also returns whether any attempt may have had
     /// an effect without saying so.
     async fn call<T, F>(
@@ -147,9 +129,8 @@ impl Store for SimulatedClient {
     }
 
     async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse> {
-        let nonce = self.request_confirmations(&request);
         let call = move |service: Arc<NodeService>| async move {
-            service.read_with_nonce(DEFAULT_TENANT, &request, nonce).await
+            service.read(DEFAULT_TENANT, &request).await
         };
         self.call(call).await.0
     }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use tiermem_consensus::ReadNonce;
 use tiermem_proto::{DEFAULT_TENANT, Location, Tier, api};
 use tiermem_verify::history::CommitOutcome;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
@@ -276,22 +275,20 @@ fn new_leader_serves_no_read_before_it_has_committed_in_its_term() -> Result<()>
     run_script(read_from_new_leader)
 }
 
-/// Reads from a deposed leader that still holds the confirmations of an earlier read.
-pub async fn read_with_new_nonce_from_deposed_leader(scenario: &Scenario) -> Result<()> {
+/// Reads from a deposed leader that has confirmed an earlier read.
+pub async fn read_again_from_deposed_leader(scenario: &Scenario) -> Result<()> {
     let old_leader = scenario.find_leader()?;
     scenario.write_turn(0).await?;
-    for follower in scenario.list_followers()? {
-        scenario.get_service(follower)?.confirm_read(DATA_SHARD, ReadNonce([1; 16]));
-    }
+    let (namespace, group) = scenario.workload.name_group(0);
+    let request = api::ReadRequest { namespace, group, ..Default::default() };
+    let service = scenario.get_service(old_leader)?;
+    service.read(DEFAULT_TENANT, &request).await?;
     tokio::time::sleep(Duration::from_millis(10)).await;
     scenario.cluster.partition(&[old_leader]);
     scenario.cluster.get_machine(old_leader).set_paused(true);
     let version = scenario.commit(0, scenario.build_turn()).await?;
     scenario.cluster.get_machine(old_leader).set_paused(false);
-    let (namespace, group) = scenario.workload.name_group(0);
-    let request = api::ReadRequest { namespace, group, ..Default::default() };
-    let (service, nonce) = (scenario.get_service(old_leader)?, Some(ReadNonce([2; 16])));
-    if let Ok(response) = service.read_with_nonce(DEFAULT_TENANT, &request, nonce).await {
+    if let Ok(response) = service.read(DEFAULT_TENANT, &request).await {
         ensure!(response.version == version, "a stale read returned version {}", response.version);
     }
     Ok(())

@@ -75,9 +75,9 @@ fn script_catches_unconfirmed_read() -> Result<()> {
 }
 
 #[test]
-fn script_catches_ignored_read_nonce() -> Result<()> {
-    let script = known_faults::read_with_new_nonce_from_deposed_leader;
-    check_script(Bug::IgnoredReadNonce, "a stale read", script)
+fn script_catches_unconfirmed_read_of_deposed_leader() -> Result<()> {
+    let script = known_faults::read_again_from_deposed_leader;
+    check_script(Bug::UnconfirmedRead, "a stale read", script)
 }
 
 #[test]

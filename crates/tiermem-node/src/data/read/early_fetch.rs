@@ -3,7 +3,6 @@
 //! Invariant: the result is used only if the confirmed snapshot has the same state of the group.
 
 use bytes::Bytes;
-use tiermem_consensus::ReadNonce;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Result, api};
 use tiermem_replica::ShardSnapshot;
@@ -27,11 +26,10 @@ impl Reader {
     pub(super) async fn confirm_while_fetching(
         &self,
         request: &api::ReadRequest,
-        nonce: Option<ReadNonce>,
         permits: &mut ReadPermits<'_>,
     ) -> Result<(ShardSnapshot, Option<EarlyFetch>)> {
         let confirmation = async {
-            let snapshot = self.shard.take_confirmed_snapshot(nonce).await?;
+            let snapshot = self.shard.take_linearizable_snapshot().await?;
             self.shard.check_ownership(self.group.as_bytes()).map(|()| snapshot)
         };
         let (snapshot, mut fetch) =
