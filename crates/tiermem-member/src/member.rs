@@ -119,8 +119,9 @@ impl Member {
     }
 
     /// The time from which the TTL of a new write counts. It is never too early.
-    pub fn get_ttl_start_time(&self) -> Result<AgingTime> {
-        Ok(self.get_map().convert_to_ttl_time(self.clock.get_upper_bound_us()?))
+    pub async fn get_ttl_start_time(&self) -> Result<AgingTime> {
+        let time_us = self.clock.wait_for_upper_bound_us().await?;
+        Ok(self.get_map().convert_to_ttl_time(time_us))
     }
 
     /// The time that a read records as its access. It is the upper bound of a provisional time, so

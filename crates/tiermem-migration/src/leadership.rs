@@ -28,8 +28,6 @@ impl Leadership {
             shard.clone(),
         ));
         let engine = Arc::new(Engine::new(migrator, shard));
-        // The monotonic clock of a machine that was suspended is behind until the next samples.
-        engine.member.clock.request_sampling();
         engine.migrator.reconciler.add_engine(&engine, tasks.clone());
         Arc::new(Self { engine, tasks })
     }

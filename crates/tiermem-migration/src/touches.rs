@@ -168,7 +168,7 @@ impl Engine {
         {
             // The upper bound of a provisional time may be in the future, and must then be repaired.
             self.shard
-                .propose(&Command::RecordTimeBound(self.member.get_ttl_start_time()?))
+                .propose(&Command::RecordTimeBound(self.member.get_ttl_start_time().await?))
                 .await?;
         }
         // These come first, so that the promotion of a cold group finds what was read.

@@ -240,6 +240,10 @@ impl HostedReplica {
         if led_term != self.led_term {
             tracing::debug!(shard = %self.shard.id, ?led_term, "leadership changed");
             self.led_term = led_term;
+            if led_term.is_some() {
+                // A suspension ends the terms of this node, also if it has stopped both clocks.
+                host.member.clock.invalidate_samples();
+            }
             self.stop_leading(host);
         }
     }

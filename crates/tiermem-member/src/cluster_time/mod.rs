@@ -5,7 +5,8 @@
 //!   peers become unreachable.
 //! - The upper bound of a provisional time is not behind the correct time.
 //!
-//! An irreversible step needs a confirmed time.
+//! An irreversible step needs a confirmed time. The monotonic clock stops while the machine is
+//! suspended, so a TTL starts only from samples that follow the latest sign of a suspension.
 
 mod estimate;
 mod sampling;
@@ -18,8 +19,9 @@ use estimate::{Estimate, Sample, TOLERANCE_US, update_estimate};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{Error, Result};
+use tiermem_transport::CALL_TIMEOUT;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::environment::Clock;
 
@@ -30,6 +32,8 @@ pub use sampling::start_clock_sampling;
 const STABILITY_PERIOD: Duration = Duration::from_secs(600);
 /// A stored time that is further ahead of the cluster time stems from a wrong clock.
 pub const MAX_STORED_TIME_LEAD: Duration = Duration::from_secs(10);
+/// Keeps the sums and differences of offsets from overflowing.
+const MAX_TIME_US: u64 = 1 << 62;
 
 /// The clocks of a node, as it reports them to a peer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,6 +47,15 @@ struct State {
     estimate: Option<Estimate>,
     /// When the estimate was last unconfirmed, or moved by more than `TOLERANCE_US`.
     step_time: Instant,
+    /// The offset of the local wall clock at the latest check for a suspension.
+    wall_offset_us: i64,
+    /// Counts the signs of a suspension.
+    generation: u64,
+    /// The `generation` at the start of the round that `estimate` stems from.
+    sampled_generation: u64,
+    /// In that round, the highest offset that both the wall clock and the confirmed time of one
+    /// node had reached.
+    peer_offset_us: Option<i64>,
 }
 
 /// The cluster time as one node knows it. All times are microseconds since the Unix epoch.
@@ -60,7 +73,14 @@ pub struct ClusterClock {
 impl ClusterClock {
     pub(crate) fn new(wall_clock: Arc<dyn Clock>) -> Self {
         let origin = Instant::now();
-        let state = RwLock::new(State { estimate: None, step_time: origin });
+        let state = RwLock::new(State {
+            estimate: None,
+            step_time: origin,
+            wall_offset_us: wall_clock.get_unix_time_us().min(MAX_TIME_US) as i64,
+            generation: 0,
+            sampled_generation: 0,
+            peer_offset_us: None,
+        });
         Self {
             wall_clock,
             origin,
@@ -90,7 +110,7 @@ impl ClusterClock {
         (self.state.read().step_time.elapsed() >= STABILITY_PERIOD).then_some(time_us)
     }
 
-    /// A time that is not behind the correct one, from which a TTL can safely count. It fails with
+    /// A time that is not behind the correct one, unless the machine has just resumed. It fails with
     /// `Unavailable` until a quorum has answered.
     pub fn get_upper_bound_us(&self) -> Result<u64> {
         let estimate = self.get_estimate().ok_or_else(create_unconfirmed_error)?;
@@ -120,9 +140,46 @@ impl ClusterClock {
         }
     }
 
-    /// Starts a round of samples now.
-    pub fn request_sampling(&self) {
+    /// A time from which a TTL can safely count. After a sign of a suspension it waits for new samples
+    /// of a quorum, and fails with `Unavailable` without them.
+    pub async fn wait_for_upper_bound_us(&self) -> Result<u64> {
+        self.detect_wall_clock_step();
+        let generation = self.state.read().generation;
+        let deadline = Instant::now() + 2 * CALL_TIMEOUT;
+        loop {
+            let state_change = self.state_change.notified();
+            let state = *self.state.read();
+            let offset_us =
+                state.estimate.ok_or_else(create_unconfirmed_error)?.get_max_offset_us();
+            if state.sampled_generation >= generation {
+                // Three samples cannot correct the estimate if the local wall clock has stopped too.
+                let later_us = state.peer_offset_us.filter(|us| *us > offset_us + TOLERANCE_US);
+                return Ok(self.convert_to_time(later_us.unwrap_or(offset_us)));
+            }
+            timeout_at(deadline, state_change).await.map_err(|_| create_unconfirmed_error())?;
+        }
+    }
+
+    /// Records that the machine may have been suspended, and starts a round of samples.
+    pub fn invalidate_samples(&self) {
+        self.state.write().generation += 1;
         self.sampling_request.notify_one();
+    }
+
+    /// A wall clock that gains on the monotonic clock was set, or has counted a suspension.
+    fn detect_wall_clock_step(&self) {
+        let (mut state, offset_us) = (self.state.write(), self.measure_wall_offset_us());
+        if (offset_us - state.wall_offset_us).abs() > TOLERANCE_US {
+            (state.wall_offset_us, state.generation) = (offset_us, state.generation + 1);
+            self.sampling_request.notify_one();
+        }
+    }
+
+    /// Whether the time is confirmed, by samples that follow the latest sign of a suspension.
+    fn is_current(&self) -> bool {
+        let state = *self.state.read();
+        matches!(state.estimate, Some(Estimate::Confirmed { .. }))
+            && state.sampled_generation == state.generation
     }
 
     pub(crate) fn read_clocks(&self) -> ClockReading {
@@ -138,9 +195,8 @@ impl ClusterClock {
         (self.origin.elapsed().as_micros() as u64).saturating_add_signed(offset_us)
     }
 
-    /// The limit on `time_us` keeps the sums and differences of offsets from overflowing.
     fn convert_to_offset(&self, time_us: u64) -> i64 {
-        time_us.min(1 << 62) as i64 - self.origin.elapsed().as_micros() as i64
+        time_us.min(MAX_TIME_US) as i64 - self.origin.elapsed().as_micros() as i64
     }
 
     fn measure_wall_offset_us(&self) -> i64 {
@@ -156,16 +212,30 @@ impl ClusterClock {
         }
     }
 
-    /// Updates the estimate. An incomplete round can only confirm the first time, so that a node
-    /// that starts does not wait for a peer that is down.
-    fn record_samples(&self, samples: &[Sample], quorum_size: usize, is_round_complete: bool) {
-        let State { estimate: previous, step_time } = *self.state.read();
-        let estimate = update_estimate(previous, samples, quorum_size);
-        let [old, new] = [previous, estimate].map(|estimate| estimate?.get_confirmed_offset_us());
-        if is_round_complete || (old.is_none() && new.is_some()) {
-            let is_step = old.zip(new).is_none_or(|(old, new)| (new - old).abs() > TOLERANCE_US);
-            let step_time = if is_step { Instant::now() } else { step_time };
-            *self.state.write() = State { estimate, step_time };
+    /// Updates the estimate from a round that started in `generation`. An incomplete round counts only
+    /// if it yields a confirmed time, so that no commit waits for a peer that is down.
+    fn record_samples(
+        &self,
+        samples: &[Sample],
+        quorum_size: usize,
+        generation: u64,
+        is_round_complete: bool,
+    ) {
+        let mut state = self.state.write();
+        if samples.len() < quorum_size || generation < state.sampled_generation {
+            return;
+        }
+        let estimate = update_estimate(state.estimate, samples, quorum_size);
+        let [old, new] =
+            [state.estimate, estimate].map(|estimate| estimate?.get_confirmed_offset_us());
+        if is_round_complete || new.is_some() {
+            if old.zip(new).is_none_or(|(old, new)| (new - old).abs() > TOLERANCE_US) {
+                state.step_time = Instant::now();
+            }
+            let get_offset_us = |s: &Sample| Some(s.confirmed_offset_us?.min(s.wall_offset_us));
+            state.peer_offset_us = samples.iter().filter_map(get_offset_us).max();
+            (state.estimate, state.sampled_generation) = (estimate, generation);
+            drop(state);
             self.state_change.notify_waiters();
         }
     }

@@ -14,7 +14,7 @@ use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::{Instant, timeout};
 
 use super::ClockReading;
-use super::estimate::{Estimate, QUORUM_SIZE};
+use super::estimate::QUORUM_SIZE;
 use crate::member::Member;
 
 /// A monotonic clock with an error of 100 ppm drifts by 1 ms in this time.
@@ -46,16 +46,16 @@ pub fn start_clock_sampling(
 
 async fn run_sampling(member: Arc<Member>, list_members: impl Fn() -> BTreeSet<NodeId>) {
     let delays = futures::stream::repeat(()).then(|()| {
-        let interval = match member.clock.get_estimate() {
-            Some(Estimate::Confirmed { .. }) => CONFIRMED_INTERVAL,
-            _ => UNCONFIRMED_INTERVAL,
+        let interval = match member.clock.is_current() {
+            true => CONFIRMED_INTERVAL,
+            false => UNCONFIRMED_INTERVAL,
         };
         timeout(interval, member.clock.sampling_request.notified())
     });
-    let starts = futures::stream::iter([Ok(())]).chain(delays);
+    let starts = futures::stream::iter([false]).chain(delays.map(|delay| delay.is_ok()));
     starts
-        .for_each_concurrent(MAX_CONCURRENT_ROUNDS, |_| {
-            run_round(&member, list_peers(&member, list_members()))
+        .for_each_concurrent(MAX_CONCURRENT_ROUNDS, |is_requested| {
+            run_round(&member, list_peers(&member, list_members()), is_requested)
         })
         .await;
 }
@@ -69,8 +69,10 @@ fn list_peers(member: &Member, mut peers: BTreeSet<NodeId>) -> BTreeSet<NodeId> 
     peers
 }
 
-async fn run_round(member: &Member, peers: BTreeSet<NodeId>) {
+/// A failover requests many rounds, so a requested one does not wait for more than a quorum.
+async fn run_round(member: &Member, peers: BTreeSet<NodeId>, is_requested: bool) {
     let (clock, call_time) = (&member.clock, Instant::now());
+    let generation = clock.state.read().generation;
     // Fewer nodes than a quorum remain only after `declare-lost --accept-data-loss`.
     let quorum_size = QUORUM_SIZE.min(peers.len() + 1);
     let mut samples = vec![clock.create_sample(clock.read_clocks(), call_time)];
@@ -78,8 +80,11 @@ async fn run_round(member: &Member, peers: BTreeSet<NodeId>) {
     let mut calls: FuturesUnordered<_> = peers.into_iter().map(call_peer).collect();
     while let Some(result) = calls.next().await {
         samples.extend(result.map(|reading| clock.create_sample(reading, call_time)));
-        clock.record_samples(&samples, quorum_size, false);
+        clock.record_samples(&samples, quorum_size, generation, false);
+        if is_requested && clock.is_current() {
+            break;
+        }
     }
-    clock.record_samples(&samples, quorum_size, true);
+    clock.record_samples(&samples, quorum_size, generation, calls.is_empty());
     super::skew::update_warnings(clock, &member.warnings);
 }

@@ -127,6 +127,7 @@ pub(super) struct PreparedCommit {
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
         let Self { group, request, scope, digest, header, values, cached, mut inline_data } = self;
+        let ttl_start_time = node.member.get_ttl_start_time().await?;
         // A write time in the future is repaired later, but one in the past would demote the group.
         let now_us = node.member.clock.get_upper_bound_us()?;
         let now = node.member.get_map().clock.convert(now_us);
@@ -143,7 +144,7 @@ impl PreparedCommit {
         let payloads = values.iter().flat_map(|value| &value.payloads);
         let inline_data = payloads.filter_map(|payload| inline_data.remove(&payload.id)).collect();
         let mut operations = convert_operations(header, values);
-        operations.push(Operation::SetTtlStart { time: node.member.get_ttl_start_time()? });
+        operations.push(Operation::SetTtlStart { time: ttl_start_time });
         let mut commit = Commit {
             request: scope.convert_request_id(request, group.as_bytes()),
             group: group.clone(),

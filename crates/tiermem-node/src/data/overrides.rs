@@ -61,7 +61,7 @@ pub(crate) async fn set_overrides(
     let command = Command::SetOverridesAt {
         change,
         guard: guard.into(),
-        ttl_time: node.member.get_ttl_start_time()?,
+        ttl_time: node.member.get_ttl_start_time().await?,
     };
     let propose = async {
         if let Some(quota) = CommitQuota::find(node, tenant)

@@ -99,6 +99,23 @@ fn ttl_ends_on_time_while_clocks_jump_and_nodes_are_down() -> Result<()> {
     Ok(())
 }
 
+/// To a node, a suspension is a step of all wall clocks that its monotonic clock does not make.
+#[test]
+fn ttl_counts_from_the_commit_after_a_suspension() -> Result<()> {
+    for paused_count in [0, 2] {
+        run_script(async |scenario| {
+            set_namespace_ttl(scenario, 30 * SECOND_US).await?;
+            for index in &scenario.list_followers()?[..paused_count] {
+                scenario.cluster.get_machine(*index).set_paused(true);
+            }
+            set_skews(scenario, &[0, 1, 2, 3, 4], 35 * SECOND_US);
+            write_group(scenario, "a").await?;
+            expect_expiry(scenario, "a", 30).await
+        })?;
+    }
+    Ok(())
+}
+
 #[test]
 fn clocks_that_are_wrong_at_init_delay_neither_aging_nor_erasure() -> Result<()> {
     let mut options = ClusterOptions::new(0);
