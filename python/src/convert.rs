@@ -9,9 +9,6 @@ use pyo3::types::PyBytes;
 use tiermem_client::api::{ExplainResponse, ReadResponse, StatResponse, Target, target};
 use tiermem_client::{Bytes, Error, Object, format_request_id};
 
-/// Smaller values are copied, which is cheaper than releasing a reference from another thread.
-const MIN_SHARED_BYTES: usize = 16 << 10;
-
 /// Creates the exception that `tiermem._errors` defines for `error`.
 pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {
     let request_id = error.detail.request_id.map(format_request_id);
@@ -23,13 +20,10 @@ pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {
     }
 }
 
-/// Shares the memory of a large `bytes` object.
+/// Copies `data`. A thread that releases a Python object without the GIL holds a global lock of
+/// pyo3, which a child that is forked at that moment would wait for.
 pub fn import_bytes(data: PyBackedBytes) -> Bytes {
-    if data.len() < MIN_SHARED_BYTES {
-        Bytes::copy_from_slice(&data)
-    } else {
-        Bytes::from_owner(data)
-    }
+    Bytes::copy_from_slice(&data)
 }
 
 /// Becomes a `bytes` object.

@@ -67,6 +67,10 @@ def check_mapping(parameter: str, value: Mapping[str, _Item] | None) -> list[tup
     return [(check_string(f"a key of {parameter}", key), item) for key, item in value.items()]
 
 
+def sort_mapping(parameter: str, value: Mapping[str, _Item] | None) -> list[tuple[str, _Item]]:
+    return sorted(check_mapping(parameter, value), key=lambda entry: entry[0])
+
+
 def convert_bytes(parameter: str, value: Any) -> bytes:
     """Copy a mutable buffer, because a retry must send the same bytes."""
     if isinstance(value, bytes):
@@ -115,7 +119,7 @@ def convert_records(name: str, records: Iterable[object]) -> list[bytes]:
 def convert_integers(parameter: str, value: Mapping[str, int] | None) -> list[tuple[str, int]]:
     return [
         (name, check_integer(f"{parameter}[{name!r}]", integer))
-        for name, integer in check_mapping(parameter, value)
+        for name, integer in sort_mapping(parameter, value)
     ]
 
 

@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import asyncio
+import errno
+import io
 from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 
 from . import _arguments as arguments
 from . import _native, _overrides
-from ._errors import NotFoundError
+from ._errors import InvalidArgumentError, NotFoundError
 from ._operation import (
     MethodCall,
     Operation,
@@ -115,26 +118,27 @@ def commit(
     if not isinstance(delete_group, bool):
         raise arguments.create_type_error("delete_group", "bool", delete_group)
     uploads: list[tuple[_native.Upload, Readable]] = []
+    # A retry must have the same order, also in a process whose sets iterate in another one.
     request: _native.CommitArguments = {
         "puts": [
             arguments.convert_put(name, value, uploads)
-            for name, value in arguments.check_mapping("puts", puts)
+            for name, value in arguments.sort_mapping("puts", puts)
         ],
         "appends": [
             (name, arguments.convert_records(name, records))
-            for name, records in arguments.check_mapping("appends", appends)
+            for name, records in arguments.sort_mapping("appends", appends)
         ],
         "initial_offsets": arguments.convert_integers("initial_offsets", initial_offsets),
         "trim_before": arguments.convert_integers("trim_before", trim_before),
         "trim_to_last": arguments.convert_integers("trim_to_last", trim_to_last),
-        "deletes": [
+        "deletes": sorted(
             arguments.check_string("an item of deletes", name)
             for name in arguments.check_list("deletes", deletes)
-        ],
-        "delete_ranges": [
+        ),
+        "delete_ranges": sorted(
             arguments.convert_delete_range(name_range)
             for name_range in arguments.check_list("delete_ranges", delete_ranges)
-        ],
+        ),
         "delete_group": delete_group,
         "if_version": arguments.check_optional_integer("if_version", if_version),
         "if_object_versions": arguments.convert_integers("if_object_versions", if_object_versions),
@@ -210,7 +214,13 @@ def _create_object(fields: _native.Object) -> Object:
 def get(self: GroupBase, name: str, *, touch: bool = True) -> Operation[bytes | None]:
     """Return the value of one object, or `None` if it is absent."""
     snapshot = yield from read(self, [arguments.check_string("name", name)], touch=touch)
-    return snapshot.objects[name].data if snapshot.objects else None
+    return _check_value(snapshot.objects[name]).data if snapshot.objects else None
+
+
+def _check_value(description: Object) -> Object:
+    if description.kind == "trace":
+        raise InvalidArgumentError(f"object {description.name!r} is a trace; use read(traces=...)")
+    return description
 
 
 def _open_download(
@@ -222,7 +232,7 @@ def _open_download(
     )
     if result is None:
         raise NotFoundError(f"object {selection.name!r} does not exist in {group!r}")
-    return _create_object(result[0]), ChunkBuffer(result[1])
+    return _check_value(_create_object(result[0])), ChunkBuffer(result[1])
 
 
 def download(
@@ -244,13 +254,27 @@ def download(
     description, chunks = yield from _open_download(self, ObjectRead(name, offset, length), touch)
     try:
         while chunk := (yield from chunks.read_chunk(-1)):
-            # An unbuffered file may accept only a part of the chunk.
-            while chunk:
-                written = yield MethodCall(file.write, chunk)
-                chunk = chunk[written:] if type(written) is int else b""
+            yield from _write_chunk(file, chunk)
     finally:
         chunks.close()
     return description
+
+
+def _write_chunk(file: Writable, chunk: bytes) -> Operation[None]:
+    if isinstance(file, asyncio.StreamWriter):
+        # Its `write` must run on the event loop, and buffers without a limit.
+        async def write_and_drain(data: bytes) -> None:
+            file.write(data)
+            await file.drain()
+
+        yield MethodCall(write_and_drain, chunk)
+        return
+    # An unbuffered file may accept only a part of the chunk.
+    while chunk:
+        written = yield MethodCall(file.write, chunk)
+        if written is None and isinstance(file, io.RawIOBase):
+            raise BlockingIOError(errno.EAGAIN, "file is non-blocking and full; use a blocking one")
+        chunk = chunk[written:] if type(written) is int else b""
 
 
 def stat(self: GroupBase) -> Operation[GroupStat]:

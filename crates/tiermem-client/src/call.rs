@@ -207,6 +207,7 @@ impl Client {
                 state.request_id = self.router.get_cluster_time_us().map(generate_request_id);
             }
             let attempt = self.create_attempt(route, state.request_id, deadline);
+            let start_time = Instant::now();
             let future = Box::pin(run_attempt(attempt.clone()));
             let failure = match self.supervise(target, &attempt, deadline, future).await {
                 Ok(value) => return Ok(value),
@@ -217,6 +218,12 @@ impl Client {
             {
                 self.router.record_hint(target, &attempt.route, error.detail.leader_id);
             }
+            if let Failure::Rejected(error) = &failure
+                && error.kind() == ErrorKind::Unavailable
+            {
+                // A node that has lost its state names no other leader.
+                self.router.refresh_route(target);
+            }
             let backoff = failure.compute_backoff(attempt_index);
             match state.handle_failure(failure) {
                 Decision::Retry => {}
@@ -226,11 +233,15 @@ impl Client {
                 }
                 Decision::Fail(error) => return Err(error),
             }
-            if let Some(time) = attempt.progress.lock().last_time
+            let Progress { last_time, is_waiting_for_source, .. } = *attempt.progress.lock();
+            if let Some(time) = last_time
                 && extension_count < MAX_DEADLINE_EXTENSIONS
             {
                 extension_count += 1;
                 deadline = deadline.max(time + self.options.timeout);
+            }
+            if is_waiting_for_source {
+                deadline += last_time.unwrap_or(start_time).elapsed();
             }
             if Instant::now() + backoff >= deadline {
                 break;

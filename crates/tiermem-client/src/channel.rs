@@ -3,15 +3,23 @@
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use tiermem_proto::{DEFAULT_TENANT, TENANT_METADATA_KEY};
 use tiermem_security::{ClientCredentials, SERVER_NAME, is_loopback_host};
+use tokio::time::Instant;
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::header::AUTHORIZATION;
-use tonic::codegen::http::{HeaderValue, Request};
+use tonic::codegen::http::{HeaderValue, Request, Response};
 use tonic::transport::{self, Certificate, ClientTlsConfig, Endpoint};
 
 use crate::{Error, Result};
+
+/// When a peer last showed that its connection works.
+pub(crate) type ActivityTime = Arc<Mutex<Option<Instant>>>;
 
 /// Opens the channels of one client.
 #[derive(Clone)]
@@ -76,13 +84,13 @@ impl ChannelFactory {
 
     /// A channel that connects at its first call. The TLS configuration is built here, because a
     /// client has an endpoint for every node and connects to few of them.
-    pub fn connect_lazily(&self, endpoint: &Endpoint) -> Channel {
+    pub fn connect_lazily(&self, endpoint: &Endpoint, activity_time: ActivityTime) -> Channel {
         let mut endpoint = endpoint.clone();
         if let Some(Ok(tls)) = &self.tls {
             endpoint = endpoint.tls_config(tls.clone()).expect("`new` has validated `tls`");
         }
         let authorization = self.authorization.clone();
-        Channel { inner: endpoint.connect_lazy(), authorization, tenant: None }
+        Channel { inner: endpoint.connect_lazy(), authorization, tenant: None, activity_time }
     }
 
     /// What to check if a connection fails after it was opened.
@@ -100,6 +108,8 @@ pub(crate) struct Channel {
     inner: transport::Channel,
     authorization: Option<HeaderValue>,
     tenant: Option<HeaderValue>,
+    /// Each received frame sets it, because a whole message may take seconds on a slow link.
+    activity_time: ActivityTime,
 }
 
 impl Channel {
@@ -110,9 +120,9 @@ impl Channel {
 }
 
 impl Service<Request<Body>> for Channel {
-    type Response = <transport::Channel as Service<Request<Body>>>::Response;
+    type Response = Response<Body>;
     type Error = transport::Error;
-    type Future = transport::channel::ResponseFuture;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 
     fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
         self.inner.poll_ready(context)
@@ -125,6 +135,12 @@ impl Service<Request<Body>> for Channel {
         if let Some(tenant) = &self.tenant {
             request.headers_mut().insert(TENANT_METADATA_KEY, tenant.clone());
         }
-        self.inner.call(request)
+        let activity_time = self.activity_time.clone();
+        let record_frame = move |frame| {
+            *activity_time.lock() = Some(Instant::now());
+            frame
+        };
+        let observe_body = |body: Body| Body::new(body.map_frame(record_frame));
+        self.inner.call(request).map_ok(|response| response.map(observe_body)).boxed()
     }
 }

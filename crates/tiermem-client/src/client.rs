@@ -128,9 +128,9 @@ impl Client {
 
     /// Issues a request ID in advance, so that a commit can be retried after the caller crashes.
     pub async fn create_request_id(&self) -> Result<RequestId> {
-        let issue_time_us = match self.router.get_cluster_time_us() {
+        let issue_time_us = match self.router.get_confirmed_time_us() {
             Some(time_us) => time_us,
-            None => self.get_routing().await?.cluster_time_us,
+            None => self.fetch_best_time().await?.cluster_time_us,
         };
         Ok(generate_request_id(issue_time_us))
     }

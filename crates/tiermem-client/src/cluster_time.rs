@@ -2,22 +2,27 @@
 
 use std::time::{Duration, SystemTime};
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::api::Routing;
-use crate::{Client, Result};
+use crate::api::{GetRoutingRequest, Routing};
+use crate::retry::{RetryState, Semantics};
+use crate::shard_map::Target;
+use crate::{Client, Error, Result};
 
 /// Two clocks that differ by less than this agree, as do those of the nodes.
 const TOLERANCE: Duration = Duration::from_secs(1);
 /// Bounds the drift of the monotonic clock.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(60);
+/// How long a client looks for a node with a confirmed time, after one without it has answered.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The result of [`Client::get_cluster_time`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterTime {
     /// The time of the cluster, within a second.
     pub time: SystemTime,
-    /// Whether a quorum of clocks has confirmed `time`. If not, delete nothing because of it.
+    /// Whether a quorum of clocks has confirmed `time`. If not, no reachable node has a confirmed time,
+    /// and `time` may be that of a wrong clock.
     pub is_confirmed: bool,
 }
 
@@ -56,11 +61,31 @@ impl Client {
         if let Some(time) = self.get_cached_cluster_time() {
             return Ok(ClusterTime { time, is_confirmed: true });
         }
-        let routing = self.get_routing().await?;
+        let routing = self.fetch_best_time().await?;
         let (sample, is_confirmed) = (TimeSample::new(&routing), !routing.is_time_unconfirmed);
         *self.time_sample.lock() = is_confirmed.then_some(sample);
         let time = self.get_cached_cluster_time().unwrap_or(sample.cluster_time);
         Ok(ClusterTime { time, is_confirmed })
+    }
+
+    /// Fetches the routing of a node with a confirmed time, or of another node if there is none.
+    pub(crate) async fn fetch_best_time(&self) -> Result<Routing> {
+        let first = self.get_routing().await?;
+        if !first.is_time_unconfirmed {
+            return Ok(first);
+        }
+        let state = RetryState::new(Semantics::Read, None);
+        let confirmed = self.call_unary(Target::AnyNode, state, |attempt| async move {
+            let response =
+                attempt.create_memory_stub().get_routing(GetRoutingRequest::default()).await?;
+            self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
+            match response.get_ref().is_time_unconfirmed {
+                true => Err(Error::unavailable("the cluster time is unconfirmed").into()),
+                false => Ok(response),
+            }
+        });
+        let result = timeout(CONFIRMATION_TIMEOUT, confirmed).await;
+        Ok(result.ok().and_then(Result::ok).unwrap_or(first))
     }
 
     /// Returns the confirmed time of the cluster, if that needs no request.

@@ -13,13 +13,18 @@ use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 use tonic::transport::Endpoint;
 
-use crate::channel::{Channel, ChannelFactory};
+use crate::channel::{ActivityTime, Channel, ChannelFactory};
 use crate::pipeline::Pipeline;
 use crate::{Error, ErrorKind, Result, limits};
 
 /// A connection that delivers nothing for this long during a probe, plus four times the lowest
 /// round-trip time, is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// On a slow link, a probe waits behind the upload of a call, and no frame arrives meanwhile. Each
+/// replacement therefore doubles `SILENCE_TIMEOUT`, up to this many times.
+const MAX_SILENCE_DOUBLINGS: u32 = 4;
+/// The doublings end this long after the last replacement.
+const SILENCE_BACKOFF_PERIOD: Duration = Duration::from_secs(300);
 /// The limit for connecting and answering the first probe.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const FRAME_BYTES: u32 = 64 << 10;
@@ -63,7 +68,8 @@ struct PeerState {
     unreachable_since: Option<Instant>,
     probe_start: Option<Instant>,
     is_probing: bool,
-    last_activity: Option<Instant>,
+    /// How often silence has ended a connection, and when it last did.
+    silences: Option<(u32, Instant)>,
     round_trip_time: Option<Duration>,
     last_error: Option<String>,
     /// How the latest probe was refused, and when it started.
@@ -72,11 +78,19 @@ struct PeerState {
     probe_failure: Option<(ProbeFailure, Instant)>,
 }
 
+impl PeerState {
+    fn count_recent_silences(&self) -> u32 {
+        let recent = self.silences.filter(|(_, time)| time.elapsed() < SILENCE_BACKOFF_PERIOD);
+        recent.map_or(0, |(count, _)| count.min(MAX_SILENCE_DOUBLINGS))
+    }
+}
+
 pub(crate) struct Peer {
     pub address: Arc<str>,
     endpoint: Endpoint,
     channels: ChannelFactory,
     state: Mutex<PeerState>,
+    activity_time: ActivityTime,
 }
 
 /// The exclusive right to probe a peer.
@@ -96,6 +110,7 @@ impl Peer {
             endpoint,
             channels: channels.clone(),
             state: Mutex::default(),
+            activity_time: ActivityTime::default(),
         })
     }
 
@@ -113,7 +128,7 @@ impl Peer {
         if state.probe_start.is_some() || state.unconfirmed_channel.is_some() {
             return None;
         }
-        let channel = self.channels.connect_lazily(&self.endpoint);
+        let channel = self.channels.connect_lazily(&self.endpoint, self.activity_time.clone());
         state.unconfirmed_channel = Some(channel.clone());
         let pipeline = state.pipeline.clone();
         Some(Connection { channel, pipeline, peer: self.clone(), generation: state.generation })
@@ -145,7 +160,7 @@ impl Peer {
 
     /// Notes that a stream has advanced, so that a probe behind its data does not time out.
     pub fn record_activity(&self) {
-        self.state.lock().last_activity = Some(Instant::now());
+        *self.activity_time.lock() = Some(Instant::now());
     }
 
     /// Keeps calls away from the peer until it answers a probe.
@@ -171,7 +186,7 @@ impl Peer {
 
     async fn wait_for_silence(&self, start: Instant, timeout: Duration) {
         loop {
-            let last_activity = self.state.lock().last_activity;
+            let last_activity = *self.activity_time.lock();
             let deadline = last_activity.map_or(start, |time| time.max(start)) + timeout;
             if deadline <= Instant::now() {
                 return;
@@ -186,12 +201,14 @@ impl Probe {
     pub async fn fetch_routing(&self, known_map_version: u64) -> Option<Routing> {
         let peer = &self.0;
         let start = Instant::now();
+        let silence_count = peer.state.lock().count_recent_silences();
         let (channel, timeout) = match &mut *peer.state.lock() {
             PeerState { channel: Some(channel), round_trip_time: Some(time), .. } => {
-                (channel.clone(), SILENCE_TIMEOUT + 4 * *time)
+                (channel.clone(), SILENCE_TIMEOUT * (1 << silence_count) + 4 * *time)
             }
             PeerState { unconfirmed_channel, .. } => {
-                let connect = || peer.channels.connect_lazily(&peer.endpoint);
+                let connect =
+                    || peer.channels.connect_lazily(&peer.endpoint, peer.activity_time.clone());
                 (unconfirmed_channel.take().unwrap_or_else(connect), CONNECT_TIMEOUT)
             }
         };
@@ -200,7 +217,12 @@ impl Probe {
         let result = tokio::select! {
             biased;
             result = stub.get_routing(GetRoutingRequest { known_map_version }) => result,
-            () = peer.wait_for_silence(start, timeout) => Err(Status::unavailable("no reply")),
+            () = peer.wait_for_silence(start, timeout) => {
+                let mut state = peer.state.lock();
+                // A peer that does not answer on a new connection either is down, and not slow.
+                state.silences = state.channel.is_some().then(|| (silence_count + 1, Instant::now()));
+                Err(Status::unavailable("no reply"))
+            }
         };
         let mut state = peer.state.lock();
         state.last_error = result.as_ref().err().map(describe_status);

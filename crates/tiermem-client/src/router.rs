@@ -45,6 +45,7 @@ struct RouterState {
     peers_by_node: HashMap<u32, Arc<Peer>>,
     /// A cluster time, and when it was received.
     clock: Option<(u64, Instant)>,
+    is_clock_confirmed: bool,
 }
 
 impl RouterState {
@@ -119,6 +120,12 @@ impl Router {
         Some(time_us.saturating_add(receipt_time.elapsed().as_micros() as u64))
     }
 
+    /// The current cluster time, once a node has reported a confirmed one.
+    pub fn get_confirmed_time_us(&self) -> Option<u64> {
+        let is_confirmed = self.state.read().is_clock_confirmed;
+        self.get_cluster_time_us().filter(|_| is_confirmed)
+    }
+
     pub fn set_cluster_time_us(&self, time_us: u64) {
         self.state.write().clock = Some((time_us, Instant::now()));
     }
@@ -131,6 +138,11 @@ impl Router {
     pub fn record_hint(self: &Arc<Self>, target: Target<'_>, route: &Route, leader_id: u32) {
         self.state.write().map.record_hint(target, leader_id);
         self.start_probe(&route.connection.peer, PROBE_INTERVAL);
+    }
+
+    /// Asks the replicas of `target` for its leader, or further nodes if it has no replicas.
+    pub fn refresh_route(self: &Arc<Self>, target: Target<'_>) {
+        self.probe_target(target, 2 * PROBE_INTERVAL);
     }
 
     /// Waits until a node can take the attempt numbered `attempt_index`, or refuses the token,
@@ -261,6 +273,7 @@ impl Router {
         }
         if !routing.is_time_unconfirmed || state.clock.is_none() {
             state.clock = Some((routing.cluster_time_us, now));
+            state.is_clock_confirmed = !routing.is_time_unconfirmed;
         }
         for node in &routing.nodes {
             let known = state.peers_by_node.get(&node.node_id);

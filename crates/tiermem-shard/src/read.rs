@@ -322,6 +322,7 @@ impl Planner<'_> {
         let mut result = partial.unwrap_or_else(|| api::Trace {
             name: read.name.clone(),
             version: trace.version,
+            created_version: trace.id.version,
             length: trace.length,
             first_offset: start,
             start_offset: trace.extension.start_offset,

@@ -1,5 +1,6 @@
 //! Routing, failover and streaming against mock gRPC servers.
 
+mod degraded_nodes;
 mod failover;
 mod first_read;
 mod mock;

@@ -40,6 +40,10 @@ pub struct State {
     pub leader_id: u32,
     /// `GetRouting` never answers.
     pub ignores_probes: bool,
+    /// This node belongs to no cluster.
+    pub empty_node_id: u32,
+    /// This node has an unconfirmed time, which is far ahead.
+    pub unconfirmed_node_id: u32,
     pub faults: VecDeque<Fault>,
     /// For each call that reached the leader, whether it was direct.
     pub calls: Vec<bool>,
@@ -109,6 +113,9 @@ impl MockNode {
     fn admit<T>(&self, request: &Request<T>) -> Result<Option<Fault>, Status> {
         let is_direct = request.metadata().contains_key(DIRECT_METADATA_KEY);
         let mut state = self.cluster.state.lock();
+        if state.empty_node_id == self.node_id {
+            return Err(Error::unavailable("this node belongs to no cluster").into());
+        }
         if is_direct && state.leader_id != self.node_id {
             return Err(Error::not_leader(Some(NodeId(state.leader_id))).into());
         }
@@ -182,6 +189,11 @@ impl Memory for MockNode {
         if self.cluster.state.lock().ignores_probes {
             return std::future::pending().await;
         }
+        if self.cluster.state.lock().empty_node_id == self.node_id {
+            return Err(Error::unavailable("this node belongs to no cluster").into());
+        }
+        let is_time_unconfirmed = self.cluster.state.lock().unconfirmed_node_id == self.node_id;
+        let time_us = CLUSTER_TIME_US * if is_time_unconfirmed { 100 } else { 1 };
         let nodes = (1..).zip(&self.cluster.proxies).map(|(node_id, proxy)| routing::Node {
             node_id,
             name: format!("node-{node_id}"),
@@ -194,7 +206,9 @@ impl Memory for MockNode {
         Ok(Response::new(Routing {
             is_partial: false,
             map_version: 1,
-            cluster_time_us: CLUSTER_TIME_US,
+            cluster_time_us: time_us,
+            unix_time_us: time_us,
+            is_time_unconfirmed,
             nodes,
             shards,
             ..Routing::default()

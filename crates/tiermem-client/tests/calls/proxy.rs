@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
@@ -15,6 +16,7 @@ struct Switches {
     cut: CancellationToken,
     freeze: CancellationToken,
     throttle: CancellationToken,
+    slow_link: CancellationToken,
 }
 
 #[derive(Clone)]
@@ -32,7 +34,7 @@ impl Proxy {
         let switches = proxy.switches.clone();
         tokio::spawn(async move {
             while let Ok((mut client, _)) = listener.accept().await {
-                let Switches { cut, freeze, throttle } = switches.lock().clone();
+                let Switches { cut, freeze, throttle, slow_link } = switches.lock().clone();
                 tokio::spawn(async move {
                     let mut server = TcpStream::connect(upstream).await.unwrap();
                     client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
@@ -40,7 +42,7 @@ impl Proxy {
                         biased;
                         () = cut.cancelled() => {}
                         () = freeze.cancelled() => cut.cancelled().await,
-                        _ = relay_bytes(&mut client, &mut server, &throttle) => {}
+                        _ = relay_bytes(&mut client, &mut server, &throttle, &slow_link) => {}
                     }
                 });
             }
@@ -63,6 +65,11 @@ impl Proxy {
         self.switches.lock().throttle.cancel();
     }
 
+    /// Limits both directions of all connections to 500 kB/s, now and in the future.
+    pub fn limit_bandwidth(&self) {
+        self.switches.lock().slow_link.cancel();
+    }
+
     /// Closes the open connections.
     pub fn cut_connections(&self) {
         std::mem::take(&mut *self.switches.lock()).cut.cancel();
@@ -79,21 +86,23 @@ async fn relay_bytes(
     client: &mut TcpStream,
     server: &mut TcpStream,
     throttle: &CancellationToken,
+    slow_link: &CancellationToken,
 ) -> std::io::Result<()> {
-    let ((mut requests, mut to_client), (mut responses, mut to_server)) =
-        (client.split(), server.split());
-    let relay_requests = async {
+    let ((requests, to_client), (responses, to_server)) = (client.split(), server.split());
+    let relay_direction = async |mut source: ReadHalf<'_>, mut sink: WriteHalf<'_>, is_request| {
         let mut buffer = vec![0; 20_000];
-        while let length @ 1.. = requests.read(&mut buffer).await? {
-            to_server.write_all(&buffer[..length]).await?;
-            if throttle.is_cancelled() {
+        while let length @ 1.. = source.read(&mut buffer).await? {
+            sink.write_all(&buffer[..length]).await?;
+            if slow_link.is_cancelled() {
+                tokio::time::sleep(Duration::from_micros(2 * length as u64)).await;
+            } else if is_request && throttle.is_cancelled() {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         }
         Ok(())
     };
     tokio::select! {
-        result = relay_requests => result,
-        result = tokio::io::copy(&mut responses, &mut to_client) => result.map(drop),
+        result = relay_direction(requests, to_server, true) => result,
+        result = relay_direction(responses, to_client, false) => result,
     }
 }

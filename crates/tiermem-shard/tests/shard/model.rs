@@ -9,6 +9,7 @@ use crate::fixture::*;
 #[derive(Clone, Default)]
 struct Object {
     version: u64,
+    created_version: u64,
     data: Vec<ByteId>,
     metadata: BTreeMap<String, String>,
     /// `None` for a value.
@@ -104,6 +105,7 @@ pub fn compute_commit(
                 let hidden_sizes = Some(vec![0; start_offset as usize]);
                 let empty = Object {
                     version,
+                    created_version: version,
                     record_sizes: hidden_sizes,
                     start_offset,
                     ..Object::default()
@@ -191,6 +193,7 @@ pub fn compute_read(
         response.traces.push(api::Trace {
             name: read.name.clone(),
             version: trace.version,
+            created_version: trace.created_version,
             length: sizes.len() as u64,
             first_offset: start as u64,
             start_offset: trace.start_offset,

@@ -1,7 +1,7 @@
 //! `put` and `get`. Both stream in bounded memory.
 
 use std::fs::{File, Permissions};
-use std::io::{Seek, Write};
+use std::io::{self, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -16,7 +16,7 @@ use tiermem_client::{
 
 use crate::address::Address;
 use crate::connection::Connection;
-use crate::output::{print_diagnostic, print_line, write_stdout};
+use crate::output::{StdoutClosed, print_diagnostic, print_line, write_stdout};
 use crate::signal::listen_for_signals;
 
 const MAX_UPLOAD_ATTEMPTS: usize = 5;
@@ -182,24 +182,46 @@ impl GetArguments {
 
 async fn write_download(mut download: Download, mut file: &File) -> Result<()> {
     while let Some(chunk) = download.try_next().await? {
-        file.write_all(&chunk)?;
+        file.write_all(&chunk).map_err(|error| match error.kind() {
+            io::ErrorKind::BrokenPipe => anyhow::Error::new(StdoutClosed),
+            _ => error.into(),
+        })?;
     }
     Ok(())
+}
+
+/// Follows the symbolic links of `path` to a regular file, which need not exist. Returns `None` for
+/// what cannot be replaced: a device, a pipe, or an open descriptor such as /dev/stdout.
+fn resolve_regular_file(path: &Path) -> io::Result<Option<PathBuf>> {
+    // This fails for a cycle of links.
+    if path.try_exists()? && !path.is_file() {
+        return Ok(None);
+    }
+    let mut path = std::path::absolute(path)?;
+    while path.is_symlink() {
+        let directory = path.parent().unwrap_or(&path).canonicalize()?;
+        if directory.starts_with("/proc") {
+            return Ok(None);
+        }
+        path = directory.join(path.read_link()?);
+    }
+    Ok(Some(path))
 }
 
 /// A regular file appears or changes only when the download is complete.
 async fn save_download(download: Download, path: &Path) -> Result<()> {
     let existing = path.metadata().ok();
-    // A device, a pipe or the target of a link such as /dev/stdout must not be replaced.
-    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+    let Some(path) = resolve_regular_file(path)? else {
         return write_download(download, &File::create(path)?).await;
-    }
+    };
     let interrupted = listen_for_signals()?;
-    let path = std::path::absolute(path)?;
     let temporary = tempfile::Builder::new()
         .prefix(".tiermem-")
-        .permissions(existing.map_or(Permissions::from_mode(0o666), |old| old.permissions()))
+        .permissions(Permissions::from_mode(if existing.is_some() { 0o600 } else { 0o666 }))
         .tempfile_in(path.parent().unwrap_or(&path))?;
+    if let Some(existing) = existing {
+        temporary.as_file().set_permissions(existing.permissions())?;
+    }
     tokio::select! {
         result = write_download(download, temporary.as_file()) => result?,
         signal = interrupted => return Err(signal.into()),

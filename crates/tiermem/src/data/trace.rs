@@ -8,9 +8,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_client::api::trace_read::Start;
-use tiermem_client::api::{ObjectRead, ReadRequest, TraceRead};
+use tiermem_client::api::{ObjectRead, ReadRequest, Trace, TraceRead};
 use tiermem_client::limits::{MAX_OPERATION_COUNT, MAX_RECORD_BYTES};
-use tiermem_client::{Client, Group, Kind};
+use tiermem_client::{Client, DataStream, Group, Kind};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio_util::io::StreamReader;
 
@@ -20,6 +20,8 @@ use crate::output::{escape_text, print_diagnostic, print_line, write_stdout};
 
 /// Lines of standard input are committed once they reach this size.
 const BATCH_BYTES: usize = 1 << 20;
+/// `tail` fails after this many streams in a row that end before their first record.
+const MAX_PAGE_ATTEMPT_COUNT: u32 = 5;
 const PAGE_RECORD_COUNT: u64 = 10_000;
 /// Records are written to standard output once they reach this size, and at the end of a page.
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
@@ -142,74 +144,117 @@ impl TailArguments {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.create_client()?;
         let (group, name) = self.address.resolve_object(&client)?;
-        let Range { start: start_offset, end: mut end_offset } =
-            get_offsets(&self.address, &group, name).await?;
-        let mut offset = match self.from {
+        get_offsets(&self.address, &group, name).await?;
+        let request = ReadRequest {
+            namespace: group.namespace().to_owned(),
+            group: group.name().to_owned(),
+            traces: vec![TraceRead { name: name.to_owned(), ..Default::default() }],
+            no_touch: self.no_touch,
+            ..ReadRequest::default()
+        };
+        let mut reader = TraceReader {
+            client,
+            address: &self.address,
+            request,
+            created_version: None,
+            length: 0,
+            offset: 0,
+        };
+        let Trace { start_offset, length: mut end_offset, .. } = reader.open_page(0).await?.0;
+        reader.offset = match self.from {
             None => end_offset.saturating_sub(self.count).max(start_offset),
             Some(0) => start_offset,
             Some(offset) => offset,
         };
         loop {
-            while offset < end_offset {
-                let limit = PAGE_RECORD_COUNT.min(end_offset - offset);
-                offset = self.print_page(&client, &group, name, offset..offset + limit).await?;
+            while reader.offset < end_offset {
+                reader.print_page(PAGE_RECORD_COUNT.min(end_offset - reader.offset)).await?;
             }
             if !self.follow {
                 return Ok(());
             }
             tokio::time::sleep(FOLLOW_INTERVAL).await;
-            let length = get_offsets(&self.address, &group, name).await?.end;
-            ensure!(length >= end_offset, "the trace '{}' was replaced", self.address);
-            end_offset = length;
+            end_offset = reader.open_page(0).await?.0.length;
+        }
+    }
+}
+
+/// Reads one trace page by page, and fails if another trace has taken its name.
+struct TraceReader<'a> {
+    client: Client,
+    address: &'a Address,
+    request: ReadRequest,
+    /// That of the first page. A node of cluster version 4 reports none.
+    created_version: Option<u64>,
+    /// The highest length that a page has reported.
+    length: u64,
+    /// The offset of the next record to print.
+    offset: u64,
+}
+
+impl TraceReader<'_> {
+    /// Selects up to `limit` records from `offset`. A page without records is no touch.
+    async fn open_page(&mut self, limit: u64) -> Result<(Trace, DataStream)> {
+        let mut request = self.request.clone();
+        request.no_touch |= limit == 0;
+        request.traces[0].start = Some(Start::Offset(self.offset));
+        request.traces[0].limit = Some(limit);
+        let (mut header, data) = self.client.read_stream(request).await?;
+        let trace = header.traces.pop().ok_or_else(|| self.address.report_absent())?;
+        let is_same = trace.created_version == 0
+            || *self.created_version.get_or_insert(trace.created_version) == trace.created_version;
+        ensure!(
+            is_same && trace.length >= self.length,
+            "the trace '{}' was replaced",
+            self.address
+        );
+        self.length = trace.length;
+        Ok((trace, data))
+    }
+
+    /// Prints up to `limit` records, or fewer if the stream is interrupted after the first one.
+    async fn print_page(&mut self, limit: u64) -> Result<()> {
+        let (first_offset, mut attempt_count) = (self.offset, 1);
+        loop {
+            let (trace, data) = self.open_page(limit).await?;
+            match self.print_records(trace, data).await? {
+                Err(_) if self.offset > first_offset => return Ok(()),
+                Err(_) if attempt_count < MAX_PAGE_ATTEMPT_COUNT => attempt_count += 1,
+                result => return Ok(result?),
+            }
         }
     }
 
-    /// Prints the records at `offsets`, and returns the next offset. It holds at most one streamed
-    /// record and the output buffer in memory.
-    async fn print_page(
-        &self,
-        client: &Client,
-        group: &Group,
-        name: &str,
-        offsets: Range<u64>,
-    ) -> Result<u64> {
-        let (start, limit) =
-            (Some(Start::Offset(offsets.start)), Some(offsets.end - offsets.start));
-        let page = TraceRead { name: name.to_owned(), start, limit };
-        let request = ReadRequest {
-            namespace: group.namespace().to_owned(),
-            group: group.name().to_owned(),
-            traces: vec![page],
-            no_touch: self.no_touch,
-            ..ReadRequest::default()
-        };
-        let (mut header, data) = client.read_stream(request).await?;
-        let trace = header.traces.pop().ok_or_else(|| self.address.report_absent())?;
-        ensure!(trace.length >= offsets.end, "the trace '{}' was replaced", self.address);
-        if trace.first_offset > offsets.start {
-            let (first, last) = (offsets.start, trace.first_offset - 1);
+    /// The inner error is that of the stream. It holds at most one streamed record and the output
+    /// buffer in memory.
+    async fn print_records(&mut self, trace: Trace, data: DataStream) -> Result<io::Result<()>> {
+        if trace.first_offset > self.offset {
+            let (first, last) = (self.offset, trace.first_offset - 1);
             print_diagnostic(format_args!(
                 "warning: the records {first} to {last} have been trimmed"
             ));
         }
-        let next_offset = trace.first_offset + trace.record_sizes.len() as u64;
+        self.offset = trace.first_offset;
         let inline_data = stream::iter(trace.records).map(Ok);
         let mut data = StreamReader::new(inline_data.chain(data).map_err(io::Error::other));
         let (mut output, is_terminal) = (Vec::new(), io::stdout().is_terminal());
         for size in trace.record_sizes {
             let mut record = vec![0; size as usize];
-            data.read_exact(&mut record).await?;
+            if let Err(error) = data.read_exact(&mut record).await {
+                return write_stdout(&output).map(|()| Err(error));
+            }
             if is_terminal {
                 record = escape_text(&String::from_utf8_lossy(&record)).into_bytes();
             }
             output.append(&mut record);
             output.push(b'\n');
+            self.offset += 1;
             if output.len() >= OUTPUT_BUFFER_BYTES {
                 write_stdout(&output)?;
                 output.clear();
             }
         }
-        write_stdout(&output).map(|()| next_offset)
+        write_stdout(&output).map(Ok)
     }
 }
 

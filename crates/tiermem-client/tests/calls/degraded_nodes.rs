@@ -1,0 +1,56 @@
+//! Nodes that answer, but over a slow link, without state, or with a wrong clock.
+
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, stream};
+use tiermem_client::{Bytes, Put};
+
+use crate::mock::{CLUSTER_TIME_US, MockCluster};
+
+#[tokio::test]
+async fn large_messages_pass_a_slow_link() {
+    let cluster = MockCluster::start([]).await;
+    cluster.proxies.iter().for_each(|proxy| proxy.limit_bandwidth());
+    let value = vec![7; 900_000];
+    cluster.connect().group("n", "g").commit().put("a", value.clone()).await.unwrap();
+    let snapshot = cluster.connect().group("n", "g").read().object("a").await.unwrap();
+    assert!(snapshot.objects["a"].data == value);
+}
+
+#[tokio::test]
+async fn calls_leave_a_former_leader_without_state() {
+    let cluster = MockCluster::start([]).await;
+    let group = cluster.connect().group("n", "g");
+    group.commit().put("a", "first").await.unwrap();
+    cluster.state.lock().empty_node_id = 1;
+    cluster.elect(2);
+    assert_eq!(group.commit().put("a", "second").await.unwrap().version, 2);
+}
+
+#[tokio::test]
+async fn unconfirmed_time_of_the_seed_is_not_used() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().unconfirmed_node_id = 1;
+    let request_id = cluster.connect().create_request_id().await.unwrap();
+    assert!(request_id.issue_time_us < 2 * CLUSTER_TIME_US, "{request_id:?}");
+    let now = cluster.connect().get_cluster_time().await.unwrap();
+    let limit = SystemTime::UNIX_EPOCH + Duration::from_micros(2 * CLUSTER_TIME_US);
+    assert!(now.is_confirmed && now.time < limit, "{now:?}");
+}
+
+#[tokio::test]
+async fn upload_is_retried_after_its_source_was_idle_for_the_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let cluster = MockCluster::start([]).await;
+    let proxy = cluster.proxies[0].clone();
+    let late_chunk = async move {
+        tokio::time::sleep(TIMEOUT + Duration::from_secs(1)).await;
+        proxy.cut_connections();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Ok(Bytes::from("end"))
+    };
+    let source = stream::iter([Ok(Bytes::from(vec![0; 2 << 20]))]).chain(stream::once(late_chunk));
+    let group = cluster.connect().with_timeout(TIMEOUT).group("n", "g");
+    group.commit().put_with("a", Put::from_stream(source)).await.unwrap();
+    assert_eq!(cluster.state.lock().value.len(), (2 << 20) + 3);
+}

@@ -1,0 +1,155 @@
+"""Downloads into unusual files, forks during uploads, and the data commands under faults."""
+
+import asyncio
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import pytest
+from cluster import run_cluster, run_command
+
+import tiermem
+
+
+@contextmanager
+def start_command(endpoints, *arguments):
+    command = [os.environ["TIERMEM_BINARY"], *map(str, arguments), "--endpoints", endpoints]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_running_commit_holds_no_python_object(cluster, namespace):
+    """A native thread that releases one holds a lock, which a forked child inherits."""
+    value, reference_counts = os.urandom(1 << 20), []
+
+    class Source:
+        def read(self, size):
+            reference_counts.append(sys.getrefcount(value))
+            return b""
+
+    group = tiermem.Client(cluster.endpoints, timeout=60).group(namespace, "group")
+    for size in (100, 1 << 20):
+        value = os.urandom(size)
+        group.commit({"a": Source(), "b": value})
+    assert reference_counts[0] == reference_counts[1]
+
+
+def test_retry_may_list_its_operations_in_another_order(client, group):
+    request_id = client.create_request_id()
+    results = [
+        group.commit(
+            puts={f"value-{name}": name.encode() for name in names},
+            appends={f"trace-{name}": [b"record"] for name in names},
+            deletes=list(names),
+            delete_ranges=[tiermem.NameRange(prefix=name) for name in names],
+            if_object_versions=dict.fromkeys(names, 0),
+            request_id=request_id,
+        )
+        for names in ("abc", "cba")
+    ]
+    assert results[0] == results[1]
+
+
+def test_trace_is_not_read_as_an_empty_value(group):
+    group.commit(appends={"log": [b"record"]})
+    for read_value in (group.get, group.open):
+        with pytest.raises(tiermem.InvalidArgumentError, match="is a trace"):
+            read_value("log")
+
+
+def test_download_to_a_full_nonblocking_pipe_fails(group):
+    group.commit({"value": bytes(2 << 20)})
+    descriptors = os.pipe2(os.O_NONBLOCK)
+    with (
+        open(descriptors[0], "rb"),
+        open(descriptors[1], "wb", buffering=0) as pipe,
+        pytest.raises(BlockingIOError),
+    ):
+        group.download("value", pipe)
+
+
+def test_download_to_a_stream_writer_waits_for_its_buffer(cluster, group):
+    value = os.urandom(8 << 20)
+    group.commit({"value": value})
+
+    async def download_value():
+        (_, writer), (reader, other_writer) = [
+            await asyncio.open_connection(sock=end) for end in socket.socketpair()
+        ]
+        client = tiermem.AsyncClient(cluster.endpoints, timeout=60)
+        source = client.group(group.namespace, group.name)
+        download = asyncio.create_task(source.download("value", writer))
+        await asyncio.wait([download], timeout=1)
+        assert not download.done()
+        assert await reader.readexactly(len(value)) == value
+        await download
+        writer.close()
+        other_writer.close()
+
+    asyncio.run(download_value())
+
+
+def test_get_replaces_the_file_behind_a_link_and_keeps_its_mode(cluster, group, tmp_path):
+    group.commit({"value": b"new"})
+    target, link = tmp_path / "target", tmp_path / "link"
+    target.write_bytes(b"old")
+    target.chmod(0o666)
+    link.symlink_to(target.name)
+    arguments = ["get", f"{group.namespace}/group/value", "--output", link]
+    with target.open("rb") as old_file, start_command(cluster.endpoints, *arguments) as process:
+        assert process.wait() == 0
+        assert old_file.read() == b"old", "the file was written in place"
+    assert (link.is_symlink(), target.read_bytes()) == (True, b"new")
+    assert target.stat().st_mode & 0o777 == 0o666
+
+
+def test_get_to_a_closed_standard_output_succeeds(cluster, group):
+    group.commit({"value": bytes(2 << 20)})
+    arguments = ["get", f"{group.namespace}/group/value", "--output", "/dev/stdout"]
+    with start_command(cluster.endpoints, *arguments) as process:
+        assert process.stdout.read(1) == b"\0"
+        process.stdout.close()
+        assert process.wait() == 0
+
+
+def test_tail_reports_a_trace_that_a_longer_one_has_replaced(cluster, group):
+    group.commit(appends={"log": [b"old"]})
+    with start_command(cluster.endpoints, "tail", f"{group.namespace}/group/log", "-f") as process:
+        assert process.stdout.readline() == b"old\n"
+        group.commit(appends={"log": [b"first", b"second"]}, delete_group=True)
+        assert process.stdout.readline() == b""
+        assert b"was replaced" in process.stderr.read()
+
+
+def test_tail_continues_after_its_leader_is_killed():
+    records = [b"%8000d" % index for index in range(8000)]
+    with run_cluster() as cluster:
+        group = tiermem.Client(cluster.endpoints, timeout=60).group("bela", "trip")
+        group.commit(appends={"log": records})
+        shards = json.loads(run_command("shard", "list", "--json", "--endpoints", cluster.endpoints))
+        (leader,) = (shard["leader"] for shard in shards if shard["group_count"])
+        arguments = ["tail", "bela/trip/log", "--from", 0, "--timeout", "60s"]
+        with start_command(cluster.endpoints, *arguments) as process:
+            first_line = process.stdout.readline()
+            os.kill(cluster.node_pids[int(leader.removeprefix("node-")) - 1], signal.SIGKILL)
+            is_complete = (first_line + process.stdout.read()).splitlines() == records
+            assert (process.wait(), is_complete) == (0, True), process.stderr.read()
+
+
+def test_forked_child_may_close_its_inherited_descriptors(cluster, group):
+    group.commit({"value": b"data"})
+    if (pid := os.fork()) == 0:
+        try:
+            os.closerange(3, 1024)
+            client = tiermem.Client(cluster.endpoints, timeout=60)
+            os._exit(client.group(group.namespace, group.name).get("value") != b"data")
+        finally:
+            os._exit(2)
+    assert os.waitpid(pid, 0)[1] == 0
