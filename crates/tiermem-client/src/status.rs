@@ -72,7 +72,8 @@ fn count_reached_members(status: &ClusterStatus) -> usize {
 
 /// A stub with its own connection, whose calls make one attempt.
 fn create_admin_stub(channels: &ChannelFactory, endpoint: &str) -> Option<AdminClient<Channel>> {
-    let channel = channels.connect_lazily(&channels.create_endpoint(endpoint).ok()?, Default::default());
+    let channel =
+        channels.connect_lazily(&channels.create_endpoint(endpoint).ok()?, Default::default());
     Some(AdminClient::new(channel).max_decoding_message_size(limits::MAX_MESSAGE_BYTES))
 }
 

@@ -171,7 +171,13 @@ pub fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch {
         match id {
             ShardId::CONTROL => transaction.put(MAP_KEY, codec::encode(&genesis.map)),
             _ if genesis.map.get_restore_id().is_some() => {}
-            _ => tiermem_shard::initialize(&mut transaction, shard.range.clone()),
+            _ => {
+                tiermem_shard::initialize(&mut transaction, shard.range.clone());
+                let command =
+                    tiermem_shard::Command::ActivateVersion(genesis.map.extension.cluster_version);
+                tiermem_shard::apply(&mut transaction, &Default::default(), command)
+                    .expect("every founder supports the version of the genesis");
+            }
         }
         batch.extend(keyspace.qualify(transaction.into_batch()));
         let founders = shard.replicas.iter().map(|id| (*id, genesis.boots[id.0 as usize - 1]));
