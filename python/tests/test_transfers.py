@@ -136,7 +136,7 @@ def test_tail_continues_after_its_leader_is_killed():
         shards = json.loads(
             run_command("shard", "list", "--json", "--endpoints", cluster.endpoints)
         )
-        (leader,) = (shard["leader"] for shard in shards if shard["group_count"])
+        (leader,) = (shard["leader"] for shard in json.loads(listing) if shard["group_count"])
         arguments = ["tail", "bela/trip/log", "--from", 0, "--timeout", "60s"]
         with start_command(cluster.endpoints, *arguments) as process:
             first_line = process.stdout.readline()
