@@ -17,6 +17,7 @@ def list_names(group: Group) -> list[str]:
 
 
 def test_introductory_example(client: Client) -> None:
+    client.delete_namespace("bela")  # The examples of the manual use it too.
     group = client.group("bela", "trip-planning")
     result = group.commit(
         puts={"state": b"Lisbon", "photo": tiermem.Put(b"\x89PNG", kind="blob")},

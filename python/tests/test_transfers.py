@@ -133,9 +133,7 @@ def test_tail_continues_after_its_leader_is_killed():
     with run_cluster() as cluster:
         group = tiermem.Client(cluster.endpoints, timeout=60).group("bela", "trip")
         group.commit(appends={"log": records})
-        shards = json.loads(
-            run_command("shard", "list", "--json", "--endpoints", cluster.endpoints)
-        )
+        listing = run_command("shard", "list", "--json", "--endpoints", cluster.endpoints)
         (leader,) = (shard["leader"] for shard in json.loads(listing) if shard["group_count"])
         arguments = ["tail", "bela/trip/log", "--from", 0, "--timeout", "60s"]
         with start_command(cluster.endpoints, *arguments) as process:

@@ -204,7 +204,6 @@ impl Memory for MockNode {
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
         let nodes = nodes.collect();
         Ok(Response::new(Routing {
-            is_partial: false,
             map_version: 1,
             cluster_time_us: time_us,
             unix_time_us: time_us,
