@@ -1,23 +1,31 @@
 //! The calls that manage tenants and tokens. They require the admin role.
 
-use tonic::{Response, Status};
+use tiermem_proto::TOKEN_SECRET_METADATA_KEY;
+use tiermem_security::Secret;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::{Request, Response, Status};
 
 use crate::api::access_client::AccessClient;
 use crate::api::{
     CreateTokenRequest, DeleteTenantRequest, ListTenantsRequest, ListTokensRequest,
     PutTenantRequest, RevokeTokenRequest, Tenant, TokenInfo,
 };
+use crate::call::Attempt;
 use crate::channel::Channel;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Result, Token, limits};
 
+fn create_stub(attempt: Attempt) -> AccessClient<Channel> {
+    AccessClient::new(attempt.route.connection.channel)
+        .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
+}
+
 impl Client {
     /// Creates a tenant or changes its quotas.
     pub async fn put_tenant(&self, request: PutTenantRequest) -> Result<()> {
-        let call =
-            |mut stub: AccessClient<_>, request| async move { stub.put_tenant(request).await };
-        self.call_access(Semantics::Idempotent, request, call).await.map(drop)
+        let call = |attempt, request| async move { create_stub(attempt).put_tenant(request).await };
+        self.call_once(request, call).await.map(drop)
     }
 
     /// Deletes a tenant that has no tokens and no namespaces.
@@ -34,7 +42,10 @@ impl Client {
     async fn send_tenant_deletion(&self, name: &str, recursive: bool) -> Result<()> {
         let call =
             |mut stub: AccessClient<_>, request| async move { stub.delete_tenant(request).await };
-        let request = DeleteTenantRequest { name: name.to_owned(), recursive };
+        // All attempts name the same incarnation, so a late one spares the next tenant of this name.
+        let tenant = self.list_tenants().await?.into_iter().find(|tenant| tenant.name == name);
+        let incarnation = tenant.map_or(Some(0), |tenant| tenant.incarnation);
+        let request = DeleteTenantRequest { name: name.to_owned(), recursive, incarnation };
         self.call_access(Semantics::Idempotent, request, call).await.map(drop)
     }
 
@@ -45,19 +56,32 @@ impl Client {
         Ok(self.call_access(Semantics::Read, ListTenantsRequest {}, call).await?.tenants)
     }
 
-    /// Creates a token. An interrupted attempt may leave a further one whose secret nobody has.
+    /// Creates a token.
     pub async fn create_token(&self, request: CreateTokenRequest) -> Result<Token> {
-        let call =
-            |mut stub: AccessClient<_>, request| async move { stub.create_token(request).await };
-        let response = self.call_access(Semantics::Idempotent, request, call).await?;
+        let mut secret: AsciiMetadataValue =
+            Secret::generate().expose().parse().expect("digits are valid metadata");
+        secret.set_sensitive(true);
+        let call = |attempt, mut request: Request<_>| {
+            request.metadata_mut().insert(TOKEN_SECRET_METADATA_KEY, secret.clone());
+            async move { create_stub(attempt).create_token(request).await }
+        };
+        let response = self.call_once(request, call).await?;
         Ok(Token::parse(&response.token, "the response")?)
     }
 
     /// Revokes the token with `id`, also for the streams that it has opened.
     pub async fn revoke_token(&self, id: u64) -> Result<()> {
+        self.revoke_token_with_report(id).await.map(drop)
+    }
+
+    /// As [`Self::revoke_token`]. Returns the names of the nodes that have not learned of it yet.
+    pub async fn revoke_token_with_report(&self, id: u64) -> Result<Vec<String>> {
         let call =
             |mut stub: AccessClient<_>, request| async move { stub.revoke_token(request).await };
-        self.call_access(Semantics::Idempotent, RevokeTokenRequest { id }, call).await.map(drop)
+        Ok(self
+            .call_access(Semantics::Idempotent, RevokeTokenRequest { id }, call)
+            .await?
+            .unreached_nodes)
     }
 
     /// Lists the valid tokens in the order of their creation.
@@ -74,8 +98,7 @@ impl Client {
         call: impl Fn(AccessClient<Channel>, Message) -> F,
     ) -> Result<T> {
         self.call_unary(Target::AnyNode, RetryState::new(semantics, None), |attempt| {
-            let stub = AccessClient::new(attempt.route.connection.channel);
-            call(stub.max_decoding_message_size(limits::MAX_MESSAGE_BYTES), request.clone())
+            call(create_stub(attempt), request.clone())
         })
         .await
     }

@@ -1,6 +1,6 @@
 //! The operator calls.
 
-use tonic::{Response, Status};
+use tonic::{Request, Response, Status};
 
 use crate::api::admin_client::AdminClient;
 use crate::api::{
@@ -8,10 +8,11 @@ use crate::api::{
     InitRequest, InitResponse, Policy, SetTimeScaleRequest, SetTimeScaleResponse,
     SplitShardRequest, SplitShardResponse, UpdatePolicyRequest,
 };
+use crate::call::Attempt;
 use crate::channel::Channel;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
-use crate::{Client, Result};
+use crate::{Client, Result, format_request_id};
 
 impl Client {
     /// Runs the unary method `call` of the `Admin` service, with a copy of `request` in each attempt.
@@ -28,6 +29,27 @@ impl Client {
         let state = RetryState::new(semantics, None);
         self.call_unary(target, state, |attempt| call(attempt.create_admin_stub(), request.clone()))
             .await
+    }
+
+    /// Runs `call` with one request ID in all attempts, so that an abandoned one has no effect once
+    /// another has succeeded.
+    pub(crate) async fn call_once<Message: Clone, T, F>(
+        &self,
+        message: Message,
+        call: impl Fn(Attempt, Request<Message>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        self.call_unary(Target::AnyNode, self.begin_write(None), |attempt| {
+            let mut request = Request::new(message.clone());
+            if let Some(id) = attempt.request_id {
+                let id = format_request_id(id).parse().expect("digits are valid metadata");
+                request.metadata_mut().insert(tiermem_proto::REQUEST_ID_METADATA_KEY, id);
+            }
+            call(attempt, request)
+        })
+        .await
     }
 
     /// Creates a cluster from running nodes. One of this client's endpoints coordinates.
@@ -51,12 +73,9 @@ impl Client {
         &self,
         request: SetTimeScaleRequest,
     ) -> Result<SetTimeScaleResponse> {
-        self.call_admin(
-            Target::AnyNode,
-            Semantics::Idempotent,
-            request,
-            |mut stub, request| async move { stub.set_time_scale(request).await },
-        )
+        self.call_once(request, |attempt, request| async move {
+            attempt.create_admin_stub().set_time_scale(request).await
+        })
         .await
     }
 
@@ -73,12 +92,9 @@ impl Client {
 
     /// Changes the cluster policy without a restart, and returns the result.
     pub async fn update_policy(&self, request: UpdatePolicyRequest) -> Result<Policy> {
-        self.call_admin(
-            Target::AnyNode,
-            Semantics::Idempotent,
-            request,
-            |mut stub, request| async move { stub.update_policy(request).await },
-        )
+        self.call_once(request, |attempt, request| async move {
+            attempt.create_admin_stub().update_policy(request).await
+        })
         .await
     }
 

@@ -6,7 +6,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::memory_client::MemoryClient;
-use tiermem_proto::{DIRECT_METADATA_KEY, FORWARDED_TOKEN_METADATA_KEY, TIMEOUT_METADATA_KEY};
+use tiermem_proto::{
+    DIRECT_METADATA_KEY, FORWARDED_MAP_VERSION_METADATA_KEY, FORWARDED_TOKEN_METADATA_KEY,
+    TIMEOUT_METADATA_KEY,
+};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::codegen::http::HeaderValue;
 use tonic::metadata::MetadataValue;
@@ -49,6 +52,7 @@ pub(crate) struct Attempt {
     /// The tenant that the client has selected instead of that of its token.
     pub tenant: Option<HeaderValue>,
     pub forwarded_token_id: Option<u64>,
+    pub forwarded_map_version: Option<u64>,
 }
 
 impl Attempt {
@@ -75,6 +79,9 @@ impl Attempt {
         request.metadata_mut().insert(TIMEOUT_METADATA_KEY, timeout);
         if self.route.leader_id.is_some() {
             request.metadata_mut().insert(DIRECT_METADATA_KEY, MetadataValue::from_static("1"));
+        }
+        if let Some(version) = self.forwarded_map_version {
+            request.metadata_mut().insert(FORWARDED_MAP_VERSION_METADATA_KEY, version.into());
         }
         if let Some(token_id) = self.forwarded_token_id {
             request.metadata_mut().insert(FORWARDED_TOKEN_METADATA_KEY, token_id.into());
@@ -168,6 +175,7 @@ impl Client {
             progress: Arc::default(),
             tenant: self.selected_tenant.clone(),
             forwarded_token_id: self.forwarded_token_id,
+            forwarded_map_version: self.forwarded_map_version,
         }
     }
 

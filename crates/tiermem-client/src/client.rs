@@ -54,6 +54,8 @@ pub struct Client {
     pub(crate) selected_tenant: Option<HeaderValue>,
     /// Set by [`Client::with_forwarded_token`].
     pub(crate) forwarded_token_id: Option<u64>,
+    /// Set by [`Client::with_forwarded_map_version`].
+    pub(crate) forwarded_map_version: Option<u64>,
     /// The latest confirmed time that [`Client::get_cluster_time`] has fetched.
     pub(crate) time_sample: Arc<Mutex<Option<TimeSample>>>,
 }
@@ -85,6 +87,7 @@ impl Client {
             options,
             selected_tenant: None,
             forwarded_token_id: None,
+            forwarded_map_version: None,
             time_sample: Arc::default(),
         })
     }
@@ -107,6 +110,12 @@ impl Client {
     /// For a node that forwards calls: the leader refuses them if `token_id` has been revoked.
     pub fn with_forwarded_token(self, token_id: Option<u64>) -> Self {
         Self { forwarded_token_id: token_id, ..self }
+    }
+
+    /// For a node that forwards calls: the leader refuses a write if its tenant was deleted after
+    /// `map_version`.
+    pub fn with_forwarded_map_version(self, map_version: u64) -> Self {
+        Self { forwarded_map_version: Some(map_version), ..self }
     }
 
     /// The tenant whose data this client addresses.

@@ -30,7 +30,7 @@ const POLICY_KEY_PREFIXES: &[&str] = &[
     "cluster.balance_interval",
 ];
 /// The text of an optional key without a value, which TOML cannot express.
-const UNSET_VALUE: &str = "none";
+pub const UNSET_VALUE: &str = "none";
 
 /// Rewrites a duration of several whole days, because 90 days serialize as "2months 29days 2h ...".
 fn format_whole_days(text: &str) -> Option<String> {

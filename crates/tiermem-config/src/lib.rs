@@ -19,7 +19,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 pub use backup::BackupConfig;
-pub use cluster_policy::PolicyValues;
+pub use cluster_policy::{PolicyValues, UNSET_VALUE};
 pub use damping::DampingConfig;
 pub use erasure::ErasureConfig;
 pub use file::ConfigError;

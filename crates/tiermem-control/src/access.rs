@@ -93,6 +93,11 @@ impl AccessTable {
         })
     }
 
+    /// Whether `tenant` has a valid token.
+    pub fn has_tokens(&self, tenant: &str) -> bool {
+        self.tokens.values().any(|token| token.tenant.as_deref() == Some(tenant))
+    }
+
     /// The ID of the token with `secret_hash`.
     pub fn find_token(&self, secret_hash: &[u8; 32]) -> Option<u64> {
         self.tokens.iter().find(|(_, token)| token.secret_hash == *secret_hash).map(|(id, _)| *id)

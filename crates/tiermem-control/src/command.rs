@@ -79,13 +79,28 @@ pub enum Command {
     RecordBackups(Vec<crate::ControlBackup>),
     /// Lets the halted replicas of a shard repair their rows.
     RepairRows(crate::RowRepair),
+    /// Applies the command, unless the request has been applied.
+    ApplyOnce(crate::OperatorRequest, Box<Command>),
 }
 
 impl ClusterMap {
     /// Applies `command` and reassigns replicas as needed. After an error the map is unchanged.
     pub fn apply(&mut self, command: Command) -> Result<(), Error> {
         let previous = self.clone();
+        self.execute_command(command)?;
+        self.replace_unavailable_replicas();
+        self.record_changes(&previous);
+        Ok(())
+    }
+
+    fn execute_command(&mut self, command: Command) -> Result<(), Error> {
         match command {
+            Command::ApplyOnce(request, command) => {
+                if !self.extension.request_log.contains(request)? {
+                    self.execute_command(*command)?;
+                    self.extension.request_log.insert(request);
+                }
+            }
             Command::Register(info) => self.register(info)?,
             Command::MarkDown(node) if self.is_up(node) => self.set_state(node, NodeState::Down),
             Command::MarkDown(_) => {}
@@ -128,8 +143,6 @@ impl ClusterMap {
                 }
             }
         }
-        self.replace_unavailable_replicas();
-        self.record_changes(&previous);
         Ok(())
     }
 

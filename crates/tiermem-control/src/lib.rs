@@ -16,6 +16,7 @@ mod map;
 mod map_extension;
 mod ownership;
 mod policy;
+mod request_log;
 mod row_repair;
 mod slowness;
 mod splits;
@@ -37,6 +38,7 @@ pub use map::{
 pub use map_extension::MapExtension;
 pub use ownership::{ArchiveOwnership, OwnershipCommand, detect_copy};
 pub use policy::{ClusterPolicy, PolicyCommand};
+pub use request_log::{OperatorRequest, RequestLog};
 pub use row_repair::RowRepair;
 pub use slowness::{
     LatencyReport, LatencySignal, SLOWNESS_WINDOW, Slowness, SlownessDetector, WindowContext,

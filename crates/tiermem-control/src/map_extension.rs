@@ -17,6 +17,9 @@ pub struct MapExtension {
     /// The deletions of tenants.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub tenant_deletions: crate::TenantDeletions,
+    /// The latest changes of operators.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub request_log: crate::RequestLog,
     /// The offsets of the TTL clock and the request clock.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub clock_offsets: crate::ClockOffsets,

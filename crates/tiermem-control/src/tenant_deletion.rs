@@ -2,12 +2,15 @@
 //!
 //! The first step removes the tenant and its tokens. Its name stays reserved until every shard has
 //! fenced its writes and deleted its data, which the second step reports.
+//!
+//! A deletion that must find the tenant empty seals it first. Nodes then refuse its writes, and each
+//! shard fences those in flight before it reports whether it has data.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Error, ErrorKind, limits};
+use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, limits};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{AccessCommand, ClusterMap};
@@ -18,6 +21,9 @@ use crate::{AccessCommand, ClusterMap};
 pub struct TenantDeletions {
     /// For each unfinished deletion, the first map version without the tenant.
     pub pending: BTreeMap<String, u64>,
+    /// For each sealed tenant, the first map version with the seal.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub seals: BTreeMap<String, u64>,
     /// The map version in which the latest deletion began.
     latest_version: u64,
     /// For each tenant, `latest_version` at its creation, unless that was 0.
@@ -35,6 +41,10 @@ pub enum TenantDeletionStep {
     Begin { name: String, incarnation: Option<u64> },
     /// All shards have applied the deletion that began in `map_version`.
     Finish { name: String, map_version: u64 },
+    /// Suspends the writes of the tenant, if it has `incarnation`.
+    Seal { name: String, incarnation: u64 },
+    /// Ends the seal of `map_version`. The deletion begins if the tenant `is_empty` and has no token.
+    Unseal { name: String, map_version: u64, is_empty: bool },
 }
 
 impl ClusterMap {
@@ -78,11 +88,27 @@ impl ClusterMap {
                 if !is_pending && self.get_incarnation(&name) == incarnation {
                     self.change_access(AccessCommand::DeleteTenant(name.clone()))?;
                     let deletions = &mut self.extension.tenant_deletions;
+                    deletions.seals.remove(&name);
                     deletions.latest_version = self.version + 1;
                     Arc::make_mut(&mut deletions.incarnations).remove(&name);
                     Arc::make_mut(&mut deletions.deletion_versions)
                         .insert(xxh3_64(name.as_bytes()), deletions.latest_version);
                     deletions.pending.insert(name, deletions.latest_version);
+                }
+            }
+            TenantDeletionStep::Seal { name, incarnation } => {
+                if self.get_incarnation(&name) == Some(incarnation) && name != DEFAULT_TENANT {
+                    self.extension.tenant_deletions.seals.entry(name).or_insert(self.version + 1);
+                }
+            }
+            TenantDeletionStep::Unseal { name, map_version, is_empty } => {
+                let seals = &mut self.extension.tenant_deletions.seals;
+                if seals.get(&name) == Some(&map_version) {
+                    seals.remove(&name);
+                    if is_empty && !self.access.has_tokens(&name) {
+                        let incarnation = self.get_incarnation(&name);
+                        self.apply_deletion_step(TenantDeletionStep::Begin { name, incarnation })?;
+                    }
                 }
             }
             TenantDeletionStep::Finish { name, map_version } => {

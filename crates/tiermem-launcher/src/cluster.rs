@@ -56,11 +56,7 @@ impl LocalCluster {
         }
         options.config.iter().try_for_each(Config::validate)?;
         options.binary = resolve_path("find the tiermem executable", &options.binary)?;
-        let mut credentials = ClientCredentials::default();
-        if let Some(directory) = &mut options.credentials_directory {
-            credentials = Credentials::load(directory)?.derive_admin_client_credentials();
-            *directory = resolve_path("find the credentials", directory)?;
-        }
+        options.credentials_directory.as_deref().map(Credentials::load).transpose()?;
         let directory = Directory::open(options.data_directory.as_deref())?;
         directory.remove_manifest()?;
         let mut layout = directory.read_layout()?;
@@ -77,6 +73,14 @@ impl LocalCluster {
             };
         }
         check_compatibility(&layout, &options, &config)?;
+        options.credentials_directory =
+            options.credentials_directory.or(layout.credentials_directory);
+        let mut credentials = ClientCredentials::default();
+        if let Some(directory) = &mut options.credentials_directory {
+            credentials = Credentials::load(directory)?.derive_admin_client_credentials();
+            *directory = resolve_path("find the credentials", directory)?;
+        }
+        layout.credentials_directory = options.credentials_directory.clone();
         let node_count = options.node_count.unwrap_or(layout.node_ports.len().max(MIN_NODE_COUNT));
         let shared_count = NonZeroU32::new(node_count as u32);
         config.scheduler.nodes_per_disk = config.scheduler.nodes_per_disk.or(shared_count);

@@ -38,6 +38,8 @@ pub(crate) struct Layout {
     /// The gRPC port of each node.
     pub node_ports: Vec<u16>,
     pub archive_url: Option<String>,
+    /// Used by a start that names none, so that it cannot turn authentication off.
+    pub credentials_directory: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]

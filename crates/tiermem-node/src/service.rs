@@ -241,7 +241,16 @@ impl NodeService {
 
     /// Serves `Admin.SetTimeScale`.
     pub async fn set_time_scale(&self, scale: f64) -> Result<()> {
-        cluster::set_time_scale(self.get_node()?, scale).await
+        self.set_time_scale_once(scale, None).await
+    }
+
+    /// As [`Self::set_time_scale`], without an effect if `request_id` has been applied.
+    pub async fn set_time_scale_once(
+        &self,
+        scale: f64,
+        request_id: Option<api::RequestId>,
+    ) -> Result<()> {
+        cluster::set_time_scale(self.get_node()?, scale, request_id).await
     }
 
     /// Serves `Admin.DeclareLost`.

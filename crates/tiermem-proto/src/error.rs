@@ -24,6 +24,16 @@ pub struct Error {
 }
 
 impl Error {
+    /// The refusal of a request ID whose `issue_time_us` is below `floor_us`.
+    pub fn request_expired(issue_time_us: u64, floor_us: u64) -> Self {
+        let message = format!(
+            "the request ID has expired: its issue_time_us {issue_time_us} is below the floor {floor_us}"
+        );
+        let mut error = Self::new(ErrorKind::RequestExpired, message);
+        error.detail.cluster_time_us = floor_us;
+        error
+    }
+
     /// Creates an error of `kind`.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         let detail = ErrorDetail { kind: kind.into(), ..ErrorDetail::default() };

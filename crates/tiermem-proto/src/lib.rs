@@ -41,6 +41,12 @@ pub const INIT_TOKEN_METADATA_KEY: &str = "tiermem-init-token";
 pub const TENANT_METADATA_KEY: &str = "tiermem-tenant";
 /// The gRPC metadata entry in which a forwarding node names the ID of the token of its caller.
 pub const FORWARDED_TOKEN_METADATA_KEY: &str = "tiermem-forwarded-token";
+/// The gRPC metadata entry with the version of the map in which a forwarding node authorized the call.
+pub const FORWARDED_MAP_VERSION_METADATA_KEY: &str = "tiermem-forwarded-map-version";
+/// The gRPC metadata entry with the request ID of an operator call, as 48 hexadecimal digits.
+pub const REQUEST_ID_METADATA_KEY: &str = "tiermem-request-id";
+/// The gRPC metadata entry with the secret that all attempts of one `Access.CreateToken` call share.
+pub const TOKEN_SECRET_METADATA_KEY: &str = "tiermem-token-secret";
 
 impl From<&str> for api::DeleteNamespaceRequest {
     fn from(namespace: &str) -> Self {

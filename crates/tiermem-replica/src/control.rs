@@ -56,15 +56,19 @@ pub async fn submit(host: &Arc<ReplicaHost>, command: Command) -> Result<Cluster
 /// majority of the control replicas, on which a refresh without a control leader relies.
 pub async fn submit_and_broadcast(host: &Arc<ReplicaHost>, command: Command) -> Result<ClusterMap> {
     let map = submit(host, command).await?;
+    broadcast_map(host, &map).await.map(|_| map)
+}
+
+/// The second half of [`submit_and_broadcast`]. Returns the nodes that have `map`.
+pub async fn broadcast_map(host: &ReplicaHost, map: &ClusterMap) -> Result<Vec<NodeId>> {
     let is_running = |state| matches!(state, NodeState::Up | NodeState::Draining);
     let nodes = map.nodes.iter().filter(|(_, node)| is_running(node.state)).map(|(id, _)| id);
     let adopt = async |id: &NodeId| {
         let request = AdoptMap(map.clone());
         host.member.call(*id, request, CALL_TIMEOUT).await.ok().map(|_| *id)
     };
-    let adopted = join_all(nodes.map(adopt)).await;
-    require_control_majority(&map, adopted.into_iter().flatten())?;
-    Ok(map)
+    let adopted = Vec::from_iter(join_all(nodes.map(adopt)).await.into_iter().flatten());
+    require_control_majority(map, adopted.iter().copied()).map(|()| adopted)
 }
 
 /// Fails unless the distinct nodes that have `answered` include a majority of the control replicas.

@@ -27,7 +27,7 @@ mod split;
 mod succession;
 mod waiters;
 
-pub use control::{require_control_majority, submit, submit_and_broadcast};
+pub use control::{broadcast_map, require_control_majority, submit, submit_and_broadcast};
 pub use event_loop::start_replicas;
 pub use hedge_delay::HedgeDelay;
 pub use host::{ReplicaHost, ReplicaObserver};

@@ -29,6 +29,11 @@ impl Secret {
         hex::encode(bytes.expect("the operating system provides randomness").expose()).into()
     }
 
+    /// Returns `None` unless `text` has the form of a result of [`Self::generate`].
+    pub fn parse(text: &str) -> Option<Self> {
+        hex::decode_to_slice(text, &mut [0; SECRET_BYTES]).ok().map(|()| Self(text.into()))
+    }
+
     /// The text.
     pub fn expose(&self) -> &str {
         &self.0

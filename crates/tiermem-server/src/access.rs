@@ -8,15 +8,16 @@
 use std::sync::Arc;
 
 use tiermem_control::{AccessTable, ClusterMap};
-use tiermem_node::NodeService;
+use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{
-    DEFAULT_TENANT, Error, ErrorKind, FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result,
-    TENANT_METADATA_KEY, api, limits,
+    DEFAULT_TENANT, Error, ErrorKind, FORWARDED_MAP_VERSION_METADATA_KEY,
+    FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result, TENANT_METADATA_KEY, api, limits,
 };
 use tiermem_security::{Credentials, SecretHash, TokenParts};
 use tonic::codegen::http::HeaderMap;
 use tonic::codegen::http::header::AUTHORIZATION;
 
+use crate::grpc::confirm_map;
 use crate::rate_limit::RateLimiter;
 
 /// An authenticated caller.
@@ -28,6 +29,8 @@ pub(crate) struct Principal {
     /// `None` if the token is not in the access table, and so cannot be revoked. In a forwarded
     /// call it is that of the first caller, because the forwarding node may have an older map.
     pub token_id: Option<u64>,
+    /// The oldest map version in which a node has authorized the call; `u64::MAX` before that.
+    pub map_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +43,22 @@ impl Principal {
     /// The tenant whose data the caller addresses.
     pub fn get_tenant(&self) -> &str {
         self.tenant.as_deref().unwrap_or(DEFAULT_TENANT)
+    }
+
+    /// Binds a write to the tenant as it existed when the call was authorized.
+    pub fn get_caller(&self) -> Caller<'_> {
+        Caller { tenant: self.get_tenant(), map_version: self.map_version }
+    }
+
+    /// Fails with `Unavailable` if the tenant is absent from a map that this node cannot confirm.
+    pub async fn confirm_absent_tenant(&self, service: &NodeService) -> Result<()> {
+        let (Role::Admin, Some(tenant)) = (self.role, &self.tenant) else { return Ok(()) };
+        if get_map(service)?.access.tenants.contains_key(tenant) {
+            return Ok(());
+        }
+        Box::pin(confirm_map(service)).await.map_err(|error| {
+            Error::unavailable(format!("cannot check whether tenant {tenant:?} exists: {error}"))
+        })
     }
 
     /// Passes only an admin, which includes a caller without a token if the node has no credentials.
@@ -128,13 +147,12 @@ impl AccessControl {
             }
             principal.tenant = Some(selection.into());
         }
-        if let (None, Some(value)) = (principal.token_id, headers.get(FORWARDED_TOKEN_METADATA_KEY))
-        {
-            let id = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
-                create_denial(format!(
-                    "{FORWARDED_TOKEN_METADATA_KEY} is {value:?}, expected a token ID"
-                ))
-            })?;
+        if principal.token_id.is_some() {
+            return Ok(principal);
+        }
+        let map_version = parse_number_header(headers, FORWARDED_MAP_VERSION_METADATA_KEY)?;
+        principal.map_version = map_version.unwrap_or(u64::MAX);
+        if let Some(id) = parse_number_header(headers, FORWARDED_TOKEN_METADATA_KEY)? {
             check_token_is_known(&get_map(service)?.access, id)?;
             principal.token_id = Some(id);
         }
@@ -171,7 +189,8 @@ impl AccessControl {
     }
 
     fn verify_token(&self, service: &NodeService, token: Option<&str>) -> Result<Principal> {
-        let operator = Principal { role: Role::Admin, tenant: None, token_id: None };
+        let operator =
+            Principal { role: Role::Admin, tenant: None, token_id: None, map_version: u64::MAX };
         let Some(token) = token else {
             return match self.file_tokens.is_empty() {
                 true => Ok(operator),
@@ -212,6 +231,12 @@ fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
     token.map(Some).ok_or_else(|| create_denial("the authorization entry is not `Bearer TOKEN`"))
 }
 
+fn parse_number_header(headers: &HeaderMap, name: &str) -> Result<Option<u64>> {
+    let Some(value) = headers.get(name) else { return Ok(None) };
+    let number = value.to_str().ok().and_then(|text| text.parse().ok());
+    number.map(Some).ok_or_else(|| create_denial(format!("{name} is {value:?}, expected a number")))
+}
+
 fn check_token_is_known(table: &AccessTable, id: u64) -> Result<()> {
     if id > table.last_token_id {
         return Err(Error::unavailable(format!(
@@ -231,5 +256,5 @@ fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Pri
         .filter(|record| record.secret_hash == secret_hash && record.tenant.as_deref() == tenant)
         .ok_or_else(|| create_token_denial(id))?;
     let role = if tenant.is_some() { Role::Tenant } else { Role::Admin };
-    Ok(Principal { role, tenant: record.tenant.clone(), token_id: Some(id) })
+    Ok(Principal { role, tenant: record.tenant.clone(), token_id: Some(id), map_version: u64::MAX })
 }

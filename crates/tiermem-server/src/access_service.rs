@@ -1,20 +1,25 @@
 //! The `Access` service.
 
-use tiermem_control::{AccessCommand, AccessTable, Quota, TokenRecord};
-use tiermem_node::NodeService;
+use futures::TryStreamExt;
+use tiermem_control::{AccessCommand, Quota, TokenRecord};
 use tiermem_proto::api::access_server::Access;
-use tiermem_proto::{Error, Result, api, limits};
+use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, limits};
 use tiermem_security::{Secret, Token};
 use tonic::{Request, Response};
 
-use crate::access::Metering;
-use crate::grpc::{Effect, Gateway, Reply, run_until_stopped};
+use crate::grpc::{Gateway, Reply, extract_request_id, get_principal, run_change};
 
-/// Commits `command`, and returns a table that includes it once the reachable nodes have it.
-async fn change_access(service: &NodeService, command: AccessCommand) -> Result<AccessTable> {
-    let change = service.change_access(command);
-    let map = run_until_stopped(service, Effect::Possible, change).await?;
-    Ok(AccessTable::clone(&map.access))
+/// The secret that all attempts of `request` share, or a new one if it has no request ID.
+fn resolve_secret<T>(request: &Request<T>) -> Result<Secret> {
+    if extract_request_id(request)?.is_none() {
+        return Ok(Secret::generate());
+    }
+    let value = request.metadata().get(TOKEN_SECRET_METADATA_KEY);
+    value.and_then(|value| Secret::parse(value.to_str().ok()?)).ok_or_else(|| {
+        Error::invalid_argument(format!(
+            "{TOKEN_SECRET_METADATA_KEY} must be 64 hexadecimal digits"
+        ))
+    })
 }
 
 #[tonic::async_trait]
@@ -25,13 +30,14 @@ impl Access for Gateway {
     ) -> Reply<api::AccessChangeResponse> {
         let service = self.confirm_admin(&request).await?;
         let api::PutTenantRequest { name, create, max_bytes, max_requests_per_second } =
-            request.into_inner();
+            request.get_ref().clone();
         limits::validate_tenant(&name)?;
         let change =
             Quota { stored_bytes: max_bytes, requests_per_second: max_requests_per_second };
-        change_access(&service, AccessCommand::PutTenant { name, change, may_create: create })
+        let command = AccessCommand::PutTenant { name, change, may_create: create };
+        run_change(&service, service.change_access_once(command, extract_request_id(&request)?))
             .await?;
-        Ok(Response::new(api::AccessChangeResponse {}))
+        Ok(Response::new(Default::default()))
     }
 
     async fn delete_tenant(
@@ -39,25 +45,36 @@ impl Access for Gateway {
         request: Request<api::DeleteTenantRequest>,
     ) -> Reply<api::AccessChangeResponse> {
         let service = self.confirm_admin(&request).await?;
-        let api::DeleteTenantRequest { name, recursive } = request.into_inner();
+        let api::DeleteTenantRequest { name, recursive, incarnation } = request.into_inner();
         limits::validate_tenant(&name)?;
         let map = service.get_node()?.member.get_map();
-        let incarnation = map.get_incarnation(&name);
-        if incarnation.is_some() && !recursive {
-            let has_token =
-                map.access.tokens.values().any(|token| token.tenant.as_deref() == Some(&name));
-            let mut namespaces = self.get_forwarder(&name)?.list_all_namespaces();
-            if has_token || futures::TryStreamExt::try_next(&mut namespaces).await?.is_some() {
-                return Err(Error::invalid_argument(format!(
-                    "tenant {name:?} still has tokens or namespaces; `tiermem tenant delete \
-                     --recursive` removes them"
-                ))
-                .into());
+        // The API counts incarnations from 1. With `None`, the deletion spares any existing tenant.
+        let is_named = |current: &u64| incarnation.is_none_or(|named| named == current + 1);
+        let is_deleted = match map.get_incarnation(&name).filter(is_named) {
+            Some(incarnation) if !recursive => {
+                // This first check spares a tenant that is in use the suspension of its writes.
+                let mut namespaces = self.get_forwarder(&name)?.list_all_namespaces();
+                let has_namespace = match namespaces.try_next().await {
+                    Err(error) if error.kind() == ErrorKind::NotFound => false,
+                    result => result?.is_some(),
+                };
+                !map.access.has_tokens(&name)
+                    && !has_namespace
+                    && run_change(&service, service.delete_empty_tenant(&name, incarnation)).await?
             }
+            incarnation => {
+                run_change(&service, service.delete_tenant(&name, incarnation)).await?;
+                true
+            }
+        };
+        if !is_deleted {
+            return Err(Error::invalid_argument(format!(
+                "tenant {name:?} still has tokens or namespaces; `tiermem tenant delete \
+                 --recursive` removes them"
+            ))
+            .into());
         }
-        let deletion = service.delete_tenant(&name, incarnation);
-        run_until_stopped(&service, Effect::Possible, deletion).await?;
-        Ok(Response::new(api::AccessChangeResponse {}))
+        Ok(Response::new(Default::default()))
     }
 
     async fn list_tenants(
@@ -72,6 +89,7 @@ impl Access for Gateway {
             max_bytes: quota.stored_bytes,
             max_requests_per_second: quota.requests_per_second,
             stored_bytes: node.tenant_usage.get_stored_bytes(&map, name),
+            incarnation: map.get_incarnation(name).map(|incarnation| incarnation + 1),
         });
         Ok(Response::new(api::TenantList { tenants: tenants.collect() }))
     }
@@ -90,7 +108,7 @@ impl Access for Gateway {
         }
         let tenant = Some(tenant.as_str()).filter(|name| !name.is_empty());
         tenant.map(limits::validate_tenant).transpose()?;
-        let secret = Secret::generate();
+        let secret = resolve_secret(&request)?;
         let (secret_hash, creation_time_us) =
             (secret.compute_hash(), service.get_node()?.member.get_unix_time_us());
         let record = TokenRecord {
@@ -99,12 +117,15 @@ impl Access for Gateway {
             label,
             creation_time_us,
         };
-        let table = change_access(&service, AccessCommand::CreateToken(record)).await?;
+        let command = AccessCommand::CreateToken(record);
+        let change = service.change_access_once(command, extract_request_id(&request)?);
+        let table = run_change(&service, change).await?.access;
         // Only now is the map of this node certain to have a revocation of the caller's token.
-        self.authorize(&request, Metering::Exempt)?;
+        get_principal(&request)?.require_valid_token(&table)?;
         let id = table.find_token(&secret_hash);
-        let id =
-            id.ok_or_else(|| Error::unavailable("the token was revoked during its creation"))?;
+        let id = id.ok_or_else(|| {
+            Error::new(ErrorKind::Conflict, "the token was revoked during its creation")
+        })?;
         let token = Token::new(tenant, id, &secret).expose().to_owned();
         Ok(Response::new(api::CreateTokenResponse { token }))
     }
@@ -114,8 +135,9 @@ impl Access for Gateway {
         request: Request<api::RevokeTokenRequest>,
     ) -> Reply<api::AccessChangeResponse> {
         let service = self.confirm_admin(&request).await?;
-        change_access(&service, AccessCommand::RevokeToken(request.get_ref().id)).await?;
-        Ok(Response::new(api::AccessChangeResponse {}))
+        let unreached_nodes =
+            run_change(&service, service.revoke_token(request.get_ref().id)).await?;
+        Ok(Response::new(api::AccessChangeResponse { unreached_nodes }))
     }
 
     async fn list_tokens(&self, request: Request<api::ListTokensRequest>) -> Reply<api::TokenList> {

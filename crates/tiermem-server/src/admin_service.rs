@@ -15,7 +15,7 @@ use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response};
 
-use crate::grpc::{Effect, Gateway, Reply, run_until_stopped};
+use crate::grpc::{Effect, Gateway, Reply, extract_request_id, run_change, run_until_stopped};
 use crate::options::derive_peer_address;
 use crate::status::{describe_cluster, merge_node_status, summarize_cluster};
 
@@ -78,29 +78,30 @@ impl Admin for Gateway {
         request: Request<api::SetTimeScaleRequest>,
     ) -> Reply<api::SetTimeScaleResponse> {
         let service = self.confirm_admin(&request).await?;
-        let call = service.set_time_scale(request.get_ref().time_scale);
-        run_until_stopped(&service, Effect::Possible, call).await?;
+        let call = service
+            .set_time_scale_once(request.get_ref().time_scale, extract_request_id(&request)?);
+        run_change(&service, call).await?;
         Ok(Response::new(api::SetTimeScaleResponse {}))
     }
 
     async fn get_policy(&self, request: Request<api::GetPolicyRequest>) -> Reply<api::Policy> {
-        Ok(Response::new(self.authorize_admin(&request)?.get_policy()?))
+        Ok(Response::new(self.confirm_admin(&request).await?.get_policy()?))
     }
 
     async fn update_policy(
         &self,
         request: Request<api::UpdatePolicyRequest>,
     ) -> Reply<api::Policy> {
-        let service = self.authorize_admin(&request)?;
-        let call = service.update_policy(request.get_ref());
-        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+        let service = self.confirm_admin(&request).await?;
+        let call = service.update_policy_once(request.get_ref(), extract_request_id(&request)?);
+        Ok(Response::new(run_change(&service, call).await?))
     }
 
     async fn declare_lost(
         &self,
         request: Request<api::DeclareLostRequest>,
     ) -> Reply<api::DeclareLostResponse> {
-        let service = self.confirm_admin(&request).await?;
+        let service = self.confirm_admin_token(&request).await?;
         run_until_stopped(&service, Effect::Possible, service.declare_lost(request.get_ref()))
             .await?;
         Ok(Response::new(api::DeclareLostResponse {}))
@@ -112,16 +113,16 @@ impl Admin for Gateway {
     ) -> Reply<api::SplitShardResponse> {
         let service = self.confirm_admin(&request).await?;
         let call = service.split_shard(request.get_ref());
-        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+        Ok(Response::new(run_change(&service, call).await?))
     }
 
     async fn repair_shard(
         &self,
         request: Request<api::RepairShardRequest>,
     ) -> Reply<api::RepairShardResponse> {
-        let service = self.confirm_admin(&request).await?;
+        let service = self.confirm_admin_token(&request).await?;
         let call = service.get_node()?.replicas.repair_shard(request.into_inner());
-        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+        Ok(Response::new(run_change(&service, call).await?))
     }
 
     async fn erase(&self, request: Request<api::EraseRequest>) -> Reply<api::EraseResponse> {
@@ -134,7 +135,7 @@ impl Admin for Gateway {
         &self,
         request: Request<api::GetVersionsRequest>,
     ) -> Reply<api::ClusterVersions> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin_token(&request).await?;
         Ok(Response::new(run_until_stopped(&service, Effect::None, service.get_versions()).await?))
     }
 
@@ -144,14 +145,14 @@ impl Admin for Gateway {
     ) -> Reply<api::FinalizeUpgradeResponse> {
         let service = self.confirm_admin(&request).await?;
         let call = service.finalize_upgrade();
-        Ok(Response::new(run_until_stopped(&service, Effect::Possible, call).await?))
+        Ok(Response::new(run_change(&service, call).await?))
     }
 
     async fn list_archive_claims(
         &self,
         request: Request<api::ListArchiveClaimsRequest>,
     ) -> Reply<api::ListArchiveClaimsResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let call = service.list_archive_claims();
         let claims = run_until_stopped(&service, Effect::None, call).await?;
         Ok(Response::new(api::ListArchiveClaimsResponse { claims }))
@@ -161,9 +162,9 @@ impl Admin for Gateway {
         &self,
         request: Request<api::ForgetArchiveClaimRequest>,
     ) -> Reply<api::ForgetArchiveClaimResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let call = service.forget_archive_claim(&request.get_ref().id);
-        run_until_stopped(&service, Effect::Possible, call).await?;
+        run_change(&service, call).await?;
         Ok(Response::new(api::ForgetArchiveClaimResponse {}))
     }
 
@@ -171,16 +172,15 @@ impl Admin for Gateway {
         &self,
         request: Request<api::TakeArchiveOwnershipRequest>,
     ) -> Reply<api::TakeArchiveOwnershipResponse> {
-        let service = self.authorize_admin(&request)?;
+        let service = self.confirm_admin(&request).await?;
         let call = service.take_archive_ownership();
-        run_until_stopped(&service, Effect::Possible, call).await?;
+        run_change(&service, call).await?;
         Ok(Response::new(api::TakeArchiveOwnershipResponse {}))
     }
 
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
         let service = self.confirm_admin(&request).await?;
-        run_until_stopped(&service, Effect::Possible, service.drain(&request.get_ref().name))
-            .await?;
+        run_change(&service, service.drain(&request.get_ref().name)).await?;
         Ok(Response::new(api::DrainResponse {}))
     }
 }

@@ -8,9 +8,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tiermem_client::{Client, ClientCredentials, ClientOptions};
-use tiermem_node::{NodeService, refresh_map};
-use tiermem_proto::{Error, ErrorKind, Result};
+use tiermem_client::{Client, ClientCredentials, ClientOptions, RequestId, parse_request_id};
+use tiermem_node::{NodeService, convert_to_unknown_outcome, refresh_map};
+use tiermem_proto::{Error, ErrorKind, REQUEST_ID_METADATA_KEY, Result};
 use tonic::{Code, Request, Response, Status};
 
 use crate::ServerError;
@@ -63,18 +63,25 @@ impl Gateway {
 
     /// As [`Self::get_forwarder`], for the data calls of `principal`.
     pub fn get_principal_forwarder(&self, principal: &Principal) -> Result<Client> {
-        Ok(self.get_forwarder(principal.get_tenant())?.with_forwarded_token(principal.token_id))
+        let client = self.get_forwarder(principal.get_tenant())?;
+        Ok(client
+            .with_forwarded_token(principal.token_id)
+            .with_forwarded_map_version(principal.map_version))
     }
 
     /// Admits an authenticated call. A stream admits each further request of its principal with
     /// [`AccessControl::admit`].
-    pub fn authorize<T>(
+    pub async fn authorize<T>(
         &self,
         request: &Request<T>,
         metering: Metering,
     ) -> Result<(Arc<NodeService>, Principal)> {
         let service = self.get_service()?;
-        let principal = get_principal(request)?.clone();
+        let mut principal = get_principal(request)?.clone();
+        principal.confirm_absent_tenant(&service).await?;
+        // The version is read first, so the tenant existed in it or in a later one.
+        let map_version = service.get_node().map_or(0, |node| node.member.get_map().version);
+        principal.map_version = principal.map_version.min(map_version);
         self.access.admit(&service, &principal, metering)?;
         Ok((service, principal))
     }
@@ -85,25 +92,16 @@ impl Gateway {
         self.get_service()
     }
 
-    /// As [`Self::authorize_admin`], after a refresh of the cluster map, because this node may have
-    /// missed a revocation. Only a token that cannot be revoked passes if the refresh fails.
+    /// As [`Self::authorize_admin`], with a cluster map that has every reported change.
     pub async fn confirm_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
-        let (service, principal) = (self.authorize_admin(request)?, get_principal(request)?);
-        let node = service.get_node()?;
-        let refresh = run_until_stopped(&service, Effect::None, refresh_map(node)).await;
-        principal.require_valid_token(&node.member.get_map().access)?;
-        if let (Err(error), Some(id)) = (refresh, principal.token_id) {
-            return Err(Error::unavailable(format!(
-                "cannot check whether token {id} has been revoked: {error}; use the admin.token of \
-                 the credentials directory"
-            )));
-        }
-        Ok(service)
+        let service = self.authorize_admin(request)?;
+        confirm_token(&service, get_principal(request)?).await?.map(|()| service)
     }
 
-    /// The `map_version` of a [`tiermem_node::Caller`]. It must be read before the call is authorized.
-    pub fn get_map_version(&self) -> Result<u64> {
-        Ok(self.get_service()?.get_node()?.member.get_map().version)
+    /// As [`Self::confirm_admin`], for a call that must work without the control group.
+    pub async fn confirm_admin_token<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+        let service = self.authorize_admin(request)?;
+        confirm_token(&service, get_principal(request)?).await.map(|_refresh| service)
     }
 
     pub fn replace_service(&self, service: Arc<NodeService>) {
@@ -120,7 +118,13 @@ impl Gateway {
     }
 }
 
-fn get_principal<T>(request: &Request<T>) -> Result<&Principal> {
+/// The request ID of an operator call, if it has one.
+pub(crate) fn extract_request_id<T>(request: &Request<T>) -> Result<Option<RequestId>> {
+    let value = request.metadata().get(REQUEST_ID_METADATA_KEY);
+    value.map(|value| parse_request_id(value.to_str().unwrap_or_default())).transpose()
+}
+
+pub(crate) fn get_principal<T>(request: &Request<T>) -> Result<&Principal> {
     request.extensions().get().ok_or_else(|| Error::internal("the call was not authenticated"))
 }
 
@@ -132,6 +136,36 @@ pub(crate) async fn run_until_stopped<T>(
 ) -> Result<T> {
     let result = service.environment.tasks.bind(call).await;
     result.unwrap_or_else(|| Err(create_stop_error(service, effect)))
+}
+
+/// Awaits an operator's `change`, which may be applied although a node has not answered.
+pub(crate) async fn run_change<T>(
+    service: &NodeService,
+    change: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    run_until_stopped(service, Effect::Possible, change).await.map_err(convert_to_unknown_outcome)
+}
+
+/// Gives this node a map with every change that has been reported as done.
+pub(crate) async fn confirm_map(service: &NodeService) -> Result<()> {
+    run_until_stopped(service, Effect::None, refresh_map(service.get_node()?)).await
+}
+
+/// Refreshes the map, because this node may have missed a revocation. Only a token that cannot be
+/// revoked passes if that fails. The inner result is that of the refresh.
+pub(crate) async fn confirm_token(
+    service: &NodeService,
+    principal: &Principal,
+) -> Result<Result<()>> {
+    let (node, refresh) = (service.get_node()?, confirm_map(service).await);
+    principal.require_valid_token(&node.member.get_map().access)?;
+    if let (Err(error), Some(id)) = (&refresh, principal.token_id) {
+        return Err(Error::unavailable(format!(
+            "cannot check whether token {id} has been revoked: {error}; use the admin.token of \
+             the credentials directory"
+        )));
+    }
+    Ok(refresh)
 }
 
 fn create_stop_error(service: &NodeService, effect: Effect) -> Error {

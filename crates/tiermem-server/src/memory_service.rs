@@ -46,15 +46,16 @@ impl Gateway {
         request: Request<Message>,
         effect: Effect,
         metering: Metering,
-        run_locally: impl AsyncFnOnce(&NodeService, &str, &Message) -> Result<T>,
+        run_locally: impl AsyncFnOnce(&NodeService, Caller<'_>, &Message) -> Result<T>,
         forward: impl FnOnce(Client, Message) -> Forwarded,
     ) -> Result<T> {
         let mut timer = self.request_metrics.start_timer(T::OPERATION);
-        let (service, principal) = timer.check(self.authorize(&request, metering))?;
+        let (service, principal) = timer.check(self.authorize(&request, metering).await)?;
         let deadline = parse_deadline(request.metadata());
         let (may_forward, message) = (allows_forwarding(&request), request.into_inner());
         let tenant = principal.get_tenant();
-        let call = run_with_deadline(deadline, run_locally(&service, tenant, &message));
+        let call =
+            run_with_deadline(deadline, run_locally(&service, principal.get_caller(), &message));
         let result = timer.record(run_until_stopped(&service, effect, call).await);
         if matches!(effect, Effect::None) {
             // A query that was delayed past the deletion of its tenant may have read the next one.
@@ -83,6 +84,9 @@ impl Gateway {
         run_locally: impl AsyncFnOnce(&NodeService, &str, &Message) -> Result<T>,
         forward: impl FnOnce(Client, Message) -> Forwarded,
     ) -> Reply<T> {
+        let run_locally = async |service: &NodeService, caller: Caller<'_>, message: &Message| {
+            run_locally(service, caller.tenant, message).await
+        };
         let call = self.dispatch(request, Effect::None, Metering::Counted, run_locally, forward);
         Ok(Response::new(call.await?))
     }
@@ -103,10 +107,10 @@ impl Gateway {
 impl Memory for Gateway {
     async fn commit(&self, request: Request<api::CommitRequest>) -> Reply<api::CommitResponse> {
         let request_id = request.get_ref().request_id;
-        let map_version = self.get_map_version()?;
-        let write = async |service: &NodeService, tenant: &str, message: &api::CommitRequest| {
-            service.commit(Caller { tenant, map_version }, message).await
-        };
+        let write =
+            async |service: &NodeService, caller: Caller<'_>, message: &api::CommitRequest| {
+                service.commit(caller, message).await
+            };
         let metering = Metering::for_commit(request.get_ref());
         let forward = async |client: Client, message| client.commit(message).await;
         let result = self.dispatch(request, Effect::Possible, metering, write, forward).await;
@@ -117,7 +121,7 @@ impl Memory for Gateway {
         &self,
         request: Request<Streaming<api::CommitPart>>,
     ) -> Reply<api::CommitResponse> {
-        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let may_forward = allows_forwarding(&request);
         let mut parts = request.into_inner().map(|message| {
             let part = message.map_err(|status| convert_receive_error(&status))?.part;
@@ -131,9 +135,9 @@ impl Memory for Gateway {
         let mut timer = self.request_metrics.start_timer(Operation::CommitStream);
         timer.check(self.access.admit(&service, &principal, Metering::for_commit(&header)))?;
         let parts = self.check_each_part(service.clone(), principal.clone(), parts);
-        let (tenant, request_id) = (principal.get_tenant(), header.request_id);
+        let request_id = header.request_id;
         let commit = async {
-            let upload = timer.check(service.begin_commit(tenant, &header));
+            let upload = timer.check(service.begin_commit(principal.get_caller(), &header));
             if may_forward && is_not_leader(&upload) {
                 return self
                     .get_principal_forwarder(&principal)?
@@ -161,7 +165,7 @@ impl Memory for Gateway {
         &self,
         request: Request<api::ReadRequest>,
     ) -> Reply<Self::ReadStreamStream> {
-        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let forward = async |client: Client, message| {
             let (header, data) = client.read_stream(message).await?;
             Ok((header, Some(data)))
@@ -171,7 +175,7 @@ impl Memory for Gateway {
                 request,
                 Effect::None,
                 Metering::StreamedRead,
-                NodeService::read_stream,
+                async |service, caller, message| service.read_stream(caller.tenant, message).await,
                 forward,
             )
             .await?;
@@ -191,10 +195,16 @@ impl Memory for Gateway {
         &self,
         request: Request<api::ExportGroupRequest>,
     ) -> Reply<Self::ExportGroupStream> {
-        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let forward = async |client: Client, message| client.export_group(message).await;
         let parts = self
-            .dispatch(request, Effect::None, Metering::Counted, NodeService::export_group, forward)
+            .dispatch(
+                request,
+                Effect::None,
+                Metering::Counted,
+                async |service, caller, message| service.export_group(caller.tenant, message).await,
+                forward,
+            )
             .await?;
         let parts = stream_until_stopped(service.clone(), parts);
         let parts = self.check_each_part(service, principal, parts);
@@ -214,7 +224,7 @@ impl Memory for Gateway {
             request,
             Effect::Possible,
             Metering::Counted,
-            NodeService::move_group,
+            async |service, caller, message| service.move_group(caller.tenant, message).await,
             forward,
         );
         Ok(Response::new(call.await?))
@@ -238,11 +248,11 @@ impl Memory for Gateway {
         request: Request<api::SetOverridesRequest>,
     ) -> Reply<api::SetOverridesResponse> {
         let request_id = request.get_ref().request_id;
-        let map_version = self.get_map_version()?;
-        let write =
-            async |service: &NodeService, tenant: &str, message: &api::SetOverridesRequest| {
-                service.set_overrides(Caller { tenant, map_version }, message).await
-            };
+        let write = async |service: &NodeService,
+                           caller: Caller<'_>,
+                           message: &api::SetOverridesRequest| {
+            service.set_overrides(caller, message).await
+        };
         let forward = async |client: Client, message| client.set_overrides(message).await;
         let call = self.dispatch(request, Effect::Possible, Metering::Counted, write, forward);
         create_write_reply(call.await, request_id)
@@ -268,7 +278,7 @@ impl Memory for Gateway {
         let forward = async |client: Client, message| client.list_namespaces_page(message).await;
         let Some(shard_id) = request.get_ref().shard_id else {
             // Without a cluster, the forwarder would retry until its timeout.
-            let (service, principal) = self.authorize(&request, Metering::Counted)?;
+            let (service, principal) = self.authorize(&request, Metering::Counted).await?;
             service.get_node()?;
             let forwarder = self.get_principal_forwarder(&principal)?;
             return Ok(Response::new(forward(forwarder, request.into_inner()).await?));
@@ -285,11 +295,11 @@ impl Memory for Gateway {
         request: Request<api::DeleteNamespaceRequest>,
     ) -> Reply<api::DeleteNamespaceResponse> {
         let request_id = request.get_ref().request_id;
-        let map_version = self.get_map_version()?;
-        let write =
-            async |service: &NodeService, tenant: &str, message: &api::DeleteNamespaceRequest| {
-                service.delete_namespace(Caller { tenant, map_version }, message).await
-            };
+        let write = async |service: &NodeService,
+                           caller: Caller<'_>,
+                           message: &api::DeleteNamespaceRequest| {
+            service.delete_namespace(caller, message).await
+        };
         let forward = async |client: Client, message: api::DeleteNamespaceRequest| {
             client.delete_namespace(message).await
         };
@@ -298,7 +308,7 @@ impl Memory for Gateway {
     }
 
     async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
-        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let routing = service.get_routing_since(request.get_ref().known_map_version)?;
         Ok(Response::new(principal.redact_routing(routing)))
     }

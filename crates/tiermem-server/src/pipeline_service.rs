@@ -34,7 +34,7 @@ impl Pipeline for Gateway {
         &self,
         request: Request<Streaming<PipelineRequest>>,
     ) -> Result<Response<Self::RunStream>, Status> {
-        let (service, principal) = self.authorize(&request, Metering::Exempt)?;
+        let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let tasks = service.environment.tasks.clone();
         let (access, metrics) = (self.access.clone(), self.request_metrics.clone());
         let connection = get_connection(request.extensions())?.clone();
@@ -77,6 +77,7 @@ impl Caller {
     async fn run_call(&self, call: Option<Call>) -> Result<CallResult> {
         let Self { connection, service, principal, access, metrics } = self;
         let _guard = begin_data_call(connection)?;
+        principal.confirm_absent_tenant(service).await?;
         let tenant = principal.get_tenant();
         match call.ok_or_else(|| Error::invalid_argument("the request has no call"))? {
             Call::Commit(request) => {

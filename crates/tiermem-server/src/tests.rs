@@ -22,6 +22,7 @@ mod archive_durability;
 mod copies;
 mod deadlines;
 mod halts;
+mod late_attempts;
 mod partial_views;
 mod row_repair;
 

@@ -163,6 +163,13 @@ pub enum Command {
     /// Records that later entries may store access times up to this time on the TTL clock, so that a
     /// leader proposes [`Command::ClampTimes`] if it is in the future.
     RecordTimeBound(AgingTime),
+    /// Refuses the writes of `tenant` from older maps, and deletes nothing.
+    FenceTenant {
+        /// The name of the tenant.
+        tenant: String,
+        /// The first version of the cluster map in which the tenant is sealed.
+        map_version: u64,
+    },
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

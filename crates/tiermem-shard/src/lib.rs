@@ -184,6 +184,9 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::DeleteTenant { tenant, map_version } => {
             return writer.delete_tenant(&tenant, map_version).map(Outcome::DeletedNamespaces);
         }
+        Command::FenceTenant { tenant, map_version } => {
+            writer.fence_tenant(&tenant, map_version)?
+        }
         Command::CountMetadata(groups) => writer.count_metadata(&groups)?,
         Command::RecordTimeBound(time) => writer.record_ttl_start(time),
         Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,

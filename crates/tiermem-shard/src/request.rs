@@ -35,18 +35,15 @@ impl Writer<'_> {
         execute: impl FnOnce(&mut Self) -> Result<Execution>,
     ) -> Result<WriteOutcome> {
         if self.is_tenant_deleted(target, guard.map_version)? {
-            let message = "the tenant was deleted while the write was in flight";
+            let message = "a deletion of the tenant began while the write was in flight";
             return Ok(WriteOutcome::Refused(Error::new(ErrorKind::PermissionDenied, message)));
         }
         let floor_us = self.shard.request_floor_us;
         if request.issue_time_us < floor_us {
-            let message = format!(
-                "the request ID has expired: its issue_time_us {} is below the floor {floor_us}",
-                request.issue_time_us
-            );
-            let mut error = Error::new(ErrorKind::RequestExpired, message);
-            error.detail.cluster_time_us = floor_us;
-            return Ok(WriteOutcome::Refused(error));
+            return Ok(WriteOutcome::Refused(Error::request_expired(
+                request.issue_time_us,
+                floor_us,
+            )));
         }
         let bucket = RequestBucket::load(&self.rows, request, guard.digest)?;
         if let Some(outcome) = bucket.find_result(&self.rows)?

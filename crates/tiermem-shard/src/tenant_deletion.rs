@@ -46,6 +46,20 @@ impl Writer<'_> {
         Ok(map_version < self.get_tenant_fence(&tenant)?.map_version)
     }
 
+    fn put_tenant_fence(&mut self, tenant: &str, fence: TenantFence) {
+        self.extension.tenant_fence_version =
+            self.extension.tenant_fence_version.max(fence.map_version);
+        self.put(&encode_fence(tenant), &Extension(fence));
+    }
+
+    /// Applies [`crate::Command::FenceTenant`].
+    pub fn fence_tenant(&mut self, tenant: &str, map_version: u64) -> Result<()> {
+        if map_version > self.get_tenant_fence(tenant)?.map_version {
+            self.put_tenant_fence(tenant, TenantFence { map_version, cursor: None });
+        }
+        Ok(())
+    }
+
     /// Fences `tenant`, deletes its next namespaces and returns their names. Once none is left, a
     /// repetition has no effect, so it cannot delete the data of a later tenant of the same name.
     pub fn delete_tenant(&mut self, tenant: &str, map_version: u64) -> Result<Vec<String>> {
@@ -58,8 +72,7 @@ impl Writer<'_> {
         let range = keys::select_namespaces(tenant, "").starting_after(cursor);
         let rows = self.read_rows(&range, NAMESPACE_BUDGET)?;
         let cursor = rows.get(NAMESPACE_BUDGET - 1).map(|(key, _)| Key::from(key));
-        self.put(&encode_fence(tenant), &Extension(TenantFence { map_version, cursor }));
-        self.extension.tenant_fence_version = self.extension.tenant_fence_version.max(map_version);
+        self.put_tenant_fence(tenant, TenantFence { map_version, cursor });
         let mut namespaces = Vec::new();
         for (key, value) in rows {
             let [_, namespace] = keys::decode_namespace(&key).ok_or_else(|| {

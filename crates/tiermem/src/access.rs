@@ -183,7 +183,13 @@ impl TokenCommand {
             }
             Self::Revoke { id, connection } => {
                 let id = id.parse().ok().context("the ID must be a number from `token list`")?;
-                Ok(connection.create_client()?.revoke_token(id).await?)
+                let names = connection.create_client()?.revoke_token_with_report(id).await?;
+                if !names.is_empty() {
+                    print_diagnostic(format_args!(
+                        "warning: these nodes accept token {id} until they reach the cluster: {names:?}"
+                    ));
+                }
+                Ok(())
             }
         }
     }

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::{LostNodes, MAX_MISSING_VOTERS};
 use tiermem_control::Command;
 use tiermem_member::create_unconfirmed_error;
-use tiermem_proto::{Error, NodeId, Result};
+use tiermem_proto::{Error, NodeId, Result, api};
 use tiermem_replica::{submit, submit_and_broadcast};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
+use super::changes::submit_change;
 use super::heartbeat::send_heartbeat;
 use crate::node::Node;
 
@@ -29,7 +30,11 @@ pub(super) fn register_calls(node: &Node) {
     });
 }
 
-pub(crate) async fn set_time_scale(node: &Arc<Node>, scale: f64) -> Result<()> {
+pub(crate) async fn set_time_scale(
+    node: &Arc<Node>,
+    scale: f64,
+    request_id: Option<api::RequestId>,
+) -> Result<()> {
     let wall_time_us =
         node.member.clock.get_confirmed_time_us().ok_or_else(create_unconfirmed_error)?;
     if !node.member.get_map().has_ttl_clock() {
@@ -38,7 +43,7 @@ pub(crate) async fn set_time_scale(node: &Arc<Node>, scale: f64) -> Result<()> {
     }
     let command = Command::SetTimeScale { wall_time_us, scale, is_configured: false };
     // Under a fast clock, a node that is one heartbeat behind would be hours off.
-    submit_and_broadcast(&node.replicas, command).await.map(drop)
+    submit_change(node, command, request_id).await.map(drop)
 }
 
 pub(crate) async fn drain(node: &Arc<Node>, name: &str) -> Result<()> {

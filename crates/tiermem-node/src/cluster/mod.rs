@@ -3,6 +3,7 @@
 mod address_exchange;
 mod admin;
 mod admission;
+mod changes;
 mod control_leader;
 mod endpoints;
 mod heartbeat;
@@ -23,6 +24,7 @@ pub(crate) use admin::{declare_lost, drain, set_time_scale};
 pub(crate) use admission::{
     ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders,
 };
+pub use changes::convert_to_unknown_outcome;
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
@@ -34,6 +36,7 @@ pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {
     admin::register_calls(node);
     policy::register_calls(node);
     refresh::register_calls(node);
+    tenant_deletion::register_calls(node);
     versions::register_calls(node);
     heartbeat::start(node);
     let (tasks, NodeOptions { seed_addresses, stored_addresses, .. }) =

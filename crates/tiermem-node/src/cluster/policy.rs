@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tiermem_config::{Config, PolicyValues};
+use tiermem_config::{Config, PolicyValues, UNSET_VALUE};
 use tiermem_control::{ClusterPolicy, Command, PolicyCommand};
 use tiermem_member::{Warning, Warnings};
 use tiermem_proto::{Error, NodeId, Result, ShardId, api};
-use tiermem_replica::submit_and_broadcast;
 use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 
+use super::changes::submit_change;
 use super::heartbeat::compute_heartbeat_interval;
 use crate::node::Node;
 use crate::service::NodeService;
@@ -160,6 +160,11 @@ fn convert_update(request: &api::UpdatePolicyRequest) -> Result<PolicyCommand> {
                 "the cluster policy has no key {key:?}; `tiermem policy show` lists its keys"
             ))
         })?;
+        if request.values.get(key).is_some_and(|text| text == UNSET_VALUE) && value != UNSET_VALUE {
+            return Err(Error::invalid_argument(format!(
+                "{key} cannot be {UNSET_VALUE:?}; `tiermem policy reset {key}` restores its value in the files"
+            )));
+        }
         overrides.insert(key.clone(), request.values.contains_key(key).then(|| value.clone()));
     }
     Ok(PolicyCommand::Override(overrides))
@@ -186,8 +191,31 @@ impl NodeService {
 
     /// Serves `Admin.UpdatePolicy`.
     pub async fn update_policy(&self, request: &api::UpdatePolicyRequest) -> Result<api::Policy> {
+        self.update_policy_once(request, None).await
+    }
+
+    /// As [`Self::update_policy`], without an effect if `request_id` has been applied.
+    pub async fn update_policy_once(
+        &self,
+        request: &api::UpdatePolicyRequest,
+        request_id: Option<api::RequestId>,
+    ) -> Result<api::Policy> {
         let command = Command::Policy(convert_update(request)?);
-        let map = submit_and_broadcast(&self.get_node()?.replicas, command).await?;
+        let map = submit_change(self.get_node()?, command, request_id).await?;
         Ok(describe_policy(&map.extension.policy))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_target_can_be_none() {
+        for key in Config::default().extract_policy().into_keys() {
+            let values = [(key.clone(), UNSET_VALUE.to_owned())].into();
+            let result = convert_update(&api::UpdatePolicyRequest { values, ..Default::default() });
+            assert_eq!(result.is_ok(), key.starts_with("policy.targets."), "{key}: {result:?}");
+        }
     }
 }

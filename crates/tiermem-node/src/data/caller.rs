@@ -1,7 +1,7 @@
 //! Binds a write to the tenant that made it, and never to a later tenant of the same name.
 
 use tiermem_proto::digest::ContentDigest;
-use tiermem_proto::{Result, api};
+use tiermem_proto::{Error, Result, api};
 use tiermem_shard::{RequestKey, WriteGuard};
 
 use crate::node::Node;
@@ -29,10 +29,16 @@ pub(super) struct TenantScope {
 }
 
 impl TenantScope {
-    /// Fails if the tenant does not exist.
+    /// Fails if the tenant does not exist or is sealed.
     pub fn resolve(node: &Node, caller: Caller<'_>) -> Result<Self> {
         let map = node.member.get_map();
         map.access.get_quota(caller.tenant)?;
+        if map.extension.tenant_deletions.seals.contains_key(caller.tenant) {
+            let tenant = caller.tenant;
+            return Err(Error::unavailable(format!(
+                "a deletion is checking that tenant {tenant:?} is empty"
+            )));
+        }
         let incarnation = map.get_incarnation(caller.tenant).unwrap_or(0);
         Ok(Self { map_version: map.version.min(caller.map_version), incarnation })
     }

@@ -1,7 +1,7 @@
 //! A deleted tenant leaves nothing to the next tenant of its name.
 
 use anyhow::{Context, Result, ensure};
-use tiermem_control::AccessCommand;
+use tiermem_control::{AccessCommand, TokenRecord};
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{ErrorKind, api};
 use tiermem_verify::simulation::ClusterOptions;
@@ -144,5 +144,83 @@ fn leader_with_an_old_map_serves_no_read_of_the_next_tenant() -> Result<()> {
                 .is_ok_and(|page| page.names.iter().any(|name| names.contains(name)))
         };
         wait_until("the leader serves reads", 10, is_served).await
+    })
+}
+
+#[test]
+fn deletion_of_an_empty_tenant_deletes_no_concurrent_write() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        create_tenant(&service).await?;
+        let upload = service.begin_commit(TENANT, &build_commit("n"))?;
+        let breakpoint = scenario.breakpoints.set("TenantDeletion.after_seal");
+        let write = async {
+            let _hit = breakpoint.wait_for_hit().await?;
+            let result = service.commit(TENANT, &build_commit("sealed")).await;
+            ensure!(result.is_err_and(|error| error.kind() == ErrorKind::Unavailable));
+            Ok(upload.finish().await?)
+        };
+        let (is_deleted, write) =
+            tokio::join!(biased; service.delete_empty_tenant(TENANT, 0), write);
+        write?;
+        ensure!(!is_deleted?, "the tenant was deleted with an acknowledged write");
+
+        service.delete_namespace(TENANT, &"n".into()).await?;
+        let upload = service.begin_commit(TENANT, &build_commit("n"))?;
+        ensure!(service.delete_empty_tenant(TENANT, 0).await?);
+        ensure!(upload.finish().await.is_err());
+        Ok(create_tenant(&service).await.map(drop)?)
+    })
+}
+
+#[test]
+fn interrupted_seal_ends_without_an_operator() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        create_tenant(&service).await?;
+        service.commit(TENANT, &build_commit("n")).await?;
+        let breakpoint = scenario.breakpoints.set("TenantDeletion.after_seal");
+        tokio::select! {
+            biased;
+            hit = breakpoint.wait_for_hit() => drop(hit?),
+            result = service.delete_empty_tenant(TENANT, 0) => anyhow::bail!("ended: {result:?}"),
+        }
+        let is_writable = async || service.commit(TENANT, &build_commit("m")).await.is_ok();
+        wait_until("the tenant accepts writes", 30, is_writable).await?;
+        wait_until("both values are live", 5, async || count_payloads(scenario) == 2).await
+    })
+}
+
+#[test]
+fn revocation_fails_while_unreached_nodes_can_serve_a_shard() -> Result<()> {
+    let options = ClusterOptions { node_count: 7, shard_count: 7, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        let has_replica = |machine, shard| scenario.get_replica_status(machine, shard).is_some();
+        let (control, mut minority): (Vec<_>, Vec<_>) =
+            (0..7).partition(|index| has_replica(*index, 0));
+        let shard = (1..=7).find(|shard| minority.iter().all(|index| has_replica(*index, *shard)));
+        let shard = shard.context("no shard has both nodes outside the control group")?;
+        minority.extend(control.iter().find(|index| has_replica(**index, shard)));
+        let machine = control.into_iter().find(|index| !minority.contains(index));
+        let service = scenario.get_service(machine.context("no node is in the majority")?)?;
+        let token = TokenRecord {
+            tenant: None,
+            secret_hash: [0; 32],
+            label: String::new(),
+            creation_time_us: 0,
+        };
+        service.change_access(AccessCommand::CreateToken(token)).await?;
+
+        scenario.cluster.partition(&minority[..1]);
+        let name = scenario.cluster.get_machine(minority[0]).name();
+        ensure!(service.revoke_token(1).await? == [name.as_str()]);
+        scenario.wait_until_healthy().await?;
+        scenario.cluster.partition(&minority);
+        let has_failed = async || {
+            service.revoke_token(1).await.is_err_and(|error| {
+                error.message.contains("is revoked, but") && error.message.contains(&name)
+            })
+        };
+        wait_until("the revocation names the minority", 60, has_failed).await
     })
 }

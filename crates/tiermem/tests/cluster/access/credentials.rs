@@ -165,3 +165,19 @@ async fn secrets_appear_in_no_log_file_error_or_command_line() {
         }
     }
 }
+
+#[tokio::test]
+async fn reopened_cluster_keeps_its_credentials() {
+    let root = tempfile::tempdir().unwrap();
+    let data_directory = Some(root.path().to_owned());
+    let secure =
+        SecureCluster::start_with(|options| options.data_directory = data_directory.clone());
+    let SecureCluster { mut cluster, credentials, directory } = secure.await;
+    cluster.kill_all();
+    drop(cluster);
+    let cluster =
+        super::TestCluster::start_with_options(|options| options.data_directory = data_directory);
+    let secure = SecureCluster { cluster: cluster.await, credentials, directory };
+    let result = secure.connect(None).get_routing().await;
+    super::expect_error(result, super::ErrorKind::PermissionDenied);
+}

@@ -1,8 +1,11 @@
 //! Operator calls to a node whose cluster map is out of date.
 
 use tiermem_client::ErrorKind::{PermissionDenied, Unavailable};
+use tiermem_client::api::access_client::AccessClient;
 use tiermem_client::api::admin_client::AdminClient;
+use tiermem_client::api::memory_client::MemoryClient;
 use tiermem_client::{Error, Result, Token, api};
+use tiermem_proto::TENANT_METADATA_KEY;
 
 use super::{SecureCluster, create_request, expect_error};
 use crate::support::assert_contains;
@@ -23,6 +26,36 @@ impl SecureCluster {
     }
 }
 
+/// The first node runs alone, and has missed the revocation of `revoked`.
+async fn check_calls_without_a_confirmed_map(secure: &SecureCluster, revoked: &Token) {
+    let (channel, revoked) = (secure.open_channel(0).await, Some(revoked));
+    let mut admin = AdminClient::new(channel.clone());
+    for result in [
+        admin.update_policy(create_request(revoked, &[], Default::default())).await.map(drop),
+        admin
+            .take_archive_ownership(create_request(revoked, &[], Default::default()))
+            .await
+            .map(drop),
+        admin
+            .forget_archive_claim(create_request(revoked, &[], Default::default()))
+            .await
+            .map(drop),
+        admin.get_policy(create_request(revoked, &[], Default::default())).await.map(drop),
+    ] {
+        assert_contains(result.unwrap_err().message(), &["cannot check whether token"]);
+    }
+    let (token, selection) = (secure.credentials.get_admin_token(), [(TENANT_METADATA_KEY, "new")]);
+    let (mut access, mut memory) = (AccessClient::new(channel.clone()), MemoryClient::new(channel));
+    for result in [
+        access.list_tokens(create_request(token, &[], Default::default())).await.map(drop),
+        access.list_tenants(create_request(token, &[], Default::default())).await.map(drop),
+        access.delete_tenant(create_request(token, &[], Default::default())).await.map(drop),
+        memory.stat(create_request(token, &selection, Default::default())).await.map(drop),
+    ] {
+        assert_eq!(result.map_err(|status| status.code()), Err(tonic::Code::Unavailable));
+    }
+}
+
 #[tokio::test]
 async fn node_that_missed_a_revocation_refuses_declare_lost() {
     let mut secure = SecureCluster::start().await;
@@ -34,6 +67,7 @@ async fn node_that_missed_a_revocation_refuses_declare_lost() {
     secure.cluster.node_mut(0).restart().await.unwrap();
     let message = expect_error(secure.declare_lost(Some(&revoked), 4).await, Unavailable);
     assert_contains(&message, &["revoked", "admin.token"]);
+    check_calls_without_a_confirmed_map(&secure, &revoked).await;
     secure.declare_lost(secure.credentials.get_admin_token(), 4).await.unwrap();
 
     // Three restarted nodes are no quorum until the two others have been declared lost.

@@ -1,0 +1,80 @@
+//! Commits the changes that operators make to the cluster map.
+
+use futures::future::join_all;
+use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_control::{AccessCommand, ClusterMap, Command, NodeState};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{Error, ErrorKind, Result, api};
+use tiermem_replica::{broadcast_map, submit, submit_and_broadcast};
+
+use crate::node::Node;
+use crate::service::NodeService;
+
+/// Replaces `Unavailable`, which means "not applied", in the result of a call that may have reached
+/// a leader or may have been committed.
+pub fn convert_to_unknown_outcome(error: Error) -> Error {
+    match error.kind() {
+        ErrorKind::Unavailable | ErrorKind::NotLeader => {
+            Error::new(ErrorKind::OutcomeUnknown, error.message)
+        }
+        _ => error,
+    }
+}
+
+/// Applies `command` at most once for `request_id`. Returns a map with it that the reachable nodes have.
+pub(super) async fn submit_change(
+    node: &Node,
+    command: Command,
+    request_id: Option<api::RequestId>,
+) -> Result<ClusterMap> {
+    let has_request_log = node.member.get_map().extension.cluster_version >= ClusterVersion::V5;
+    let command = match request_id.filter(|_| has_request_log) {
+        Some(id) => Command::ApplyOnce(id.into(), Box::new(command)),
+        None => command,
+    };
+    submit_and_broadcast(&node.replicas, command).await
+}
+
+impl NodeService {
+    /// Changes a tenant or a token, and returns a map with the change once the reachable nodes have it.
+    pub async fn change_access(&self, command: AccessCommand) -> Result<ClusterMap> {
+        self.change_access_once(command, None).await
+    }
+
+    /// As [`Self::change_access`], without an effect if `request_id` has been applied.
+    pub async fn change_access_once(
+        &self,
+        command: AccessCommand,
+        request_id: Option<api::RequestId>,
+    ) -> Result<ClusterMap> {
+        submit_change(self.get_node()?, Command::Access(command), request_id).await
+    }
+
+    /// Revokes the token `id`, and returns the names of the nodes that have not confirmed it. It fails
+    /// if those nodes may serve a shard on their own.
+    pub async fn revoke_token(&self, id: u64) -> Result<Vec<String>> {
+        let replicas = &self.get_node()?.replicas;
+        let map = submit(replicas, Command::Access(AccessCommand::RevokeToken(id))).await?;
+        let reached = broadcast_map(replicas, &map).await?;
+        let unreached = map.nodes.iter().filter(|(id, node)| {
+            !reached.contains(id) && !matches!(node.state, NodeState::Lost { .. })
+        });
+        let names = Vec::from_iter(unreached.map(|(_, node)| node.info.name.clone()));
+        if names.len() > MAX_MISSING_VOTERS {
+            let shards = Vec::from_iter(map.shards.keys().copied());
+            let replies = join_all(shards.into_iter().map(|id| replicas.count_active_voters(id)));
+            if replies.await.iter().any(Result::is_err) {
+                let message = format!(
+                    "token {id} is revoked, but the unreachable nodes {} may lead a shard and accept \
+                     it there; reconnect or stop them",
+                    names.join(", ")
+                );
+                let mut error = Error::new(ErrorKind::OutcomeUnknown, message);
+                // A retry would replace this message with that of its timeout.
+                error.detail.recorded = true;
+                return Err(error);
+            }
+        }
+        Ok(names)
+    }
+}

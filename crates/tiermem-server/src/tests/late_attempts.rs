@@ -1,0 +1,82 @@
+//! Attempts that arrive after a retry has succeeded and a newer change has followed.
+
+use tiermem_client::format_request_id;
+use tiermem_proto::api::access_client::AccessClient;
+use tiermem_proto::api::admin_client::AdminClient;
+use tiermem_proto::{REQUEST_ID_METADATA_KEY, TENANT_METADATA_KEY, TOKEN_SECRET_METADATA_KEY};
+use tonic::Request;
+
+use super::*;
+
+const TENANT: &str = "a";
+
+async fn create_tenant(client: &Client) {
+    let request = api::PutTenantRequest { name: TENANT.into(), create: true, ..Default::default() };
+    client.put_tenant(request).await.unwrap();
+}
+
+fn create_attempt<T>(id: api::RequestId, message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    request.metadata_mut().insert(REQUEST_ID_METADATA_KEY, format_request_id(id).parse().unwrap());
+    request.metadata_mut().insert(TOKEN_SECRET_METADATA_KEY, "a".repeat(64).parse().unwrap());
+    request
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_deletion_and_late_forwarded_write_spare_the_next_tenant() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    create_tenant(&client).await;
+    let incarnation = client.list_tenants().await.unwrap()[0].incarnation;
+    let (gateway, mut call) = (&nodes[0].gateway, Request::new(()));
+    let headers = [(TENANT_METADATA_KEY.parse().unwrap(), TENANT.parse().unwrap())];
+    let service = gateway.get_service().unwrap();
+    let principal = gateway.access.authenticate(&service, &headers.into_iter().collect());
+    call.extensions_mut().insert(principal.unwrap());
+    let (_, principal) = gateway.authorize(&call, access::Metering::Exempt).await.unwrap();
+
+    client.delete_tenant(TENANT).await.unwrap();
+    create_tenant(&client).await;
+    let group = client.with_tenant(TENANT).unwrap().group("n", "g");
+    group.commit().put("state", "value").await.unwrap();
+
+    let forwarder = gateway.get_principal_forwarder(&principal).unwrap().with_timeout(TIMEOUT);
+    let error = forwarder.delete_namespace("n").await.unwrap_err();
+    assert!(error.message.contains("a deletion of the tenant"), "{error}");
+    let deletion = api::DeleteTenantRequest { name: TENANT.into(), recursive: true, incarnation };
+    AccessClient::new(nodes[0].connect().await).delete_tenant(deletion).await.unwrap();
+    assert_eq!(group.get("state").await.unwrap().unwrap(), "value");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attempts_with_one_request_id_apply_once() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    let create_update = |value: &str| api::UpdatePolicyRequest {
+        values: [("backup.enabled".into(), value.into())].into(),
+        ..Default::default()
+    };
+    let (channel, id) = (nodes[0].connect().await, client.create_request_id().await.unwrap());
+    let mut admin = AdminClient::new(channel.clone());
+    for expected in ["false", "true"] {
+        let policy = admin.update_policy(create_attempt(id, create_update("false"))).await.unwrap();
+        assert_eq!(policy.get_ref().values["backup.enabled"], expected);
+        client.update_policy(create_update("true")).await.unwrap();
+    }
+    let (mut access, id) = (AccessClient::new(channel), client.create_request_id().await.unwrap());
+    for _ in 0..2 {
+        let request = api::CreateTokenRequest { admin: true, ..Default::default() };
+        access.create_token(create_attempt(id, request)).await.unwrap();
+    }
+    assert_eq!(client.list_tokens().await.unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn change_without_an_answer_has_an_unknown_outcome() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, _) = start_cluster(root.path()).await;
+    futures::future::join_all(nodes.split_off(1).into_iter().map(TestNode::stop)).await;
+    let (service, request) = (nodes[0].gateway.get_service().unwrap(), Default::default());
+    let error = grpc::run_change(&service, service.update_policy(&request)).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::OutcomeUnknown, "{error}");
+}
