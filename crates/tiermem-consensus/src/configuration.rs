@@ -66,12 +66,16 @@ pub(crate) fn plan_step(
     if let Some(node) = desired.iter().find(|node| !membership.members.contains_key(node)) {
         return Some(Step::Propose(Change::AddLearner(*node)));
     }
-    if !desired.contains(&leader) {
-        return transfer_leadership();
+    // Without a desired successor among the voters, the leader promotes one first.
+    if !desired.contains(&leader)
+        && let Some(successor) = desired.iter().copied().find(is_successor)
+    {
+        return Some(Step::TransferLeadership(successor));
     }
     let has_rejoined = |node: &NodeId| membership.members[node].boot.is_some();
     let promoted = membership.learners().filter(has_rejoined).find(|node| is_ready(*node));
-    let removable = membership.voters.iter().copied().filter(|node| !desired.contains(node));
+    let removable =
+        membership.voters.iter().copied().filter(|node| *node != leader && !desired.contains(node));
     // With several swaps pending, the wrong pair would put a majority of the voters in one zone.
     // Among the safe pairs, an unresponsive voter leaves first, to keep the most working voters.
     let rank_removal = |removed: &NodeId| {

@@ -51,8 +51,10 @@ impl PayloadStore {
         };
         let has_space = |margin_bytes| {
             let required_bytes = measure_writes(writes) + margin_bytes;
-            let healths =
-                self.list_holders(shard).into_iter().map(|id| self.member.get_peer_health(id));
+            let healths = self
+                .list_commit_holders(shard)
+                .into_iter()
+                .map(|id| self.member.get_peer_health(id));
             let usable = healths
                 .filter(|health| health.is_responsive && health.available_bytes >= required_bytes);
             usable.count() >= get_copy_count()

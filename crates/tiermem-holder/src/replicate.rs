@@ -77,9 +77,21 @@ impl PayloadStore {
     /// The members of `shard` that may take new copies, in ID order. Some may be unresponsive or
     /// full; see `Member::get_peer_health`.
     pub fn list_holders(&self, shard: &Shard) -> Vec<NodeId> {
+        let mut holders = self.list_commit_holders(shard);
+        holders.retain(|holder| !self.is_draining(*holder));
+        holders
+    }
+
+    fn is_draining(&self, node: NodeId) -> bool {
+        self.member.get_map().nodes.get(&node).is_some_and(|node| node.state == NodeState::Draining)
+    }
+
+    /// As [`Self::list_holders`], with the draining members. Until their successors have caught up,
+    /// a commit may need them for its three copies.
+    pub(crate) fn list_commit_holders(&self, shard: &Shard) -> Vec<NodeId> {
         let (map, lost) = (self.member.get_map(), self.member.cluster.get_lost_nodes());
         let is_usable = |id: &NodeId| match map.nodes.get(id).map(|node| node.state) {
-            Some(NodeState::Up) => !lost.contains_key(id),
+            Some(NodeState::Up | NodeState::Draining) => !lost.contains_key(id),
             // The control group may be unable to record that the node is back.
             Some(NodeState::Down) => self.member.get_peer_health(*id).is_responsive,
             _ => false,
@@ -163,6 +175,7 @@ impl PayloadStore {
             (
                 !health.is_responsive,
                 is_full,
+                self.is_draining(*holder),
                 // Of several slow nodes, the one with the quickest appends may lack the bandwidth.
                 (is_remote && health.is_slow)
                     .then(|| self.member.slowness.estimate_copy_latency(*holder)),
@@ -183,7 +196,7 @@ impl PayloadStore {
         excluded: &[NodeId],
     ) -> Result<Vec<Vec<Location>>> {
         let bytes = measure_writes(writes);
-        let mut holders = self.list_holders(shard);
+        let mut holders = self.list_commit_holders(shard);
         holders.retain(|holder| !excluded.contains(holder));
         // The copies of a commit that is then refused would take the space that relief frees.
         let has_space =

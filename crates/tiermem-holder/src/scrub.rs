@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tiermem_config::ScrubConfig;
-use tiermem_consensus::{Standing, VOTER_COUNT};
 use tiermem_proto::api::{ScrubCounters, ScrubStatus};
 use tiermem_storage::{Result, StorageError};
 use tokio::time::Instant;
@@ -91,7 +90,7 @@ pub(crate) async fn run_metadata_scrub(store: Arc<PayloadStore>) {
          active: {cause}",
         store.member.info.name
     ));
-    while !are_all_voters_active(&store).await {
+    while !store.replicas.acquire_discard_permit().await {
         let jitter = Duration::from_millis(store.member.draw_random() % 1000);
         tokio::time::sleep(REPAIR_RETRY_INTERVAL + jitter).await;
     }
@@ -117,14 +116,6 @@ fn record_pass(
         Err(error) => tracing::warn!(%error, "cannot scrub the metadata"),
     }
     None
-}
-
-async fn are_all_voters_active(store: &Arc<PayloadStore>) -> bool {
-    let mut shards = store.replicas.list_shards();
-    shards.retain(|shard| shard.get_view().standing != Standing::Empty);
-    let calls = shards.iter().map(|shard| store.replicas.count_active_voters(shard.id));
-    let counts = futures::future::join_all(calls).await;
-    counts.into_iter().all(|count| count.is_ok_and(|count| count >= VOTER_COUNT))
 }
 
 #[cfg(test)]

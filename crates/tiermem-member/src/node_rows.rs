@@ -15,6 +15,8 @@ pub const CLUSTER_KEY: &[u8] = b"\0c";
 pub const ERASURE_TIME_KEY: &[u8] = b"\0e";
 /// The fingerprint with which the node was last a member of a running cluster.
 pub(crate) const FINGERPRINT_KEY: &[u8] = b"\0f";
+/// The first state of the cluster, on the nodes that `init` has named.
+pub const GENESIS_KEY: &[u8] = b"\0g";
 /// With a shard ID: the keyspaces and the applied position of its replica.
 pub const REPLICA_PREFIX: &[u8] = b"\0r";
 /// With a shard ID: the progress of its pack scrub.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_control::StartVerdict;
+use tiermem_control::{ClusterMap, StartVerdict};
 use tiermem_proto::{Error, NodeId, Result};
 use tiermem_storage::StorageError;
 use tiermem_transport::{Lane, PeerCall, PeerRequest, PeerState, RaftBatch, Route, Sender};
@@ -71,18 +71,20 @@ impl Member {
     pub fn accept_sender(&self, sender: Sender) -> bool {
         let map = self.get_map();
         // A drill calls the previous addresses of its nodes, which must have no effect.
-        if !self.cluster.addresses.is_known_sender(&map, sender) {
-            return false;
-        }
+        self.cluster.addresses.is_known_sender(&map, sender)
+            && self.accept_history(&map, sender, &map.nodes[&sender.id].info.name)
+            && self.cluster.addresses.accept_sender(&map, sender)
+    }
+
+    /// Whether `sender` runs in the same copy of the cluster as this node, whose map is `map`.
+    pub fn accept_history(&self, map: &ClusterMap, sender: Sender, peer_name: &str) -> bool {
         let (ownership, own) =
-            (get_ownership(&map), self.cluster.history.describe_node(&map, sender.id));
+            (get_ownership(map), self.cluster.history.describe_node(map, sender.id));
         // The Raft logs of two histories have different committed entries at the same indexes.
         let has_diverged = ownership.lineage.has_diverged(own, sender.history);
-        let verdict = self.cluster.verify_starts(&map, self.id, sender);
+        let verdict = self.cluster.verify_starts(map, self.id, sender);
         match (verdict, has_diverged) {
-            (StartVerdict::Accept, false) => {
-                return self.cluster.addresses.accept_sender(&map, sender);
-            }
+            (StartVerdict::Accept, false) => return true,
             (StartVerdict::Defer, false) => return false,
             _ => {}
         }
@@ -95,7 +97,6 @@ impl Member {
         peers.extend(
             sender.history.confirmed_fingerprint.filter(|_| has_diverged).map(|_| sender.id),
         );
-        let peer_name = &map.nodes[&sender.id].info.name;
         let is_restored = own.is_resumed && own.confirmed_fingerprint.is_none();
         if verdict == StartVerdict::Exit || is_restored && peers.len() > MAX_MISSING_VOTERS {
             self.tasks.fail(StorageError::Fatal(format!(

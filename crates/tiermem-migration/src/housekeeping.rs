@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tiermem_control::NodeState;
 use tiermem_member::Warning;
 use tiermem_placement::ArchiveLatencyFilter;
 use tiermem_placement::Policy;
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::{Epoch, NodeId, Result};
+use tiermem_proto::{Epoch, Result};
 use tiermem_shard::{Command, ShardRecord, query};
 use tokio::time::Instant;
 
@@ -48,13 +47,9 @@ impl Engine {
             .run_after(self.report_single_copies(&shard))
             .run_after((!shard.open_attempts.is_empty()).then_some(Duration::ZERO));
         self.close_attempts(&shard, &mut state.ownerless_times).await?;
-        let map = self.member.get_map();
-        let draining = map.nodes.iter().filter(|(_, node)| node.state == NodeState::Draining);
-        let members = &self.shard.get_membership().members;
-        let draining: BTreeSet<NodeId> =
-            draining.map(|(id, _)| *id).filter(|id| members.contains_key(id)).collect();
-        if draining != shard.excluded_holders {
-            self.shard.propose(&Command::SetExcludedHolders(draining)).await?;
+        // A build of cluster version 4 excludes draining members, whose copies a commit may need.
+        if !shard.excluded_holders.is_empty() {
+            self.shard.propose(&Command::SetExcludedHolders(BTreeSet::new())).await?;
         }
         let targets = *Policy::new(&self.member.policy.get_config()).kind_targets();
         if targets != shard.kind_targets {

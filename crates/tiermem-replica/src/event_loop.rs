@@ -52,6 +52,7 @@ pub(crate) struct EventLoop {
 pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver>) -> Result<()> {
     let inputs = host.inputs.lock().take().expect("the replicas are started once");
     crate::control::register_calls(host);
+    crate::discard_permit::register_calls(host);
     crate::leader_calls::register_calls(host);
     snapshot::register_calls(host);
     let index = host.member.environment.index.snapshot();

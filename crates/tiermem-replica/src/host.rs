@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 use tiermem_consensus::Standing;
@@ -53,6 +53,8 @@ pub struct ReplicaHost {
     pub log_floors: Mutex<BTreeMap<ShardId, u64>>,
     /// The size of the entries that were written since the last periodic flush of the index.
     pub(crate) unflushed_log_bytes: AtomicU64,
+    /// The node asks for, or has, the permit to discard all its replicas.
+    pub(crate) is_discarding: AtomicBool,
     inbox_budget: InboxBudget,
 }
 
@@ -70,6 +72,7 @@ impl ReplicaHost {
             snapshot_sessions: SnapshotSessions::default(),
             log_floors: Mutex::default(),
             unflushed_log_bytes: AtomicU64::new(0),
+            is_discarding: AtomicBool::new(false),
             inbox_budget: InboxBudget::default(),
         })
     }

@@ -23,21 +23,9 @@ impl PeerCall for Propose {
     }
 }
 
-/// Counts the voters of a shard that its leader knows to be active.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct CountActiveVoters(ShardId);
-
-impl PeerCall for CountActiveVoters {
-    const NAME: &str = "CountActiveVoters";
-    type Reply = usize;
-}
-
 pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
     host.member.calls.register(host, |host, Propose(shard, command)| async move {
         host.get_led_shard(shard)?.propose(&command).await
-    });
-    host.member.calls.register(host, |host, CountActiveVoters(shard)| async move {
-        Ok(host.get_led_shard(shard)?.get_view().active_voter_count)
     });
 }
 
@@ -45,11 +33,6 @@ impl ReplicaHost {
     /// Commits and applies `command` through the leader of the data shard `shard`.
     pub async fn propose(&self, shard: ShardId, command: Command) -> Result<Outcome> {
         self.call_leader(shard, Propose(shard, command)).await
-    }
-
-    /// Asks the leader of `shard` for the number of its active voters.
-    pub async fn count_active_voters(&self, shard: ShardId) -> Result<usize> {
-        self.call_leader(shard, CountActiveVoters(shard)).await
     }
 
     /// Calls the leader of `shard`. It tries each desired replica at most once, and follows hints.

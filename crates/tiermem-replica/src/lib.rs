@@ -4,6 +4,7 @@
 //! together with the applied position, and the log is truncated only through a flushed position.
 
 mod control;
+mod discard_permit;
 mod event_loop;
 mod halt;
 mod hedge_delay;

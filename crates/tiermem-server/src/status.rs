@@ -277,7 +277,8 @@ mod tests {
 
     #[test]
     fn replaced_node_is_reported_until_it_is_declared_lost() {
-        for (state, expected) in [("down", "warning"), ("lost", "healthy")] {
+        for (state, expected) in [("down", "warning"), ("draining", "warning"), ("lost", "healthy")]
+        {
             let mut nodes = create_nodes();
             nodes.push(NodeStatus { node_id: 6, state: state.into(), ..Default::default() });
             assert_eq!(summarize(nodes).health, expected);

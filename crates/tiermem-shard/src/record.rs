@@ -200,7 +200,7 @@ pub struct ShardRecord {
     pub open_attempts: BTreeSet<Epoch>,
     /// For each node, the boot that has checked its segments against this shard.
     pub checked_boots: BTreeMap<NodeId, BootId>,
-    /// Nodes that may receive no new copies, because they are draining.
+    /// Nodes that may receive no new copies. Only a build of cluster version 4 adds any.
     pub excluded_holders: BTreeSet<NodeId>,
     /// Identifies the policy with which all due times were computed.
     pub policy_fingerprint: u64,

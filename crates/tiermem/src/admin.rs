@@ -1,6 +1,6 @@
 //! `init`, `node drain` and `node declare-lost`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -11,6 +11,8 @@ use tiermem_security::{Credentials, DIRECTORY_VARIABLE};
 use crate::connection::Connection;
 use crate::output::{format_bytes, print_diagnostic, print_line};
 
+/// `node drain` fails once its node has been unreachable for this long.
+const DRAIN_CONTACT_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The arguments of `init`.
@@ -76,7 +78,7 @@ impl DrainArguments {
         if self.no_wait {
             return Ok(());
         }
-        let mut previous_progress = String::new();
+        let (mut previous_progress, mut contact_time) = (String::new(), Instant::now());
         loop {
             let status = client.get_status().await;
             let status = status.context("cannot follow the drain, which continues")?;
@@ -88,7 +90,18 @@ impl DrainArguments {
                 _ => {}
             }
             let (replica_count, size) = (node.replicas.len(), format_bytes(node.nvme_bytes));
-            let progress = format!("{name:?} holds {replica_count} replicas and {size}");
+            let progress = if node.reachable {
+                contact_time = Instant::now();
+                format!("{name:?} holds {replica_count} replicas and {size}")
+            } else if contact_time.elapsed() < DRAIN_CONTACT_TIMEOUT {
+                format!("{name:?} is unreachable")
+            } else {
+                bail!(
+                    "node {name:?} has been unreachable for {DRAIN_CONTACT_TIMEOUT:?}; other nodes \
+                     still take over its replicas; restart it and repeat this command, or if it \
+                     will never return, run `tiermem node declare-lost {name}`"
+                );
+            };
             if progress != previous_progress {
                 print_diagnostic(&progress);
                 previous_progress = progress;

@@ -6,6 +6,7 @@ mod output;
 mod preferred_quorum;
 mod reads;
 mod receive;
+mod timeouts;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -80,6 +81,7 @@ pub struct Replica {
     observed_role: (u64, StateRole),
     tick_count: u64,
     election_timeout: usize,
+    timeouts: timeouts::Timeouts,
     next_transfer_tick: u64,
     idleness: idle::Idleness,
     reads: reads::Reads,
@@ -132,6 +134,7 @@ impl Replica {
             lost: Arc::default(),
             peers: BTreeMap::new(),
             tick_count: 0,
+            timeouts: Default::default(),
             next_transfer_tick: 0,
             idleness: idle::Idleness::default(),
             reads: Default::default(),
@@ -252,10 +255,17 @@ impl Replica {
             for node in self.get_surplus_lost_voters() {
                 self.mark_recently_active(node);
             }
+            self.check_leader_quorum();
+        }
+        if self.pending_updates.is_empty() && !self.raw.has_ready() {
+            // The last voter that is not lost receives no vote.
+            self.conclude_election();
         }
         // raft-rs draws its timeouts from an unseeded generator.
         self.raw.raft.set_randomized_election_timeout(self.election_timeout);
-        self.raw.tick();
+        if self.admit_election_tick() {
+            self.raw.tick();
+        }
         if self.raw.raft.election_elapsed == 0 {
             self.election_timeout = self.random.random_range(ELECTION_TICKS);
             if self.raw.raft.state == StateRole::PreCandidate {
@@ -358,6 +368,8 @@ impl Replica {
     fn observe_role(&mut self) {
         let role = (self.term(), self.raw.raft.state);
         if role != self.observed_role {
+            self.timeouts.election_count += u32::from(role.0 != self.observed_role.0);
+            self.timeouts.quorum_tick = self.tick_count;
             self.observed_role = role;
             self.wake_replica();
             self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;

@@ -82,6 +82,7 @@ impl Replica {
             && let Some(update) = self.pending_updates.pop_front_if(|update| update.token <= token)
         {
             self.raw.on_persist_ready(update.last_ready_number);
+            self.timeouts.write_ticks = self.tick_count - update.start_tick;
             self.output.messages.extend(update.messages);
         }
         if self.is_leader() {

@@ -191,17 +191,27 @@ impl Replica {
             .unwrap_or_default()
     }
 
-    /// Withholds granted votes from raft-rs until they form a quorum.
-    fn count_vote(&mut self, from: NodeId, standing: Standing, message: Message) {
-        let expected = match self.raw.raft.state {
-            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.term() + 1),
-            StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.term()),
-            StateRole::Follower | StateRole::Leader => return,
-        };
-        if (message.get_msg_type(), message.term) != expected {
-            return;
+    /// The type and the term of the responses that grant a vote in the running election.
+    fn get_expected_vote(&self) -> Option<(MessageType, u64)> {
+        match self.raw.raft.state {
+            StateRole::PreCandidate => {
+                Some((MessageType::MsgRequestPreVoteResponse, self.term() + 1))
+            }
+            StateRole::Candidate => Some((MessageType::MsgRequestVoteResponse, self.term())),
+            StateRole::Follower | StateRole::Leader => None,
         }
-        self.get_peer(from).vote.raise(standing, 1);
+    }
+
+    fn count_vote(&mut self, from: NodeId, standing: Standing, message: Message) {
+        if self.get_expected_vote() == Some((message.get_msg_type(), message.term)) {
+            self.get_peer(from).vote.raise(standing, 1);
+            self.conclude_election();
+        }
+    }
+
+    /// Passes the granted votes on to raft-rs once they form a quorum.
+    pub(super) fn conclude_election(&mut self) {
+        let Some((msg_type, term)) = self.get_expected_vote() else { return };
         if self.compute_quorum(1, |peer| peer.vote) == 0 {
             return;
         }
@@ -211,7 +221,7 @@ impl Replica {
         let role = self.observed_role;
         for voter in voters {
             if self.observed_role == role {
-                self.step(Message { from: voter.0.into(), ..message.clone() });
+                self.step(Message { msg_type, term, from: voter.0.into(), ..Message::default() });
             }
         }
     }

@@ -72,7 +72,7 @@ impl PayloadStore {
         {
             return Ok(None);
         }
-        let mut available_bytes: Vec<u64> = (self.list_holders(shard).into_iter())
+        let mut available_bytes: Vec<u64> = (self.list_commit_holders(shard).into_iter())
             .map(|holder| member.get_peer_health(holder))
             .filter_map(|health| health.is_responsive.then_some(health.available_bytes))
             .collect();

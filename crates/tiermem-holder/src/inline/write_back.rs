@@ -109,7 +109,7 @@ impl Writer<'_> {
     ) -> Result<Vec<Vec<Option<Location>>>> {
         let Self { store, shard, .. } = *self;
         let (size_bytes, copy_count) = (measure_writes(writes), get_copy_count());
-        let holders = store.sort_holders(store.list_holders(shard), size_bytes);
+        let holders = store.sort_holders(store.list_commit_holders(shard), size_bytes);
         let first_holders = &holders[..copy_count.min(holders.len())];
         let warm_holder = store.find_warm_holder(shard);
         let timeout = compute_transfer_timeout(size_bytes, Priority::Foreground);

@@ -175,10 +175,26 @@ async fn exchange_addresses(
     })?;
     let (sender, leader_address) = (report.sender, report.leader_address.take());
     adopt_report(node, report)?;
+    if is_for_seed && !node.member.get_map().nodes.contains_key(&sender.id) {
+        fetch_seed_map(node, address, sender).await?;
+    }
     node.member.cluster.addresses.accept_sender(&node.member.get_map(), sender);
     // The map of the seed may already have the new addresses.
     send_heartbeat(node, sender.id, Vec::new()).await?;
     Ok(leader_address)
+}
+
+/// Adopts the map of `seed`, which has joined after the last map of this node. No other node may be
+/// left that this node knows, and it exchanges heartbeats only with those.
+async fn fetch_seed_map(node: &Node, address: &str, seed: Sender) -> Result<()> {
+    let network = &node.member.environment.network;
+    let description = network.call_address(address, &Describe, EXCHANGE_INTERVAL).await?;
+    if let Some(map) = description.map
+        && node.member.accept_history(&node.member.get_map(), seed, &description.identity.info.name)
+    {
+        node.member.cluster.adopt_map(map);
+    }
+    Ok(())
 }
 
 /// Stops this node if its advertised address leads to another process with its name. The peers of

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use tiermem_backup::restore::Founders;
 use tiermem_control::{ClusterMap, ClusterPolicy, Founder, NodeInfo, NodeState};
 use tiermem_member::ClusterRecord;
-use tiermem_proto::codec::version::get_supported_versions;
+use tiermem_member::node_rows::{GENESIS_KEY, encode_row, load_row};
+use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
 use tiermem_proto::{Error, ErrorKind, NodeId, Result};
 use tiermem_replica::{Genesis, create_initial_rows, submit};
 use tiermem_storage::StorageError;
@@ -41,7 +42,7 @@ impl PeerCall for Describe {
 pub(crate) struct Description {
     pub identity: Founder,
     pub map: Option<ClusterMap>,
-    /// Known to the boots that founded the cluster.
+    /// Known to the founders. Those that an interrupted `init` has not reached start from it.
     pub genesis: Option<Genesis>,
     /// All members must have the same.
     pub archive_url: String,
@@ -87,6 +88,9 @@ impl NodeService {
     }
 
     pub(crate) async fn resume_or_join(self: &Arc<Self>) -> Result<(), StorageError> {
+        if let Some(genesis) = load_row(&*self.environment.index.snapshot(), GENESIS_KEY)? {
+            self.genesis.get_or_init(|| genesis);
+        }
         if let Some(record) = ClusterRecord::load(&*self.environment.index.snapshot())? {
             return self.start_member(record).await;
         }
@@ -123,7 +127,9 @@ impl NodeService {
         tracing::info!(node = %record.node_id, cluster = %record.map.cluster_id, "starting");
         check_cluster_version(&record.map).map_err(StorageError::Fatal)?;
         let node = Node::open(self.options.clone(), self.environment.clone(), record).await?;
-        start_subsystems(&node, &self.options, self.genesis.get().is_some())?;
+        let is_founding_boot =
+            self.genesis.get().is_some_and(|genesis| genesis.boots.contains(&self.options.boot));
+        start_subsystems(&node, &self.options, is_founding_boot)?;
         assert!(self.node.set(node).is_ok(), "the node became a member twice");
         Ok(())
     }
@@ -237,12 +243,18 @@ impl NodeService {
     pub(crate) async fn bootstrap(&self, genesis: Genesis) -> Result<()> {
         let Some(position) = genesis.boots.iter().position(|boot| *boot == self.options.boot)
         else {
+            if self.genesis.get() == Some(&genesis) {
+                return Ok(());
+            }
             let name = &self.options.info.name;
             return Err(Error::unavailable(format!("node {name:?} restarted during init")));
         };
         self.check_no_restore().await?;
         let id = NodeId(position as u32 + 1);
-        let rows = create_initial_rows(id, &genesis);
+        let mut rows = create_initial_rows(id, &genesis);
+        if genesis.map.extension.cluster_version >= ClusterVersion::V5 {
+            rows.push(encode_row(GENESIS_KEY, &genesis));
+        }
         let record = ClusterRecord::new(id, genesis.map.clone());
         if *self.genesis.get_or_init(|| genesis.clone()) != genesis {
             return Err(create_membership_error(&self.options.info.name, &genesis.map));

@@ -85,10 +85,13 @@ pub(super) async fn run_activations(node: Arc<Node>) {
     }
 }
 
-/// Whether `id` has been drained of all replicas. Such a node stays in the map after it has stopped.
+/// Whether `id` is draining, and the moves of all its replicas and copies have finished. Such a node
+/// stays in the map after it has stopped.
 fn is_drained(map: &ClusterMap, id: NodeId) -> bool {
     map.nodes[&id].state == NodeState::Draining
-        && map.shards.values().all(|shard| !shard.replicas.contains(&id))
+        && map.shards.values().all(|shard| {
+            !shard.replicas.contains(&id) && shard.moves.iter().all(|change| change.source != id)
+        })
 }
 
 /// Returns the newest version that any of `nodes` supports, if all of them support it.

@@ -120,10 +120,10 @@ pub(super) fn assess_health(
     ClusterStatus { healthy, health, problems, warnings, conditions, ..Default::default() }
 }
 
-/// Reports the nodes that are down and have been replaced in all shards, so that no shard names them.
+/// Reports the unreachable nodes that have been replaced in all shards, so that no shard names them.
 fn list_down_nodes(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Vec<HealthCondition> {
     let is_replaced = |node: &&NodeStatus| {
-        node.state == "down"
+        matches!(&*node.state, "down" | "draining")
             && !node.reachable
             && !shards.values().any(|replicas| replicas.contains(&node.node_id))
     };

@@ -174,6 +174,11 @@ impl Machine {
         DirectoryIdentity { attributes, ..DirectoryIdentity::default() }
     }
 
+    /// Gives the data directory its first identity again, as the rollback of a block device does.
+    pub fn reset_directory_identity(&self) {
+        self.directory_id.store(0, Ordering::Relaxed);
+    }
+
     pub(super) fn get_boot(&self) -> Option<Arc<Boot>> {
         self.boot.lock().clone()
     }

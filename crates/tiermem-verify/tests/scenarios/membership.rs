@@ -1,5 +1,7 @@
 //! Recovery from the loss of power, disks and machines.
 
+mod availability;
+
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::{ErrorKind, Tier, api};
 use tiermem_verify::simulation::ClusterOptions;

@@ -1,0 +1,56 @@
+//! The timeouts that raft-rs cannot decide: that of an election on slow disks, and that of a leader
+//! whose responsive followers are no quorum.
+
+use raft::StateRole;
+
+use super::Replica;
+
+/// A leader steps down after this many ticks without heartbeat responses of a quorum.
+const QUORUM_TIMEOUT_TICKS: u64 = 20;
+/// The election timeout grows by its normal length for this many ticks of the latest log write.
+const WRITE_TICKS_PER_FACTOR: u64 = 2;
+/// Limits that growth, because one stalled write says little about the next one.
+const MAX_WRITE_FACTOR: u64 = 4;
+const MAX_TIMEOUT_FACTOR: u64 = 32;
+
+#[derive(Default)]
+pub(super) struct Timeouts {
+    /// The duration of the latest log write.
+    pub write_ticks: u64,
+    /// The terms that have begun since this replica last knew a leader.
+    pub election_count: u32,
+    /// The tick of the election, or a later one in which a quorum had answered heartbeats.
+    pub quorum_tick: u64,
+}
+
+impl Replica {
+    /// Whether this tick counts toward the election timeout.
+    ///
+    /// An election takes the fsync of the candidate and then those of the voters. A timeout below
+    /// their sum lets none succeed, and a random part below one fsync splits the votes.
+    pub(super) fn admit_election_tick(&mut self) -> bool {
+        if self.leader().is_some() {
+            self.timeouts.election_count = 0;
+        }
+        let Timeouts { write_ticks, election_count, .. } = self.timeouts;
+        // A repeated pre-vote ends no election.
+        if election_count == 0 || self.raw.raft.state == StateRole::PreCandidate {
+            return true;
+        }
+        let factor = (write_ticks / WRITE_TICKS_PER_FACTOR)
+            .clamp(1, MAX_WRITE_FACTOR)
+            .saturating_mul(2u64.saturating_pow(election_count - 1));
+        self.pending_updates.is_empty()
+            && self.tick_count.is_multiple_of(factor.min(MAX_TIMEOUT_FACTOR))
+    }
+
+    /// Ends the role of a leader that can neither commit nor confirm reads. raft-rs also counts
+    /// recovering voters, and the followers that hear such a leader would vote for no other.
+    pub(super) fn check_leader_quorum(&mut self) {
+        let quorum_tick = self.compute_quorum(self.tick_count, |peer| peer.heartbeat_tick);
+        self.timeouts.quorum_tick = self.timeouts.quorum_tick.max(quorum_tick);
+        if self.tick_count - self.timeouts.quorum_tick > QUORUM_TIMEOUT_TICKS {
+            self.raw.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+    }
+}
