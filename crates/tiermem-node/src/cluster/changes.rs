@@ -61,8 +61,11 @@ impl NodeService {
         });
         let names = Vec::from_iter(unreached.map(|(_, node)| node.info.name.clone()));
         if names.len() > MAX_MISSING_VOTERS {
-            let shards = Vec::from_iter(map.shards.keys().copied());
-            let replies = join_all(shards.into_iter().map(|id| replicas.count_active_voters(id)));
+            let shards = Vec::from_iter(map.data_shards().map(|(id, _)| id));
+            // This entry has no effect, but needs a reachable leader with a quorum.
+            let probe =
+                |id| replicas.propose(id, tiermem_shard::Command::CloseAttempts(Vec::new()));
+            let replies = join_all(shards.into_iter().map(probe));
             if replies.await.iter().any(Result::is_err) {
                 let message = format!(
                     "token {id} is revoked, but the unreachable nodes {} may lead a shard and accept \
