@@ -11,7 +11,7 @@ use tiermem_storage::Result;
 use crate::copies::{LOCAL_COPY_COUNT, has_local_copy_count};
 use crate::keys::{self, Key};
 use crate::parts::PayloadExtension;
-use crate::range_deletion::INLINE_DELETION_BUDGET;
+use crate::range_deletion::DeletionBudget;
 use crate::request::Execution;
 use crate::rows::{
     self, ChunkRow, IndexEntries, ObjectRow, PayloadRun, TraceId, TraceRow, get_row,
@@ -82,6 +82,7 @@ impl Writer<'_> {
             _ => None,
         });
         rows::prefetch_objects(&self.rows, &group, &record, names);
+        let deletion_budget = DeletionBudget::new(&operations, self.extension.cluster_version);
         let mut editor = GroupEditor {
             writer: self,
             group: &group,
@@ -90,7 +91,7 @@ impl Writer<'_> {
             ttl_time: time,
             next_ordinal: 0,
             put_count: 0,
-            deletion_budget: INLINE_DELETION_BUDGET,
+            deletion_budget,
             receipt: Receipt { version, ..Receipt::default() },
             stale_segments: BTreeSet::new(),
             has_deleted_objects: false,
@@ -193,7 +194,7 @@ struct GroupEditor<'w, 'a> {
     ttl_time: AgingTime,
     next_ordinal: u32,
     put_count: u32,
-    deletion_budget: usize,
+    deletion_budget: DeletionBudget,
     receipt: Receipt,
     stale_segments: BTreeSet<SegmentId>,
     has_deleted_objects: bool,
@@ -216,7 +217,7 @@ impl GroupEditor<'_, '_> {
                 // A queued deletion would not hide the earlier writes of this commit. The API puts
                 // ranges first.
                 if self.put_count > 0 || !self.receipt.first_offsets.is_empty() {
-                    self.deletion_budget = usize::MAX;
+                    self.deletion_budget = DeletionBudget::UNLIMITED;
                 }
                 let Self { writer, group, record, deletion_budget, time, .. } = self;
                 let count_objects =

@@ -6,20 +6,51 @@
 //! range, except for the span of the names that have been written in it since.
 
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, codec};
 use tiermem_storage::Result;
 
-use crate::GroupRecord;
 use crate::keys::{Key, RowRange};
 use crate::rows::{Garbage, GarbageKind, ObjectRow};
 use crate::writer::Writer;
+use crate::{GroupRecord, Operation};
 
 /// The number of objects and payloads that the range deletions of one commit remove themselves.
-pub(crate) const INLINE_DELETION_BUDGET: usize = 1024;
+const INLINE_DELETION_BUDGET: usize = 1024;
 /// The budget of each range after that is spent, so that small ranges are never recorded.
 const MIN_RANGE_BUDGET: usize = 16;
 /// Bounds the size of a group row.
 const MAX_PENDING_DELETION_COUNT: usize = 256;
+/// The rows that a commit with more ranges than its group row can record removes before it falls back
+/// to `MIN_RANGE_BUDGET`.
+const MANY_RANGES_BUDGET: usize = 200_000;
+
+/// The rows that the range deletions of one commit may still remove themselves.
+pub(crate) struct DeletionBudget {
+    row_count: usize,
+    /// While it lasts, it refills `row_count` to `INLINE_DELETION_BUDGET` for each range.
+    reserve_row_count: usize,
+}
+
+impl DeletionBudget {
+    pub const UNLIMITED: Self = Self { row_count: usize::MAX, reserve_row_count: 0 };
+
+    pub fn new(operations: &[Operation], cluster_version: ClusterVersion) -> Self {
+        let ranges = operations.iter().filter(|o| matches!(o, Operation::DeleteRange { .. }));
+        let has_reserve =
+            cluster_version >= ClusterVersion::V5 && ranges.count() > MAX_PENDING_DELETION_COUNT;
+        let reserve_row_count = if has_reserve { MANY_RANGES_BUDGET } else { 0 };
+        Self { row_count: INLINE_DELETION_BUDGET, reserve_row_count }
+    }
+
+    fn begin_range(&mut self) -> &mut usize {
+        let refill =
+            INLINE_DELETION_BUDGET.saturating_sub(self.row_count).min(self.reserve_row_count);
+        self.reserve_row_count -= refill;
+        self.row_count = MIN_RANGE_BUDGET.max(self.row_count + refill);
+        &mut self.row_count
+    }
+}
 
 /// A deleted name range whose objects have not all been collected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,10 +119,10 @@ impl Writer<'_> {
         group: &GroupKey,
         record: &mut GroupRecord,
         mut rows: RowRange,
-        budget: &mut usize,
+        budget: &mut DeletionBudget,
         time: AgingTime,
     ) -> Result<Result<(), Error>> {
-        *budget = MIN_RANGE_BUDGET.max(*budget);
+        let budget = budget.begin_range();
         if self.remove_objects(group, record, &mut rows, record.version + 1, budget)? {
             return Ok(Ok(()));
         }

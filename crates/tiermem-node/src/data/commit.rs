@@ -24,6 +24,7 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
 use super::caller::{Caller, TenantScope};
+use super::name_ranges::remove_overlaps;
 use super::upload::Value;
 use crate::node::Node;
 
@@ -204,7 +205,8 @@ fn convert_conditions(header: &api::CommitRequest) -> Vec<Condition> {
 
 fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Operation> {
     let mut operations = Vec::from_iter(header.delete_group.then_some(Operation::DeleteGroup));
-    operations.extend(header.delete_ranges.into_iter().map(|range| Operation::DeleteRange {
+    let ranges = remove_overlaps(header.delete_ranges);
+    operations.extend(ranges.into_iter().map(|range| Operation::DeleteRange {
         prefix: range.prefix,
         start: range.start,
         end: range.end,

@@ -1,5 +1,7 @@
 //! Deletions of name ranges that exceed the budget of one commit.
 
+use tiermem_proto::codec::version::ClusterVersion;
+
 use crate::fixture::*;
 use crate::recording_index::RecordingIndex;
 
@@ -114,4 +116,21 @@ fn range_read_skips_hidden_objects_outside_the_rewritten_names() {
         // The fifth row is the hidden `old/2001`.
         assert_eq!(index.into_reads().scanned_row_count, 5, "reverse: {reverse}");
     }
+}
+
+#[test]
+fn many_small_ranges_are_deleted_from_cluster_version_5() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+    let puts = (0..8000).map(|index| build_put(&format!("{}/{index}", index % 400), vec![]));
+    let large_puts = (0..1500).map(|index| build_put(&format!("large/{index}"), vec![]));
+    shard.commit(&group, puts.chain(large_puts).chain([build_put("kept", vec![])]).collect());
+    let mut deletions = Vec::from_iter((0..400).map(|index| build_deletion(&format!("{index}/"))));
+    deletions.push(build_deletion("large/"));
+    let commit = shard.build_commit(&group, deletions.clone());
+    assert_eq!(expect_refusal(shard.write(&commit)).kind(), ErrorKind::LimitExceeded);
+
+    shard.apply(Command::ActivateVersion(ClusterVersion::V5));
+    shard.commit(&group, deletions);
+    assert_eq!(list_names(&shard, &group, false), ["kept"]);
+    assert_eq!(shard.get_group(&group).unwrap().range_deletions.len(), 1);
 }
