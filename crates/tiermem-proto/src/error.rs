@@ -9,6 +9,8 @@ use crate::api::{ErrorDetail, ErrorKind, RequestId};
 use crate::{NodeId, codec};
 
 const DETAIL_METADATA_KEY: &str = "tiermem-error-bin";
+/// Percent-encoding can triple a message, and many gRPC libraries accept only 8 KiB of headers.
+const MAX_STATUS_MESSAGE_BYTES: usize = 2048;
 
 /// The result of an API call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -87,6 +89,16 @@ impl Error {
     }
 }
 
+/// Omits the middle of a long message, because its cause often follows the names that it quotes.
+fn truncate_message(mut message: String) -> String {
+    if message.len() > MAX_STATUS_MESSAGE_BYTES {
+        let start = message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES / 2);
+        let end = message.ceil_char_boundary(message.len() - MAX_STATUS_MESSAGE_BYTES / 2);
+        message.replace_range(start..end, &format!("[{} bytes omitted]", end - start));
+    }
+    message
+}
+
 impl From<Error> for Status {
     fn from(error: Error) -> Self {
         let code = match error.kind() {
@@ -104,7 +116,7 @@ impl From<Error> for Status {
             ErrorKind::RequestExpired => Code::FailedPrecondition,
         };
         let detail = MetadataValue::from_bytes(&error.detail.encode_to_vec());
-        let mut status = Status::new(code, error.message);
+        let mut status = Status::new(code, truncate_message(error.message));
         status.metadata_mut().insert_bin(DETAIL_METADATA_KEY, detail);
         status
     }
@@ -145,5 +157,22 @@ impl<'de> Deserialize<'de> for Error {
         let (message, detail) = <(String, Vec<u8>)>::deserialize(deserializer)?;
         let detail = ErrorDetail::decode(&detail[..]).map_err(serde::de::Error::custom)?;
         Ok(Self { message, detail })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_message_fits_the_header_limit_and_keeps_both_ends() {
+        for name in ["\u{1}".repeat(3072), "\u{e01}".repeat(1024)] {
+            let error = Error::new(ErrorKind::NotFound, format!("group {name:?} is absent"));
+            let headers = Status::from(error).into_http::<()>().into_parts().0.headers;
+            assert!(headers["grpc-message"].len() < 7000);
+            let error = Error::from_status(&Status::from_header_map(&headers).unwrap()).unwrap();
+            assert_eq!(error.kind(), ErrorKind::NotFound);
+            assert!(error.message.starts_with("group") && error.message.ends_with("is absent"));
+        }
     }
 }
