@@ -115,6 +115,13 @@ impl Admission {
         permit.ok_or_else(|| self.reject(resource, RejectionReason::Full))
     }
 
+    /// Counts memory that is already in use. That never fails, but keeps later work out.
+    pub fn force_admit(&self, resource: Resource, flow: FlowId, cost: u64) -> Permit {
+        let (request, now) = (Request::new(flow, cost, None), Instant::now());
+        let grant = self.0.lock().get_queue(resource, now).grant(request, now);
+        self.create_permit(resource, grant)
+    }
+
     /// Rejects a new call whose steps would wait longer than the delay limit of `resource`, or than
     /// half of the time until its deadline. That keeps the calls that have begun from timing out.
     pub fn check_delay(&self, resource: Resource, flow: FlowId) -> Result<(), Rejection> {

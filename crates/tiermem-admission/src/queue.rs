@@ -329,7 +329,8 @@ impl<W> Queue<W> {
         used_cost < capacity || used_cost < self.limits.hard_limit && flow_cost < get_share()
     }
 
-    fn grant(&mut self, request: Request, now: Instant) -> Grant {
+    /// Admits `request`, whether or not there is room.
+    pub fn grant(&mut self, request: Request, now: Instant) -> Grant {
         self.status.used_cost += request.cost;
         self.status.admitted_count += 1;
         let admission_index = self.status.admitted_count;

@@ -25,6 +25,8 @@ pub fn compute_call_cost(bytes: u64) -> u64 {
 pub enum Resource {
     /// The running backups of shards. Each holds a pack in memory, and a snapshot of the index.
     Backups,
+    /// The bytes of request messages, from their length prefix until their call ends.
+    RequestMemory,
     /// The slots of calls that this node passes to a leader. They are separate from [`Self::Calls`],
     /// because two nodes that forward to each other would otherwise wait for each other.
     Forwards,
@@ -52,12 +54,18 @@ pub enum Resource {
     ArchiveRequests,
     /// The same for other GETs and for DELETEs.
     BackgroundArchiveRequests,
+    /// The bytes of responses that have not been written to their sockets.
+    ResponseMemory,
+    /// The bytes of the other resources that streams may keep on a saturated node while they wait for
+    /// their clients.
+    StalledMemory,
 }
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 16] = [
         Self::Backups,
+        Self::RequestMemory,
         Self::Forwards,
         Self::Calls,
         Self::CallMemory,
@@ -70,12 +78,15 @@ impl Resource {
         Self::BackgroundArchiveReads,
         Self::ArchiveRequests,
         Self::BackgroundArchiveRequests,
+        Self::ResponseMemory,
+        Self::StalledMemory,
     ];
 
     /// The value of the label `resource` in the metrics.
     pub fn get_label(self) -> &'static str {
         match self {
             Self::Backups => "backups",
+            Self::RequestMemory => "request_memory",
             Self::Forwards => "forwards",
             Self::Calls => "calls",
             Self::CallMemory => "call_memory",
@@ -88,6 +99,8 @@ impl Resource {
             Self::BackgroundArchiveReads => "background_archive_reads",
             Self::ArchiveRequests => "archive_requests",
             Self::BackgroundArchiveRequests => "background_archive_requests",
+            Self::ResponseMemory => "response_memory",
+            Self::StalledMemory => "stalled_memory",
         }
     }
 
@@ -111,7 +124,12 @@ impl Resource {
                 max_delay: Duration::from_secs(3),
                 is_late_work_useful: false,
             },
-            Self::StreamBuffers => Limits { hard_limit: 192 * MIB, ..Limits::new(128 * MIB) },
+            Self::RequestMemory | Self::ResponseMemory => {
+                Limits { min_share: 16 * MIB, hard_limit: 640 * MIB, ..Limits::new(384 * MIB) }
+            }
+            Self::StreamBuffers | Self::StalledMemory => {
+                Limits { hard_limit: 192 * MIB, ..Limits::new(128 * MIB) }
+            }
             // At 200 ms for each GET, the capacity carries 335 MB/s. More would only lengthen each
             // GET of a saturated archive.
             Self::ArchiveReads => Limits {

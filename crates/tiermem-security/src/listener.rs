@@ -162,10 +162,22 @@ impl ConnectionHandle {
     /// As [`Self::begin_call`], but leaves a sixteenth of the connections idle, so that a new
     /// connection can always be admitted. The error is the limit on connections with calls.
     pub fn try_begin_call(&self) -> Result<CallGuard, usize> {
-        let active_limit = self.table.limit - self.table.limit.div_ceil(16);
-        let is_refused = self.table.active_count.load(Relaxed) >= active_limit
-            && self.state.usage.lock().call_count == 0;
-        if is_refused { Err(active_limit) } else { Ok(self.begin_call()) }
+        let is_refused = self.is_at_active_limit() && self.state.usage.lock().call_count == 0;
+        if is_refused { Err(self.get_active_limit()) } else { Ok(self.begin_call()) }
+    }
+
+    /// Whether [`Self::try_begin_call`] refuses the calls of idle connections.
+    pub fn is_at_active_limit(&self) -> bool {
+        self.table.active_count.load(Relaxed) >= self.get_active_limit()
+    }
+
+    /// Whether a call has begun on this connection.
+    pub fn is_authenticated(&self) -> bool {
+        self.state.usage.lock().is_authenticated
+    }
+
+    fn get_active_limit(&self) -> usize {
+        self.table.limit - self.table.limit.div_ceil(16)
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A call is authenticated before its message is read, so a caller without a token costs no
 //! buffer. Every service but the two for data requires the admin role, whatever its methods do.
+//! The messages of a data call are counted against the share of its tenant.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -10,8 +11,7 @@ use futures::future::{BoxFuture, Either, Ready, ok};
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
 use tiermem_proto::Result;
-use tiermem_proto::api::{memory_server, pipeline_server};
-use tiermem_security::CallGuard;
+use tiermem_security::{CallGuard, ConnectionHandle};
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::header::ORIGIN;
@@ -20,9 +20,11 @@ use tower::Service;
 
 use crate::access::{Principal, create_denial};
 use crate::grpc::Gateway;
+use crate::grpc::account::StreamAccount;
 use crate::grpc::connections::{begin_data_call, get_connection};
-
-const DATA_SERVICES: [&str; 2] = [memory_server::SERVICE_NAME, pipeline_server::SERVICE_NAME];
+use crate::grpc::method::DataMethod;
+use crate::grpc::request_body::RequestBody;
+use crate::grpc::response_body::ResponseBody;
 
 /// Adds the [`Principal`] to the extensions of a request, or refuses it.
 #[derive(Clone)]
@@ -31,28 +33,64 @@ pub(crate) struct Authentication<Inner> {
     pub inner: Inner,
 }
 
-fn authenticate_call(gateway: &Gateway, request: &Request<Body>) -> Result<Principal> {
+/// What a call holds until its response has been sent.
+struct AcceptedCall {
+    guard: Option<CallGuard>,
+    /// `None` for an operator call.
+    accounting: Option<(DataMethod, Arc<StreamAccount>)>,
+}
+
+fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<AcceptedCall> {
     if request.headers().contains_key(ORIGIN) {
         return Err(create_denial("the gRPC API accepts no request with an Origin header"));
     }
-    let principal = gateway.access.authenticate(&*gateway.get_service()?, request.headers())?;
-    if !request.uri().path().split('/').nth(1).is_some_and(|name| DATA_SERVICES.contains(&name)) {
+    let service = gateway.get_service()?;
+    let principal = gateway.access.authenticate(&service, request.headers())?;
+    let method = DataMethod::parse_path(request.uri().path());
+    if method.is_none() {
         principal.require_admin()?;
     }
-    Ok(principal)
+    let connection = get_connection(request.extensions())?.clone();
+    let guard = begin_call(&connection, method)?;
+    let accounting = method.map(|method| {
+        let admission = service.get_admission().cloned();
+        let account = Arc::new(StreamAccount::new(admission, principal.get_tenant(), connection));
+        let body = RequestBody::new(std::mem::take(request.body_mut()), method, account.clone());
+        *request.body_mut() = Body::new(body);
+        request.extensions_mut().insert(account.clone());
+        (method, account)
+    });
+    request.extensions_mut().insert::<Principal>(principal);
+    Ok(AcceptedCall { guard, accounting })
 }
 
 /// Protects the connection from eviction during the call. Operator calls, and the request for the
 /// routing that precedes them, are admitted at any number of connections.
-fn begin_call(request: &Request<Body>) -> Result<Option<CallGuard>> {
-    let connection = get_connection(request.extensions())?;
-    match request.uri().path().trim_start_matches('/').split_once('/') {
+fn begin_call(
+    connection: &ConnectionHandle,
+    method: Option<DataMethod>,
+) -> Result<Option<CallGuard>> {
+    match method {
         // The stream stays open while it is idle, so each of its calls has a guard instead.
-        Some((pipeline_server::SERVICE_NAME, _)) => Ok(None),
-        Some((memory_server::SERVICE_NAME, method)) if method != "GetRouting" => {
-            begin_data_call(connection).map(Some)
+        Some(DataMethod::Pipeline) => {
+            drop(connection.begin_call());
+            Ok(None)
         }
-        _ => Ok(Some(connection.begin_call())),
+        None | Some(DataMethod::GetRouting) => Ok(Some(connection.begin_call())),
+        Some(_) => begin_data_call(connection).map(Some),
+    }
+}
+
+impl AcceptedCall {
+    fn wrap_response_body(self, mut body: Body) -> Body {
+        let Self { guard, accounting } = self;
+        if let Some((method, account)) = accounting {
+            body = Body::new(ResponseBody::new(body, method, account));
+        }
+        Body::new(body.map_err(move |status| {
+            let _held_until_the_body_ends = &guard;
+            status
+        }))
     }
 }
 
@@ -72,18 +110,11 @@ where
     }
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
-        let principal = authenticate_call(&self.gateway, &request);
-        match principal.and_then(|principal| Ok((principal, begin_call(&request)?))) {
-            Ok((principal, guard)) => {
-                request.extensions_mut().insert(principal);
-                let attach_guard = |body: Body| {
-                    Body::new(body.map_err(move |status| {
-                        let _held_until_the_body_ends = &guard;
-                        status
-                    }))
-                };
+        match accept_call(&self.gateway, &mut request) {
+            Ok(call) => {
                 let response = self.inner.call(request);
-                Either::Left(response.map_ok(|response| response.map(attach_guard)).boxed())
+                let wrap_body = |body| call.wrap_response_body(body);
+                Either::Left(response.map_ok(|response| response.map(wrap_body)).boxed())
             }
             Err(error) => Either::Right(ok(Status::from(error).into_http())),
         }

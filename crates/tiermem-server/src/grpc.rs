@@ -1,8 +1,15 @@
 //! The gRPC server, and what its services share.
 
+pub(crate) mod account;
+mod client_socket;
 pub(crate) mod connections;
 pub(crate) mod deadline;
+mod element_count;
 pub(crate) mod listener;
+pub(crate) mod method;
+pub(crate) mod request_body;
+pub(crate) mod response_body;
+mod stall;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -178,6 +185,9 @@ fn create_stop_error(service: &NodeService, effect: Effect) -> Error {
 
 /// Converts the failure of tonic to receive a request message, which therefore had no effect.
 pub(crate) fn convert_receive_error(status: &Status) -> Error {
+    if let Some(error) = Error::from_status(status) {
+        return error;
+    }
     let cause = status.message();
     match status.code() {
         Code::OutOfRange => Error::new(

@@ -10,6 +10,7 @@ use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
+use tiermem_admission::Resource;
 use tiermem_member::Warning;
 use tiermem_proto::Error;
 use tiermem_proto::api::access_server::AccessServer;
@@ -29,7 +30,10 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
+use super::account::is_saturated;
+use super::client_socket::ClientSocket;
 use super::deadline::parse_timeout;
+use super::response_body::run_until_stalled;
 use super::{Gateway, convert_receive_error};
 use crate::authentication::Authentication;
 
@@ -45,13 +49,16 @@ const WARNING_TTL: Duration = Duration::from_secs(300);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client cancels all its calls to a node at once when that node stops leading.
 const MAX_PENDING_RESET_STREAMS: usize = 16_384;
+/// Bounds the unsent replies of a connection. It is above the calls that the admission control runs
+/// and queues, so that a forwarded call does not wait behind those of another tenant.
+const MAX_CONCURRENT_STREAMS: u32 = 16_384;
 
 #[derive(Clone)]
 struct Executor(Workers);
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, future: F) {
-        self.0.spawn(future);
+        self.0.spawn(run_until_stalled(future));
     }
 }
 
@@ -78,17 +85,25 @@ pub(crate) async fn serve_clients(
         let service =
             service_fn(move |request| serve_call(service.clone(), connection.clone(), request));
         let (acceptor, builder, watcher) = (acceptor.clone(), builder.clone(), shutdown.watcher());
+        let (gateway, connection) = (gateway.clone(), permit.get_handle());
         workers.spawn(permit.run_until_evicted(async move {
-            if let Ok(Ok(stream)) = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await
-                && let Err(error) =
-                    watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await
-            {
+            let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket));
+            let Ok(Ok(stream)) = handshake.await else { return };
+            let stream =
+                ClientSocket::new(stream, connection, move || lacks_response_memory(&gateway));
+            let connection = builder.serve_connection(TokioIo::new(stream), service);
+            if let Err(error) = watcher.watch(connection).await {
                 tracing::debug!(%error, "a client connection ended");
             }
         }));
     }
     drop(listener);
     shutdown.shutdown().await;
+}
+
+fn lacks_response_memory(gateway: &Gateway) -> bool {
+    let Ok(service) = gateway.get_service() else { return false };
+    service.get_admission().is_ok_and(|admission| is_saturated(admission, Resource::ResponseMemory))
 }
 
 fn create_routes(gateway: &Arc<Gateway>) -> Routes {
@@ -109,8 +124,7 @@ fn configure_http2(workers: &Workers) -> http2::Builder<Executor> {
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .keep_alive_interval(KEEPALIVE_INTERVAL)
-        // The admission control limits the calls, so a stream never waits behind another tenant's.
-        .max_concurrent_streams(None)
+        .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
         .max_local_error_reset_streams(None)
         .max_pending_accept_reset_streams(MAX_PENDING_RESET_STREAMS);
     builder

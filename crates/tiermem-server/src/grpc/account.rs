@@ -1,0 +1,114 @@
+//! Counts the messages that one gRPC stream holds in memory against the share of its tenant.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tiermem_admission::{Admission, BULK_STEP_BYTES, FlowId, Permit, Resource};
+use tiermem_proto::{Error, Result};
+use tiermem_security::ConnectionHandle;
+use tonic::Extensions;
+
+/// A message of up to this size takes no more memory than the state of its stream. It is never refused.
+pub(crate) const UNCOUNTED_MESSAGE_BYTES: usize = 4 << 10;
+/// Smaller messages have a share of their own, so that the large ones of a tenant do not keep them out.
+pub(crate) const LARGE_MESSAGE_BYTES: usize = 2 * BULK_STEP_BYTES as usize;
+/// The resources that a stream can hold while it waits for its client.
+const CLIENT_RESOURCES: [Resource; 3] =
+    [Resource::RequestMemory, Resource::CallMemory, Resource::ResponseMemory];
+
+/// The account of one stream. It lives until the response has been sent.
+pub(crate) struct StreamAccount {
+    /// An error until the node has joined a cluster.
+    admission: Result<Admission>,
+    flow: FlowId,
+    connection: ConnectionHandle,
+    charged_bytes: Arc<AtomicU64>,
+    /// The charge for the latest request message.
+    pub request_charge: Mutex<Option<Charge>>,
+}
+
+/// Memory of a stream, which is released when this is dropped.
+pub(crate) struct Charge {
+    permit: Permit,
+    charged_bytes: Arc<AtomicU64>,
+}
+
+/// The account of the request with `extensions`.
+pub(crate) fn get_account(extensions: &Extensions) -> Result<Arc<StreamAccount>> {
+    extensions.get().cloned().ok_or_else(|| Error::internal("the request has no account"))
+}
+
+/// Whether `resource` is used up to its capacity.
+pub(crate) fn is_saturated(admission: &Admission, resource: Resource) -> bool {
+    let status = admission.get_status(resource);
+    status.used_cost >= status.capacity
+}
+
+impl StreamAccount {
+    pub fn new(admission: Result<Admission>, tenant: &str, connection: ConnectionHandle) -> Self {
+        let (charged_bytes, request_charge) = Default::default();
+        Self {
+            admission,
+            flow: FlowId::of_tenant(tenant),
+            connection,
+            charged_bytes,
+            request_charge,
+        }
+    }
+
+    /// Charges `bytes`, unless the tenant has used up its share. It never waits: a waiting request
+    /// would fill the flow-control window of its connection, and a response already takes its memory.
+    pub fn try_charge(&self, resource: Resource, bytes: usize) -> Result<Charge> {
+        let admission = self.admission.as_ref().map_err(Error::clone)?;
+        Ok(self.create_charge(admission.admit_now(
+            resource,
+            self.select_flow(bytes),
+            bytes as u64,
+        )?))
+    }
+
+    /// Charges the `bytes` of a response that cannot be refused any more.
+    pub fn charge_response(&self, bytes: usize) -> Option<Charge> {
+        let (admission, flow) = (self.admission.as_ref().ok()?, self.flow.to_stream_flow());
+        Some(self.create_charge(admission.force_admit(
+            Resource::ResponseMemory,
+            flow,
+            bytes as u64,
+        )))
+    }
+
+    /// Admits the stream as one that waits for its client.
+    pub fn try_admit_stall(&self) -> Option<Permit> {
+        // An upload holds two parts that are not charged here.
+        let bytes = self.charged_bytes.load(Relaxed).max(2 * BULK_STEP_BYTES);
+        self.admission.as_ref().ok()?.admit_now(Resource::StalledMemory, self.flow, bytes).ok()
+    }
+
+    /// Whether the node refuses or delays calls for lack of something that streams hold.
+    pub fn is_node_saturated(&self) -> bool {
+        let lacks_memory = |admission| CLIENT_RESOURCES.iter().any(|r| is_saturated(admission, *r));
+        self.connection.is_at_active_limit() || self.admission.as_ref().is_ok_and(lacks_memory)
+    }
+
+    fn select_flow(&self, bytes: usize) -> FlowId {
+        if bytes < LARGE_MESSAGE_BYTES { self.flow } else { self.flow.to_stream_flow() }
+    }
+
+    fn create_charge(&self, permit: Permit) -> Charge {
+        self.charged_bytes.fetch_add(permit.get_cost(), Relaxed);
+        Charge { permit, charged_bytes: self.charged_bytes.clone() }
+    }
+}
+
+impl Charge {
+    pub fn get_bytes(&self) -> usize {
+        self.permit.get_cost() as usize
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.charged_bytes.fetch_sub(self.permit.get_cost(), Relaxed);
+    }
+}

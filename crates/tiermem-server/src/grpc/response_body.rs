@@ -1,0 +1,135 @@
+//! Charges the bytes of a response until the connection has written them, and resets a stream whose
+//! client does not read them.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use hyper::body::{Body as HttpBody, Frame};
+use parking_lot::Mutex;
+use tiermem_admission::Resource;
+use tiermem_proto::Result;
+use tonic::Status;
+use tonic::body::Body;
+use tonic::codegen::http::HeaderMap;
+
+use super::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
+use super::method::DataMethod;
+use super::stall::{StallTimer, TRANSFER_TIMEOUT};
+
+/// hyper queues a whole frame as soon as the client accepts one byte of it. Only small frames
+/// therefore show whether the client reads.
+const CHUNK_BYTES: usize = 64 << 10;
+/// The end of each message is an uncharged copy. hyper takes it once the client has accepted all
+/// charged bytes, so the task of the stream, which alone can reset it, lasts until then.
+const TAIL_BYTES: usize = 1 << 10;
+
+tokio::task_local! {
+    /// Set while hyper holds a frame of the response. It does not poll the body meanwhile.
+    static SEND_TIMER: Mutex<Option<(StallTimer, Arc<StreamAccount>)>>;
+}
+
+/// Runs the `task` of one HTTP/2 stream. If its response stalls, it drops the task, which resets the stream.
+pub(super) async fn run_until_stalled(task: impl Future) {
+    let mut task = pin!(task);
+    let poll_task = std::future::poll_fn(|context| {
+        if task.as_mut().poll(context).is_ready() {
+            return Poll::Ready(());
+        }
+        SEND_TIMER.with(|slot| {
+            let Some((timer, account)) = &mut *slot.lock() else { return Poll::Pending };
+            let expiry = timer.poll_expiry(context, account, TRANSFER_TIMEOUT);
+            expiry.map(|error| tracing::debug!(%error, "a stream was reset"))
+        })
+    });
+    SEND_TIMER.scope(Mutex::default(), poll_task).await
+}
+
+struct ChargedBytes {
+    data: Bytes,
+    _charge: Option<Charge>,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+/// It must be polled within [`run_until_stalled`].
+pub(crate) struct ResponseBody {
+    inner: Body,
+    account: Arc<StreamAccount>,
+    /// Whether the call has changed no data, and nothing has been sent.
+    may_refuse: bool,
+    unsent: Bytes,
+    tail: Option<Bytes>,
+}
+
+impl ResponseBody {
+    pub fn new(inner: Body, method: DataMethod, account: Arc<StreamAccount>) -> Self {
+        // The other writes have empty responses, which are never refused.
+        let may_refuse = matches!(method, DataMethod::Read | DataMethod::Other);
+        Self { inner, account, may_refuse, unsent: Bytes::new(), tail: None }
+    }
+
+    fn charge_data(&mut self, mut data: Bytes) -> Result<()> {
+        let may_refuse = std::mem::take(&mut self.may_refuse);
+        if data.len() > UNCOUNTED_MESSAGE_BYTES {
+            let charge = match may_refuse {
+                true => Some(self.account.try_charge(Resource::ResponseMemory, data.len())?),
+                false => self.account.charge_response(data.len()),
+            };
+            self.tail = Some(Bytes::copy_from_slice(&data.split_off(data.len() - TAIL_BYTES)));
+            data = Bytes::from_owner(ChargedBytes { data, _charge: charge });
+        }
+        self.unsent = data;
+        Ok(())
+    }
+
+    fn take_chunk(&mut self) -> Option<Bytes> {
+        match self.unsent.len() {
+            0 => self.tail.take(),
+            1..=CHUNK_BYTES => Some(std::mem::take(&mut self.unsent)),
+            _ => Some(self.unsent.split_to(CHUNK_BYTES)),
+        }
+    }
+}
+
+impl HttpBody for ResponseBody {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        let this = self.get_mut();
+        let running_timer = SEND_TIMER.with(|slot| slot.lock().take());
+        loop {
+            if let Some(chunk) = this.take_chunk() {
+                let (mut timer, account) =
+                    running_timer.unwrap_or_else(|| (StallTimer::new(), this.account.clone()));
+                timer.record_transfer(chunk.len());
+                SEND_TIMER.with(|slot| *slot.lock() = Some((timer, account)));
+                return Poll::Ready(Some(Ok(Frame::data(chunk))));
+            }
+            let frame = ready!(Pin::new(&mut this.inner).poll_frame(context)?);
+            let data = match frame.map(Frame::into_data) {
+                Some(Ok(data)) => data,
+                other => return Poll::Ready(other.and_then(Result::err).map(Ok)),
+            };
+            if let Err(refusal) = this.charge_data(data) {
+                let mut trailers = HeaderMap::new();
+                Status::from(refusal).add_header(&mut trailers)?;
+                this.inner = Body::empty();
+                return Poll::Ready(Some(Ok(Frame::trailers(trailers))));
+            }
+        }
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.unsent.is_empty() && self.tail.is_none() && self.inner.is_end_stream()
+    }
+}
