@@ -29,6 +29,8 @@ pub(crate) struct ChannelFactory {
     authorization: Option<HeaderValue>,
     /// The tenant of the token, or the default one.
     pub tenant: Arc<str>,
+    /// Whether the client is that of a node.
+    pub is_forwarding: bool,
 }
 
 impl ChannelFactory {
@@ -51,7 +53,7 @@ impl ChannelFactory {
             value
         });
         let tenant = token.and_then(|token| token.get_parts().tenant).unwrap_or(DEFAULT_TENANT);
-        Self { tls, authorization, tenant: tenant.into() }
+        Self { tls, authorization, tenant: tenant.into(), is_forwarding: false }
     }
 
     /// Validates `address`, and selects TLS if there is a CA certificate.

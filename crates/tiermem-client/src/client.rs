@@ -79,8 +79,9 @@ impl Client {
             Some(credentials) => credentials,
             None => ClientCredentials::resolve(None, None)?,
         };
-        let router =
-            Router::new(endpoints, !options.forwarding, ChannelFactory::new(&credentials))?;
+        let mut channels = ChannelFactory::new(&credentials);
+        channels.is_forwarding = options.forwarding;
+        let router = Router::new(endpoints, !options.forwarding, channels)?;
         options.timeout = options.timeout.min(MAX_TIMEOUT);
         Ok(Self {
             router: Arc::new(router),

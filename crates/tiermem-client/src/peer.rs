@@ -29,6 +29,8 @@ const SILENCE_BACKOFF_PERIOD: Duration = Duration::from_secs(300);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const FRAME_BYTES: u32 = 64 << 10;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// A node buffers this much of each download that it forwards.
+const FORWARDED_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// Far above the stream window, so that unread downloads do not block other calls.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
@@ -103,7 +105,10 @@ impl Peer {
             .tcp_nodelay(true)
             .connect_timeout(CONNECT_TIMEOUT)
             .max_frame_size(FRAME_BYTES)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_stream_window_size(match channels.is_forwarding {
+                true => FORWARDED_STREAM_WINDOW_BYTES,
+                false => STREAM_WINDOW_BYTES,
+            })
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         Ok(Self {
             address: address.into(),

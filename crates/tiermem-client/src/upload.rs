@@ -30,6 +30,8 @@ struct Upload {
     retained: Option<Vec<Part>>,
     source: BoxStream<'static, Result<Part>>,
     source_bytes: usize,
+    /// Takes `source_bytes`, and returns whether they are within the replay limit.
+    may_retain: Box<dyn FnMut(usize) -> bool + Send>,
 }
 
 impl Upload {
@@ -40,7 +42,7 @@ impl Upload {
         }
         let Some(part) = self.source.next().await.transpose()? else { return Ok(None) };
         self.source_bytes += part.encoded_len();
-        if self.source_bytes > REPLAY_LIMIT_BYTES {
+        if self.retained.is_some() && !(self.may_retain)(self.source_bytes) {
             self.retained = None;
         }
         if let Some(parts) = &mut self.retained {
@@ -79,8 +81,20 @@ impl Client {
     /// commit has no effect. Attempts are repeated only until 64 MiB of `parts` have been consumed.
     pub async fn commit_stream(
         &self,
+        header: CommitRequest,
+        parts: impl Stream<Item = Result<Part>> + Send + 'static,
+    ) -> Result<CommitResponse> {
+        self.commit_stream_with_replay_limit(header, parts, |bytes| bytes <= REPLAY_LIMIT_BYTES)
+            .await
+    }
+
+    /// As [`Self::commit_stream`]. `may_retain` gets the total size of the consumed parts after each
+    /// one. Once it returns false, those parts are dropped and no attempt is repeated.
+    pub async fn commit_stream_with_replay_limit(
+        &self,
         mut header: CommitRequest,
         parts: impl Stream<Item = Result<Part>> + Send + 'static,
+        may_retain: impl FnMut(usize) -> bool + Send + 'static,
     ) -> Result<CommitResponse> {
         limits::validate_commit(&header)?;
         let key = self.encode_group_key(&header.namespace, &header.group)?;
@@ -90,7 +104,8 @@ impl Client {
         let quantity = "the size of the names and metadata of the commit in bytes";
         let header_limit = limits::MAX_MESSAGE_BYTES as u64 - 1024;
         limits::check_limit(quantity, header.encoded_len() as u64, header_limit)?;
-        let upload = Upload { retained, source: source.fuse().boxed(), source_bytes: 0 };
+        let (source, may_retain) = (source.fuse().boxed(), Box::new(may_retain));
+        let upload = Upload { retained, source, source_bytes: 0, may_retain };
         let upload = Mutex::new(upload);
         let state = self.begin_write(header.request_id);
         self.call(Target::Key(key.as_bytes()), state, |attempt| {
@@ -111,7 +126,7 @@ async fn send_upload(
     if upload.retained.is_none() {
         return Err(Failure::Aborted(Error::unavailable(format!(
             "the upload was interrupted after {} bytes, and a streamed source can be repeated \
-             only up to {REPLAY_LIMIT_BYTES} bytes",
+             only while it is in memory, at most up to {REPLAY_LIMIT_BYTES} bytes",
             upload.source_bytes
         ))));
     }

@@ -5,6 +5,7 @@ mod client_socket;
 pub(crate) mod connections;
 pub(crate) mod deadline;
 mod element_count;
+pub(crate) mod forwarded_upload;
 pub(crate) mod listener;
 pub(crate) mod method;
 pub(crate) mod request_body;

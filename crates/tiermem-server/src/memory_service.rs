@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use tiermem_admission::run_with_deadline;
+use prost::Message as _;
+use tiermem_admission::{BULK_STEP_BYTES, Resource, run_with_deadline};
 use tiermem_client::{Client, ClientOptions};
 use tiermem_node::{Caller, CommitUpload, NodeService};
 use tiermem_proto::api::memory_server::Memory;
@@ -15,12 +16,16 @@ use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::access::{Metering, Principal};
+use crate::grpc::account::{Charge, get_account};
 use crate::grpc::deadline::{parse_deadline, run_forwarded_call};
+use crate::grpc::forwarded_upload::forward_upload;
 use crate::grpc::{Effect, Gateway, Reply, convert_receive_error, run_until_stopped};
 use crate::monitoring::{Measured, Operation};
 
 /// A move takes as long as its group is large, so the deadline of the caller is the real limit.
 const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A download holds two parts ahead of the one that is being sent.
+const DOWNLOAD_BYTES: usize = 2 * BULK_STEP_BYTES as usize;
 
 fn allows_forwarding<T>(request: &Request<T>) -> bool {
     !request.metadata().contains_key(DIRECT_METADATA_KEY)
@@ -123,6 +128,7 @@ impl Memory for Gateway {
     ) -> Reply<api::CommitResponse> {
         let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let may_forward = allows_forwarding(&request);
+        let account = get_account(request.extensions())?;
         let mut parts = request.into_inner().map(|message| {
             let part = message.map_err(|status| convert_receive_error(&status))?.part;
             part.ok_or_else(|| Error::invalid_argument("a part of the commit stream is empty"))
@@ -139,10 +145,9 @@ impl Memory for Gateway {
         let commit = async {
             let upload = timer.check(service.begin_commit(principal.get_caller(), &header));
             if may_forward && is_not_leader(&upload) {
-                return self
-                    .get_principal_forwarder(&principal)?
-                    .commit_stream(header, parts)
-                    .await;
+                let forwarder = self.get_principal_forwarder(&principal)?;
+                let admission = service.get_admission()?.clone();
+                return forward_upload(forwarder, admission, &account, header, parts).await;
             }
             let result = timer.record(receive_upload(upload?, parts).await);
             if may_forward && is_not_leader(&result) {
@@ -170,6 +175,7 @@ impl Memory for Gateway {
             let (header, data) = client.read_stream(message).await?;
             Ok((header, Some(data)))
         };
+        let account = get_account(request.extensions())?;
         let (header, data) = self
             .dispatch(
                 request,
@@ -179,10 +185,13 @@ impl Memory for Gateway {
                 forward,
             )
             .await?;
+        // The encoder keeps the capacity of its buffer until the stream ends.
+        let stream_bytes = header.encoded_len() + DOWNLOAD_BYTES;
         let make_part = |part| api::ReadPart { part: Some(part) };
         let header = stream::iter([Ok(make_part(read_part::Part::Header(header)))]);
         let Some(data) = data else { return Ok(Response::new(header.boxed())) };
-        let data = stream_until_stopped(service.clone(), data);
+        let charge = account.try_charge(Resource::ResponseMemory, stream_bytes)?;
+        let data = stream_until_stopped(service.clone(), data, charge);
         let data = self
             .check_each_part(service, principal, data)
             .map(move |data| Ok(make_part(read_part::Part::Data(data?))));
@@ -197,6 +206,8 @@ impl Memory for Gateway {
     ) -> Reply<Self::ExportGroupStream> {
         let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let forward = async |client: Client, message| client.export_group(message).await;
+        let account = get_account(request.extensions())?;
+        let charge = account.try_charge(Resource::ResponseMemory, DOWNLOAD_BYTES)?;
         let parts = self
             .dispatch(
                 request,
@@ -206,7 +217,7 @@ impl Memory for Gateway {
                 forward,
             )
             .await?;
-        let parts = stream_until_stopped(service.clone(), parts);
+        let parts = stream_until_stopped(service.clone(), parts, charge);
         let parts = self.check_each_part(service, principal, parts);
         Ok(Response::new(parts.map(|part| Ok(api::ExportPart { part: Some(part?) })).boxed()))
     }
@@ -335,13 +346,14 @@ async fn receive_upload(
     }
 }
 
-/// Ends `data` with an error if `service` stops first.
+/// Ends `data` with an error if `service` stops first. The stream holds `charge` until it ends.
 fn stream_until_stopped<T>(
     service: Arc<NodeService>,
     data: BoxStream<'static, Result<T>>,
+    charge: Charge,
 ) -> impl Stream<Item = Result<T>> {
-    stream::try_unfold((service, data), |(service, mut data)| async move {
+    stream::try_unfold((service, data, charge), |(service, mut data, charge)| async move {
         let next = run_until_stopped(&service, Effect::None, data.try_next()).await?;
-        Ok(next.map(|next| (next, (service, data))))
+        Ok(next.map(|next| (next, (service, data, charge))))
     })
 }

@@ -1,29 +1,33 @@
-//! The `Pipeline` service. One task decodes, runs and encodes all calls of a stream, so that calls
-//! that arrive together also reach the log, the peers and the socket together.
+//! The `Pipeline` service. One task decodes and runs all calls of a stream, so that calls that
+//! arrive together also reach the log, the peers and the socket together. It does not depend on the
+//! client: a suspended call would keep its permits, its snapshot and its authorization.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::BoxStream;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use tiermem_admission::run_with_deadline;
+use prost::Message;
+use tiermem_admission::{Resource, run_with_deadline};
 use tiermem_node::{NodeService, read_small};
 use tiermem_proto::api::pipeline_request::Call;
 use tiermem_proto::api::pipeline_response::Result as CallResult;
 use tiermem_proto::api::pipeline_server::Pipeline;
-use tiermem_proto::api::{PipelineRequest, PipelineResponse};
+use tiermem_proto::api::{PipelineRequest, PipelineResponse, ReadResponse};
 use tiermem_proto::{Error, Result};
 use tiermem_security::ConnectionHandle;
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::access::{AccessControl, Metering, Principal};
 use crate::grpc::Gateway;
+use crate::grpc::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES, get_account};
 use crate::grpc::connections::{begin_data_call, get_connection};
 use crate::monitoring::{Operation, RequestMetrics};
 
-/// A stream with this many unanswered calls is not read further.
+/// A stream with this many running calls and unread responses is not read further.
 const MAX_CONCURRENT_CALLS: usize = 1024;
 
 #[tonic::async_trait]
@@ -38,19 +42,37 @@ impl Pipeline for Gateway {
         let tasks = service.environment.tasks.clone();
         let (access, metrics) = (self.access.clone(), self.request_metrics.clone());
         let connection = get_connection(request.extensions())?.clone();
-        let caller = Arc::new(Caller { connection, service, principal, access, metrics });
-        let responses = (request.into_inner())
-            .try_filter(|request| ready(request.call.is_some() || request.confirmation.is_none()))
-            .map_ok(move |request| caller.clone().answer_request(request))
-            .try_buffer_unordered(MAX_CONCURRENT_CALLS);
-        let stop = async move { tasks.wait_until_stopped().await };
-        Ok(Response::new(responses.take_until(stop).boxed()))
+        let account = get_account(request.extensions())?;
+        let caller = Caller { connection, account, service, principal, access, metrics };
+        let (sender, mut receiver) = mpsc::channel(MAX_CONCURRENT_CALLS);
+        tasks.spawn(async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                () = caller.answer_requests(request.into_inner(), &sender) => {}
+            }
+        });
+        let responses = stream::poll_fn(move |context| receiver.poll_recv(context));
+        Ok(Response::new(responses.map_ok(|(response, _charge)| response).boxed()))
+    }
+}
+
+/// A response that the client has yet to read, with the charge for its memory.
+type QueuedResponse = (PipelineResponse, Option<Charge>);
+
+/// Copies the slices of payloads, which would keep the whole payloads in memory without a charge.
+fn detach_slices(response: &mut ReadResponse) {
+    let ranges = response.objects.iter_mut().filter(|object| object.data_length < object.size);
+    let records = response.traces.iter_mut().flat_map(|trace| &mut trace.records);
+    for data in ranges.map(|object| &mut object.data).chain(records) {
+        *data = Bytes::copy_from_slice(data);
     }
 }
 
 /// What the calls of one stream share.
 struct Caller {
     connection: ConnectionHandle,
+    account: Arc<StreamAccount>,
     service: Arc<NodeService>,
     principal: Principal,
     access: Arc<AccessControl>,
@@ -58,24 +80,61 @@ struct Caller {
 }
 
 impl Caller {
-    async fn answer_request(
-        self: Arc<Self>,
-        request: PipelineRequest,
-    ) -> Result<PipelineResponse, Status> {
+    /// Each call reserves the slot of its response before it starts, so it never waits for the client.
+    async fn answer_requests(
+        &self,
+        mut requests: Streaming<PipelineRequest>,
+        sender: &mpsc::Sender<Result<QueuedResponse, Status>>,
+    ) {
+        let mut calls = FuturesUnordered::new();
+        let failure = loop {
+            let receive_request =
+                async { Some((sender.reserve().await.ok()?, requests.next().await?)) };
+            // A call is validated and admitted before the next request is decoded.
+            let next = tokio::select! {
+                biased;
+                Some(()) = calls.next() => continue,
+                next = receive_request => next,
+            };
+            match next {
+                Some((_, Ok(PipelineRequest { call: None, confirmation: Some(_), .. }))) => {}
+                Some((slot, Ok(request))) => {
+                    calls.push(async move { slot.send(Ok(self.answer_request(request).await)) })
+                }
+                Some((slot, Err(status))) => break Some((slot, status)),
+                None => break None,
+            }
+        };
+        calls.collect::<()>().await;
+        failure.into_iter().for_each(|(slot, status)| slot.send(Err(status)));
+    }
+
+    async fn answer_request(&self, request: PipelineRequest) -> QueuedResponse {
         let timeout = Duration::from_millis(request.timeout_ms.into());
         let deadline = (!timeout.is_zero()).then(|| Instant::now() + timeout);
         let result = run_with_deadline(deadline, self.run_call(request.call)).await;
+        let mut charge = None;
+        let result = result.and_then(|mut result| {
+            if let CallResult::Read(response) = &mut result {
+                let bytes = response.encoded_len();
+                if bytes > UNCOUNTED_MESSAGE_BYTES {
+                    charge = Some(self.account.try_charge(Resource::ResponseMemory, bytes)?);
+                }
+                detach_slices(response);
+            }
+            Ok(result)
+        });
         let result = result.unwrap_or_else(|error| CallResult::Failure(error.into()));
-        Ok(PipelineResponse {
-            call_id: request.call_id,
-            result: Some(result),
-            voter_ids: Vec::new(),
-        })
+        let charge = charge.or_else(|| {
+            self.account.charge_response(size_of::<QueuedResponse>() + result.encoded_len())
+        });
+        let (call_id, result) = (request.call_id, Some(result));
+        (PipelineResponse { call_id, result, voter_ids: Vec::new() }, charge)
     }
 
     /// The calls are boxed, because the queue of the stream would move their large states.
     async fn run_call(&self, call: Option<Call>) -> Result<CallResult> {
-        let Self { connection, service, principal, access, metrics } = self;
+        let Self { connection, service, principal, access, metrics, .. } = self;
         let _guard = begin_data_call(connection)?;
         principal.confirm_absent_tenant(service).await?;
         let tenant = principal.get_tenant();

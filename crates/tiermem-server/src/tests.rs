@@ -25,6 +25,7 @@ mod halts;
 mod late_attempts;
 mod partial_views;
 mod row_repair;
+mod slow_clients;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 

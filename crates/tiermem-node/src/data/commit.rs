@@ -304,3 +304,16 @@ pub(crate) async fn delete_namespace(
     result.map_err(|error| error.with_request_id(id))?;
     Ok(api::DeleteNamespaceResponse {})
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_ranges_become_one_operation() {
+        let delete_ranges =
+            vec![api::NameRange { prefix: "o".into(), ..Default::default() }; 10_000];
+        let header = api::CommitRequest { delete_ranges, ..Default::default() };
+        assert_eq!(convert_operations(header, Vec::new()).len(), 1);
+    }
+}

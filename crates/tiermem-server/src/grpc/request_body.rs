@@ -1,5 +1,8 @@
 //! Admits each request message by its length prefix, before it is buffered or decoded.
 
+#[cfg(test)]
+mod tests;
+
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};

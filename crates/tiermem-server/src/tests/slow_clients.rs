@@ -1,0 +1,198 @@
+//! Clients that send too much, send nothing, or do not read. Permits of the test stand for the
+//! streams of further clients, so that few real ones saturate a node.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tiermem_admission::{Admission, FlowId, Permit, Resource};
+use tiermem_proto::DEFAULT_TENANT;
+use tiermem_proto::api::pipeline_client::PipelineClient;
+use tiermem_proto::api::{pipeline_request, pipeline_response};
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+
+struct Fixture {
+    /// The first node leads the shard of the object.
+    nodes: Vec<TestNode>,
+    _root: tempfile::TempDir,
+}
+
+impl Fixture {
+    async fn start(object_bytes: usize) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let (mut nodes, client) = start_cluster(root.path()).await;
+        client.commit(create_commit("agent", vec![7; object_bytes].into())).await.unwrap();
+        let group = tiermem_proto::GroupKey::new(DEFAULT_TENANT, "agent", "group");
+        nodes.sort_by_cached_key(|node| {
+            let service = node.gateway.get_service().unwrap();
+            service.get_node().unwrap().replicas.find_led_shard(&group).is_err()
+        });
+        Self { nodes, _root: root }
+    }
+}
+
+impl TestNode {
+    fn get_admission(&self) -> Admission {
+        self.gateway.get_service().unwrap().get_admission().unwrap().clone()
+    }
+
+    fn get_used_bytes(&self, resource: Resource) -> usize {
+        self.get_admission().get_status(resource).used_cost as usize
+    }
+
+    fn saturate_resource(&self, resource: Resource) -> Permit {
+        let (admission, flow) = (self.get_admission(), FlowId::of_tenant(DEFAULT_TENANT));
+        admission.force_admit(
+            resource,
+            flow.to_stream_flow(),
+            admission.get_status(resource).capacity,
+        )
+    }
+
+    /// The client then buffers little of a response that it does not read.
+    async fn connect_with_small_window(&self) -> Channel {
+        let endpoint = Channel::from_shared(format!("http://{}", self.get_endpoint())).unwrap();
+        endpoint.initial_stream_window_size(65_535).connect().await.unwrap()
+    }
+}
+
+fn create_read() -> api::ReadRequest {
+    api::ReadRequest {
+        namespace: "agent".into(),
+        group: "group".into(),
+        objects: vec![api::ObjectRead { name: "object".into(), ..Default::default() }],
+        ..Default::default()
+    }
+}
+
+fn assert_overloaded(status: &tonic::Status, expected_text: &str) {
+    assert_eq!(get_kind(status), ErrorKind::Unavailable, "{status:?}");
+    assert!(status.message().contains(expected_text), "{status:?}");
+}
+
+async fn wait_until(description: &str, is_reached: impl Fn() -> bool) {
+    let deadline = Instant::now() + TIMEOUT / 2;
+    while !is_reached() {
+        assert!(Instant::now() < deadline, "not reached: {description}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pipeline_calls_end_while_the_client_does_not_read() {
+    const READ_COUNT: usize = 20;
+    let fixture = Fixture::start(MIB).await;
+    let leader = &fixture.nodes[0];
+    let call = Some(pipeline_request::Call::Read(create_read()));
+    let requests = vec![api::PipelineRequest { call, ..Default::default() }; READ_COUNT];
+    let mut stub = PipelineClient::new(leader.connect_with_small_window().await);
+    let responses = stub.run(stream::iter(requests)).await.unwrap().into_inner();
+    wait_until("the reads have ended, and their responses are charged", || {
+        leader.get_used_bytes(Resource::ResponseMemory) > (READ_COUNT - 1) * MIB
+            && leader.get_admission().get_status(Resource::Calls).used_cost == 0
+    })
+    .await;
+    let responses: Vec<_> = responses.try_collect().await.unwrap();
+    assert_eq!(responses.len(), READ_COUNT);
+    for response in responses {
+        let Some(pipeline_response::Result::Read(read)) = response.result else { panic!() };
+        assert!(read.objects[0].data == vec![7; MIB]);
+    }
+    wait_until("nothing is charged", || leader.get_used_bytes(Resource::ResponseMemory) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_responses_are_charged_and_end_on_a_saturated_node() {
+    let fixture = Fixture::start(8 * MIB).await;
+    // The smaller response is one message, and the larger one a stream. The second node forwards.
+    for (node, length) in fixture.nodes.iter().zip([3 * MIB, 8 * MIB]) {
+        let mut read = create_read();
+        read.objects[0].length = Some(length as u64);
+        let mut stub = MemoryClient::new(node.connect_with_small_window().await);
+        let parts = stub.read_stream(read.clone()).await.unwrap().into_inner();
+        let get_used_bytes = || node.get_used_bytes(Resource::ResponseMemory);
+        wait_until("the response is charged", || get_used_bytes() >= 3 * MIB).await;
+
+        let permit = node.saturate_resource(Resource::ResponseMemory);
+        assert_overloaded(&stub.read(read.clone()).await.unwrap_err(), "response_memory");
+        read.objects[0].length = Some(100_000);
+        stub.read(read).await.unwrap();
+
+        let _permit = node.saturate_resource(Resource::StalledMemory);
+        wait_until("the response is freed", || get_used_bytes() as u64 == permit.get_cost()).await;
+        assert!(parts.try_collect::<Vec<_>>().await.is_err());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_uploads_leave_room_on_a_saturated_node() {
+    let fixture = Fixture::start(1).await;
+    let part = Some(commit_part::Part::Header(create_commit("agent", Bytes::new())));
+    let start_upload = |channel: &Channel, part_count| {
+        let parts = stream::iter(vec![api::CommitPart { part: part.clone() }; part_count]);
+        let mut stub = MemoryClient::new(channel.clone());
+        tokio::spawn(async move { stub.commit_stream(parts.chain(stream::pending())).await })
+    };
+    let [leader, follower, ..] = &fixture.nodes[..] else { panic!() };
+    let channel = leader.connect().await;
+    let uploads = Vec::from_iter((0..192).map(|_| start_upload(&channel, 1)));
+    let is_saturated = || leader.get_used_bytes(Resource::CallMemory) >= 384 * MIB;
+    wait_until("an upload has ended", || uploads.iter().any(JoinHandle::is_finished)).await;
+    wait_until("the leader has room", || !is_saturated()).await;
+    assert!(leader.get_used_bytes(Resource::CallMemory) >= 128 * MIB);
+
+    // A stream without a header, and a forwarded one.
+    let channel = follower.connect().await;
+    let uploads = FuturesUnordered::from_iter([0, 1].map(|count| start_upload(&channel, count)));
+    wait_until("the upload is charged", || follower.get_used_bytes(Resource::CallMemory) > 0).await;
+    let _permits = [Resource::CallMemory, Resource::StalledMemory]
+        .map(|resource| follower.saturate_resource(resource));
+    assert_overloaded(&start_upload(&channel, 1).await.unwrap().unwrap_err(), "call_memory");
+    for result in timeout(TIMEOUT / 2, uploads.collect::<Vec<_>>()).await.unwrap() {
+        assert_overloaded(&result.unwrap().unwrap_err(), "the client has transferred less");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_requests_are_admitted_and_counted_before_they_are_decoded() {
+    let fixture = Fixture::start(1).await;
+    let node = &fixture.nodes[0];
+    let mut stub = MemoryClient::new(node.connect().await);
+    let large_commit = create_commit("agent", vec![0; 3 * MIB].into());
+    let permit = node.saturate_resource(Resource::RequestMemory);
+    assert_overloaded(&stub.commit(large_commit.clone()).await.unwrap_err(), "request_memory");
+    stub.commit(create_commit("agent", vec![0; 100_000].into())).await.unwrap();
+    drop(permit);
+    stub.commit(large_commit.clone()).await.unwrap();
+
+    let deletes = vec![String::new(); 40_000];
+    let status = stub.commit(api::CommitRequest { deletes, ..large_commit }).await.unwrap_err();
+    assert_eq!(get_kind(&status), ErrorKind::LimitExceeded);
+    assert!(status.message().contains("10000 operations or selections"), "{status:?}");
+    wait_until("nothing is charged", || node.get_used_bytes(Resource::RequestMemory) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn connection_that_does_not_read_its_refusals_is_closed() {
+    let root = tempfile::tempdir().unwrap();
+    let nodes = start_nodes(root.path(), 1).await;
+    let mut socket = tokio::net::TcpStream::connect(nodes[0].get_endpoint()).await.unwrap();
+    socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    // HPACK for `POST http://a/` with an `origin`, which the authentication refuses.
+    let headers = b"\x83\x86\x84\x01\x01a\x00\x06origin\x01a";
+    let send_calls = async {
+        for stream_id in (1u32..).step_by(2) {
+            let prefix = [0, 0, headers.len() as u8, 1, 5];
+            let frame = [&prefix[..], &stream_id.to_be_bytes(), headers].concat();
+            if socket.write_all(&frame).await.is_err() {
+                return stream_id / 2;
+            }
+        }
+        unreachable!()
+    };
+    let call_count = timeout(TIMEOUT, send_calls).await.unwrap();
+    assert!(call_count > 1000, "call_count: {call_count}");
+}
