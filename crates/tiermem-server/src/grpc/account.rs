@@ -82,7 +82,8 @@ impl StreamAccount {
     pub fn try_admit_stall(&self) -> Option<Permit> {
         // An upload holds two parts that are not charged here.
         let bytes = self.charged_bytes.load(Relaxed).max(2 * BULK_STEP_BYTES);
-        self.admission.as_ref().ok()?.admit_now(Resource::StalledMemory, self.flow, bytes).ok()
+        let (admission, flow) = (self.admission.as_ref().ok()?, self.flow.to_stream_flow());
+        admission.admit_now(Resource::StalledMemory, flow, bytes).ok()
     }
 
     /// Whether the node refuses or delays calls for lack of something that streams hold.
