@@ -33,6 +33,8 @@ pub struct Environment {
     pub archive: Arc<dyn ObjectStore>,
     /// The directory with the index and the log that an earlier boot has set aside.
     pub quarantine_path: Option<std::path::PathBuf>,
+    /// Whether the node started with segments, or with metadata that it set aside as a member.
+    pub has_earlier_files: bool,
     pub directory_identity: DirectoryIdentity,
     /// Runs all tasks of the node. A failure stops them: after `Corrupt`, the node can start again
     /// with an empty index and log.

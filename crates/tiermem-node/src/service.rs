@@ -51,6 +51,7 @@ impl NodeService {
         });
         service.register_admission_calls();
         service.register_restore_calls();
+        service.register_stored_file_calls();
         service.resume_or_join().await?;
         Ok(service)
     }
@@ -58,9 +59,11 @@ impl NodeService {
     /// The subsystems, or `Unavailable` while the node belongs to no cluster.
     pub fn get_node(&self) -> Result<&Arc<Node>> {
         self.node.get().ok_or_else(|| {
+            let advice = self.describe_earlier_files();
             Error::unavailable(format!(
-                "node {:?} belongs to no cluster yet; run `tiermem init`, or start it with --join",
-                self.options.info.name
+                "node {:?} belongs to no cluster yet; {}",
+                self.options.info.name,
+                advice.as_deref().unwrap_or("run `tiermem init`, or start it with --join")
             ))
         })
     }

@@ -3,6 +3,7 @@
 use tiermem_consensus::Standing;
 use tiermem_control::NodeState;
 use tiermem_holder::get_scrub_status;
+use tiermem_member::Warning;
 use tiermem_proto::{NodeId, ShardId, api};
 use tiermem_replica::Shard;
 use tiermem_shard::query;
@@ -83,7 +84,13 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
         log_bytes: service.environment.log.disk_bytes(),
         ..api::NodeStatus::default()
     };
-    let Some(node) = service.node.get() else { return status };
+    let Some(node) = service.node.get() else {
+        let create_warning =
+            |remedy| Warning::new("no_cluster", "this node belongs to no cluster yet", remedy);
+        let warning = service.describe_earlier_files().map(create_warning);
+        status.conditions.extend(warning.map(|warning| warning.mark_unhealthy().into()));
+        return status;
+    };
     let mut migrations = node.migrator.counters.get_status(&node.migrator);
     for shard in node.replicas.list_shards() {
         if let Ok(leadership) = node.migrator.get_leadership(&shard) {

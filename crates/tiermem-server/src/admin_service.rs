@@ -41,7 +41,10 @@ impl Admin for Gateway {
         let token = token.and_then(|value| value.to_str().ok()?.parse().ok());
         let (service, request) = (self.authorize_admin(&request)?, request.into_inner());
         let addresses = derive_peer_addresses(&request.endpoints)?;
-        let init = service.init_with_token(&addresses, request.shard_count, token);
+        let init = async {
+            service.check_founder_files(&addresses).await?;
+            service.init_with_token(&addresses, request.shard_count, token).await
+        };
         let cluster_id = run_until_stopped(&service, Effect::Possible, init).await?;
         Ok(Response::new(api::InitResponse { cluster_id }))
     }

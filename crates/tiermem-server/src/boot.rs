@@ -6,13 +6,13 @@ use std::time::{Duration, SystemTime};
 use object_store::ObjectStore;
 use tiermem_control::NodeInfo;
 use tiermem_member::{Clock, DirectoryIdentity, Environment, NodeOptions};
-use tiermem_node::NodeService;
+use tiermem_node::{NodeService, can_catch_up};
 use tiermem_proto::BootId;
 use tiermem_storage::disk::DirectDisk;
 use tiermem_storage::index::{Index, LsmIndex};
 use tiermem_storage::log::EngineLog;
-use tiermem_storage::{StorageError, Tasks, Workers};
-use tiermem_transport::{PeerProtocol, Transport, serve_peers};
+use tiermem_storage::{StorageError, Tasks, Workers, find_unreadable_file, names_media_error};
+use tiermem_transport::{Network, PeerProtocol, Transport, serve_peers};
 use tokio::net::TcpListener;
 
 use crate::ServerError;
@@ -22,6 +22,8 @@ use crate::security::Security;
 
 /// How often the peer addresses of the cluster map are compared with the stored ones.
 const PEER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a node with unreadable metadata waits for peers that can replace it.
+const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What all boots of a process share.
 pub(crate) struct Host {
@@ -81,19 +83,74 @@ impl Boot {
 impl Host {
     /// Starts the node from its stored metadata, or from none if that is corrupt.
     pub async fn start_boot(&self) -> Result<Boot, ServerError> {
-        if self.directory.has_partial_metadata() {
-            return self.start_empty_boot("only one of the index and the Raft log exists").await;
+        if self.directory.has_partial_metadata()? {
+            let cause = "only one of the index and the Raft log exists";
+            // A first start may have ended between their creation.
+            if self.directory.has_member_files() || !self.directory.read_peer_addresses().is_empty()
+            {
+                self.wait_for_peers(cause).await?;
+            }
+            return self.start_empty_boot(cause, false).await;
         }
         match self.open_boot().await {
-            Err(StorageError::Corrupt(cause)) => self.start_empty_boot(&cause).await,
-            result => Ok(result?),
+            Err(error) => self.start_empty_boot(&self.confirm_damage(error).await?, false).await,
+            Ok(boot) => Ok(boot),
         }
     }
 
+    /// Describes the damage of the closed index or log that has caused `error`. It fails if there is
+    /// no proof of any.
+    pub async fn confirm_damage(&self, error: StorageError) -> Result<String, ServerError> {
+        match error {
+            StorageError::Corrupt(cause) => Ok(cause),
+            StorageError::Fatal(ref message) if names_media_error(message) => {
+                let paths = [self.directory.get_log_path(), self.directory.get_index_path()];
+                let find_file = move || paths.iter().find_map(|path| find_unreadable_file(path));
+                let cause = run_blocking(find_file).await.ok_or(error)?;
+                self.wait_for_peers(&cause).await?;
+                Ok(cause)
+            }
+            error => Err(error.into()),
+        }
+    }
+
+    /// Fails unless peers can replace the metadata. Its `cause` may be temporary, and may have hit
+    /// all nodes.
+    async fn wait_for_peers(&self, cause: &str) -> Result<(), StorageError> {
+        let (name, tasks) = (&self.options.info.name, Tasks::default());
+        let network = self.create_network(&tasks);
+        let addresses =
+            [self.directory.read_peer_addresses(), self.options.seed_addresses.clone()].concat();
+        let poll_peers = async {
+            while !can_catch_up(&network, name, &addresses).await {
+                tokio::time::sleep(PEER_REFRESH_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout(PEER_TIMEOUT, poll_peers).await;
+        tasks.stop();
+        result.map_err(|_| {
+            StorageError::Fatal(format!(
+                "{cause}, and too few peers with the shards of this node answer, so no file was \
+                 changed. Repair the cause, or start the other nodes first. To start without this \
+                 metadata, move `index` and `log` out of the data directory"
+            ))
+        })
+    }
+
+    fn create_network(&self, tasks: &Tasks) -> Arc<dyn Network> {
+        let (name, connector) = (&self.options.info.name, self.security.peer_connector.clone());
+        Arc::new(Transport::<PeerProtocol>::new(name, connector, tasks))
+    }
+
     /// Sets the closed index and log aside because of `cause`, and starts the node without them.
-    pub async fn start_empty_boot(&self, cause: &str) -> Result<Boot, ServerError> {
+    /// `has_caught_up` says that they supersede those that were set aside earlier.
+    pub async fn start_empty_boot(
+        &self,
+        cause: &str,
+        has_caught_up: bool,
+    ) -> Result<Boot, ServerError> {
         let directory = self.directory.clone();
-        let quarantine = run_blocking(move || directory.quarantine_metadata()).await?;
+        let quarantine = run_blocking(move || directory.quarantine_metadata(has_caught_up)).await?;
         let quarantine = quarantine.display();
         tracing::error!(cause, %quarantine, "set corrupt metadata aside; catching up from peers");
         Ok(self.open_boot().await?)
@@ -120,16 +177,13 @@ impl Host {
         }
         let environment = Environment {
             clock: Arc::new(SystemClock),
-            network: Arc::new(Transport::<PeerProtocol>::new(
-                name,
-                self.security.peer_connector.clone(),
-                &tasks,
-            )),
+            network: self.create_network(&tasks),
             disk: Arc::new(disk),
             index: metadata.index.clone(),
             log: metadata.log.clone(),
             archive: self.archive.clone(),
             directory_identity: self.directory_identity.clone(),
+            has_earlier_files: self.directory.has_member_files(),
             quarantine_path: Some(self.directory.get_quarantine_path()),
             tasks: tasks.clone(),
         };

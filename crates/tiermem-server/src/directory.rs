@@ -9,18 +9,19 @@
 //! history      the points of the dashboard
 //! segments/    the NVMe tier
 //! index/ log/  the metadata, which peers can restore
-//! quarantine/  the latest corrupt index and log, for diagnosis; the next erasure pass deletes it
+//! quarantine/  each index and log that was set aside, at least until the node has caught up
 //! ```
 //!
 //! Invariant: the index and the log are discarded together, even across a crash.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use tiermem_proto::durable_fs::{self, sync_directory};
+use tiermem_storage::disk::FileName;
 
 use crate::ServerError;
 
@@ -60,7 +61,7 @@ fn acquire_lock(file: &File) -> Result<(), TryLockError> {
 #[derive(Debug)]
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl DataDirectory {
@@ -75,7 +76,7 @@ impl DataDirectory {
             TryLockError::WouldBlock => ServerError::DirectoryInUse(path.into()),
             TryLockError::Error(cause) => map_error(cause),
         })?;
-        let directory = Self { path: std::path::absolute(path).map_err(map_error)?, _lock: lock };
+        let directory = Self { path: std::path::absolute(path).map_err(map_error)?, lock };
         if let Some(problem) = directory.check_identity(node_name).map_err(map_error)? {
             return Err(ServerError::DirectoryMismatch { directory: path.into(), problem });
         }
@@ -150,14 +151,19 @@ impl DataDirectory {
                 );
                 Err(ServerError::DirectoryMismatch { directory: self.path.clone(), problem })
             }
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(map_error(error)),
             _ => self.replace_file(ARCHIVE_URL_FILE, url).map_err(map_error),
         }
     }
 
     /// Replaces the index and the log, which must be closed, with empty directories. Returns the
-    /// directory that now holds them in place of those of any earlier call.
-    pub fn quarantine_metadata(&self) -> Result<PathBuf, ServerError> {
+    /// directory that now holds them. It keeps those of earlier calls, unless the node `has_caught_up`.
+    pub fn quarantine_metadata(&self, has_caught_up: bool) -> Result<PathBuf, ServerError> {
         let quarantine = || {
+            self.check_location()?;
+            if has_caught_up {
+                durable_fs::remove_directory(&self.get_quarantine_path())?;
+            }
             self.create_subdirectory(NEW_QUARANTINE)?;
             sync_directory(&self.path)?;
             self.prepare_subdirectories()
@@ -165,6 +171,17 @@ impl DataDirectory {
         quarantine()
             .map_err(|cause| ServerError::DirectoryIo { directory: self.path.clone(), cause })?;
         Ok(self.get_quarantine_path())
+    }
+
+    /// Fails if the path no longer leads to the locked directory, whose files then only seem missing.
+    fn check_location(&self) -> io::Result<()> {
+        let identify = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        if self.path.join(LOCK_FILE).metadata().ok().map(identify)
+            == Some(identify(self.lock.metadata()?))
+        {
+            return Ok(());
+        }
+        Err(io::Error::other("it was moved, deleted or unmounted while the node ran"))
     }
 
     /// Returns why the directory is not that of `node_name`. It claims an unused directory.
@@ -199,11 +216,12 @@ impl DataDirectory {
 
     fn claim(&self, node_name: &str) -> io::Result<Option<String>> {
         // The engines delete files that they do not know.
-        let names = [SEGMENTS, INDEX, LOG, QUARANTINE, NEW_QUARANTINE];
-        if let Some(name) = names.into_iter().find(|name| self.has_files(name)) {
-            return Ok(Some(format!(
-                "has files in `{name}`, but no file `{IDENTITY_FILE}`; use an empty directory"
-            )));
+        for name in [SEGMENTS, INDEX, LOG, QUARANTINE, NEW_QUARANTINE] {
+            if self.has_files(name)? {
+                return Ok(Some(format!(
+                    "has files in `{name}`, but no file `{IDENTITY_FILE}`; use an empty directory"
+                )));
+            }
         }
         self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
         self.path.parent().map_or(Ok(()), sync_directory)?;
@@ -223,8 +241,13 @@ impl DataDirectory {
                 ignore_not_found(fs::rename(self.path.join(name), new_quarantine.join(name)))?;
             }
             sync_directory(&new_quarantine)?;
-            durable_fs::remove_directory(&self.path.join(QUARANTINE))?;
-            fs::rename(new_quarantine, self.path.join(QUARANTINE))?;
+            let (mut target, mut number) = (self.get_quarantine_path(), 1);
+            while target.try_exists()? {
+                number += 1;
+                target = self.get_quarantine_path().join(number.to_string());
+            }
+            fs::rename(new_quarantine, &target)?;
+            durable_fs::sync_parent(&target)?;
             sync_directory(&self.path)?;
         }
         for name in [SEGMENTS, INDEX, LOG] {
@@ -239,12 +262,32 @@ impl DataDirectory {
     }
 
     /// Whether exactly one of the index and the log is empty, so that they do not belong together.
-    pub fn has_partial_metadata(&self) -> bool {
-        self.has_files(INDEX) != self.has_files(LOG)
+    pub fn has_partial_metadata(&self) -> Result<bool, ServerError> {
+        let compare = || Ok(self.has_files(INDEX)? != self.has_files(LOG)?);
+        compare().map_err(|cause| ServerError::DirectoryIo { directory: self.path.clone(), cause })
     }
 
-    fn has_files(&self, subdirectory: &str) -> bool {
-        fs::read_dir(self.path.join(subdirectory)).is_ok_and(|mut files| files.next().is_some())
+    /// Whether the directory has segments, or the quarantine of a member. Unreadable ones count.
+    pub fn has_member_files(&self) -> bool {
+        let is_segment = |name: &str| matches!(FileName::parse(name), Some(FileName::Segment(_)));
+        let has_segments = fs::read_dir(self.get_segments_path()).map_or(true, |mut files| {
+            files.any(|file| {
+                file.map_or(true, |file| file.file_name().to_str().is_some_and(is_segment))
+            })
+        });
+        let exists = |name| self.path.join(name).try_exists().unwrap_or(true);
+        has_segments || (exists(QUARANTINE) && exists(PEERS_FILE))
+    }
+
+    fn has_files(&self, subdirectory: &str) -> io::Result<bool> {
+        let files = fs::read_dir(self.path.join(subdirectory));
+        match files.and_then(|mut files| files.next().transpose()) {
+            Ok(file) => Ok(file.is_some()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(error) => {
+                Err(io::Error::new(error.kind(), format!("cannot list `{subdirectory}`: {error}")))
+            }
+        }
     }
 }
 
@@ -322,18 +365,45 @@ mod tests {
     }
 
     #[test]
-    fn quarantine_keeps_segments_and_only_the_latest_metadata() {
+    fn quarantine_keeps_segments_and_earlier_metadata_until_the_node_has_caught_up() {
         let root = tempfile::tempdir().unwrap();
         let directory = DataDirectory::open(root.path(), "a").unwrap();
-        for file_name in ["first", "second"] {
+        let quarantine_file = |file_name, has_caught_up| {
             for name in [SEGMENTS, INDEX, LOG] {
                 fs::write(root.path().join(name).join(file_name), "").unwrap();
             }
-            directory.quarantine_metadata().unwrap();
+            directory.quarantine_metadata(has_caught_up).unwrap()
+        };
+        quarantine_file("first", false);
+        let quarantine = quarantine_file("second", false);
+        for path in ["index/first", "log/first", "2/index/second", "2/log/second"] {
+            assert!(quarantine.join(path).exists(), "{path}");
         }
+        assert!(quarantine_file("third", true).join("index/third").exists());
         let count_files = |name| fs::read_dir(root.path().join(name)).unwrap().count();
-        let names = [SEGMENTS, INDEX, LOG, "quarantine/index", "quarantine/log"];
-        assert_eq!(names.map(count_files), [2, 0, 0, 1, 1]);
+        let names = [SEGMENTS, INDEX, LOG, QUARANTINE, "quarantine/index", "quarantine/log"];
+        assert_eq!(names.map(count_files), [3, 0, 0, 2, 1, 1]);
+    }
+
+    #[test]
+    fn unreadable_subdirectory_does_not_count_as_empty() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), "a").unwrap();
+        fs::remove_dir(directory.get_log_path()).unwrap();
+        // Unlike a permission, a cyclic link also stops the superuser.
+        std::os::unix::fs::symlink(LOG, directory.get_log_path()).unwrap();
+        let error = directory.has_partial_metadata().unwrap_err().to_string();
+        assert!(error.contains("cannot list `log`"), "{error}");
+    }
+
+    #[test]
+    fn quarantine_does_not_recreate_a_moved_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("node");
+        let directory = DataDirectory::open(&path, "a").unwrap();
+        fs::rename(&path, root.path().join("moved")).unwrap();
+        assert!(directory.quarantine_metadata(false).is_err());
+        assert!(!path.exists());
     }
 
     #[test]

@@ -27,7 +27,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_storage::StorageError;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -131,9 +130,13 @@ impl NodeServer {
             recovery_times.retain(|time| time.elapsed() < RECOVERY_WINDOW);
             match failure {
                 None => break Ok(()),
-                Some(StorageError::Corrupt(cause)) if recovery_times.len() < MAX_RECOVERY_COUNT => {
+                Some(error) if recovery_times.len() < MAX_RECOVERY_COUNT => {
+                    let cause = match host.confirm_damage(error).await {
+                        Ok(cause) => cause,
+                        Err(error) => break Err(error),
+                    };
                     recovery_times.push(Instant::now());
-                    boot = host.start_empty_boot(&cause).await?;
+                    boot = host.start_empty_boot(&cause, boot.service.has_caught_up()).await?;
                     gateway.replace_service(boot.service.clone());
                 }
                 Some(error) => break Err(error.into()),

@@ -10,6 +10,7 @@ use tiermem_member::node_rows::CLUSTER_KEY;
 use tiermem_proto::api::memory_client::MemoryClient;
 use tiermem_proto::api::{self, commit_part, read_part};
 use tiermem_proto::{DIRECT_METADATA_KEY, Error, ErrorKind};
+use tiermem_storage::StorageError;
 use tokio::task::JoinHandle;
 use tonic::transport::Channel;
 
@@ -23,6 +24,7 @@ mod copies;
 mod deadlines;
 mod halts;
 mod late_attempts;
+mod metadata_recovery;
 mod partial_views;
 mod row_repair;
 mod slow_clients;

@@ -77,7 +77,29 @@ pub(crate) fn classify_io_error(subject: &str, error: &std::io::Error) -> Storag
 }
 
 /// Compares messages, because the error of a temporary file of lsm-tree has no error number.
-fn is_descriptor_shortage(error: &std::io::Error) -> bool {
+pub(crate) fn is_descriptor_shortage(error: &std::io::Error) -> bool {
     let message = error.to_string();
     [Errno::MFILE, Errno::NFILE].iter().any(|errno| message.starts_with(&errno.to_string()))
+}
+
+/// Returns the error of the operating system that an engine has unwrapped, if `panic_message` has
+/// one. Such a panic does not come from the content of a file.
+pub(crate) fn parse_os_error(panic_message: &str) -> Option<std::io::Error> {
+    let (code, _) = panic_message.split_once("Os { code: ")?.1.split_once(',')?;
+    Some(std::io::Error::from_raw_os_error(code.parse().ok()?))
+}
+
+/// The error for the file `path`, which an engine would take for a damaged file of its own.
+pub(crate) fn create_stray_file_error(path: &std::path::Path) -> std::io::Error {
+    std::io::Error::other(format!(
+        "{path:?} is not a file of tiermem; move it out of its directory"
+    ))
+}
+
+/// The errors of a read that meets a bad sector, or a failed check of the file system.
+pub(crate) const MEDIA_ERRORS: [Errno; 5] =
+    [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
+
+pub(crate) fn is_media_error(error: &std::io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| MEDIA_ERRORS.contains(&errno))
 }

@@ -25,5 +25,6 @@ mod workers;
 pub use error::{Result, StorageError};
 pub use failure::{catch_violation, is_catching_panics};
 pub use payload::{DirectoryEntry, Extent, Payload};
+pub use scrub::{find_unreadable_file, names_media_error};
 pub use tasks::Tasks;
 pub use workers::Workers;

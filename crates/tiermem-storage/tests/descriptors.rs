@@ -18,6 +18,12 @@ use tokio::sync::Mutex;
 
 static PROCESS_LOCK: Mutex<()> = Mutex::const_new(());
 
+/// Runs `test` on its own runtime, whose start and end must not meet the fault of another test.
+fn run_exclusively(test: impl Future<Output = ()>) {
+    let _lock = PROCESS_LOCK.blocking_lock();
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test);
+}
+
 /// Opens files until only `free_count` descriptors remain.
 fn occupy_descriptors(free_count: usize) -> Vec<File> {
     let limit = Rlimit { current: Some(256), ..getrlimit(Resource::Nofile) };
@@ -41,73 +47,79 @@ async fn run_during_shortage(free_count: usize, operation: impl AsyncFn() -> Res
     assert_eq!(result, Ok(()), "free_count: {free_count}");
 }
 
-#[tokio::test]
-async fn index_reads_need_no_descriptor() {
-    let _lock = PROCESS_LOCK.lock().await;
-    let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
-    let index = LsmIndex::open(&directory, &tasks).unwrap();
-    index.write((0..5000).map(|key| (format!("{key:04}").into(), Some("value".into()))).collect());
-    index.flush().await.unwrap();
-    drop(index);
+#[test]
+fn index_reads_need_no_descriptor() {
+    run_exclusively(async {
+        let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
+        let index = LsmIndex::open(&directory, &tasks).unwrap();
+        index.write(
+            (0..5000).map(|key| (format!("{key:04}").into(), Some("value".into()))).collect(),
+        );
+        index.flush().await.unwrap();
+        drop(index);
 
-    let index = LsmIndex::open(&directory, &tasks).unwrap();
-    let (_files, snapshot) = (occupy_descriptors(0), index.snapshot());
-    assert_eq!(snapshot.get(b"2500"), Ok(Some("value".into())));
-    let rows: Result<Vec<_>> = snapshot.scan(b"0", b"9", Direction::Forward).collect();
-    assert_eq!(rows.unwrap().len(), 5000);
+        let index = LsmIndex::open(&directory, &tasks).unwrap();
+        let (_files, snapshot) = (occupy_descriptors(0), index.snapshot());
+        assert_eq!(snapshot.get(b"2500"), Ok(Some("value".into())));
+        let rows: Result<Vec<_>> = snapshot.scan(b"0", b"9", Direction::Forward).collect();
+        assert_eq!(rows.unwrap().len(), 5000);
+    });
 }
 
 /// Each `free_count` makes another call of `open` fail.
-#[tokio::test]
-async fn index_writes_resume_after_a_shortage() {
-    let _lock = PROCESS_LOCK.lock().await;
-    let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
-    for free_count in 0..8 {
-        let index = LsmIndex::open(&directory, &tasks).unwrap();
-        let row_count = index.snapshot().scan(b"0", b"9", Direction::Forward).flatten().count();
-        assert_eq!(row_count, free_count);
-        index.write(vec![(free_count.to_string().into(), Some("value".into()))]);
-        run_during_shortage(free_count, async || index.flush().await).await;
-        run_during_shortage(free_count, async || index.purge().await).await;
-    }
-    assert_eq!(tasks.get_failure(), None);
+#[test]
+fn index_writes_resume_after_a_shortage() {
+    run_exclusively(async {
+        let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
+        for free_count in 0..8 {
+            let index = LsmIndex::open(&directory, &tasks).unwrap();
+            let row_count = index.snapshot().scan(b"0", b"9", Direction::Forward).flatten().count();
+            assert_eq!(row_count, free_count);
+            index.write(vec![(free_count.to_string().into(), Some("value".into()))]);
+            run_during_shortage(free_count, async || index.flush().await).await;
+            run_during_shortage(free_count, async || index.purge().await).await;
+        }
+        assert_eq!(tasks.get_failure(), None);
+    });
 }
 
-#[tokio::test]
-async fn index_opens_after_a_failed_flush() {
-    let _lock = PROCESS_LOCK.lock().await;
-    let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
-    for free_count in 0..8 {
-        let index = LsmIndex::open(&directory, &tasks).unwrap();
-        index.write(vec![("key".into(), Some("value".into()))]);
-        let _files = occupy_descriptors(free_count);
-        let result = index.flush().await;
-        assert!(matches!(result, Ok(()) | Err(StorageError::Full(_))), "{result:?}");
-        assert!(free_count > 0 || result.is_err());
-    }
-    LsmIndex::open(&directory, &tasks).unwrap();
+#[test]
+fn index_opens_after_a_failed_flush() {
+    run_exclusively(async {
+        let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
+        for free_count in 0..8 {
+            let index = LsmIndex::open(&directory, &tasks).unwrap();
+            index.write(vec![("key".into(), Some("value".into()))]);
+            let _files = occupy_descriptors(free_count);
+            let result = index.flush().await;
+            assert!(matches!(result, Ok(()) | Err(StorageError::Full(_))), "{result:?}");
+            assert!(free_count > 0 || result.is_err());
+        }
+        LsmIndex::open(&directory, &tasks).unwrap();
+    });
 }
 
-#[tokio::test]
-async fn log_writes_resume_after_a_shortage() {
-    let _lock = PROCESS_LOCK.lock().await;
-    for free_count in 0..3 {
-        let directory = tempfile::tempdir().unwrap();
-        let log = EngineLog::open(&directory).unwrap();
-        // The first entry fills a file, so the second one needs a new file.
-        let entries = [(1, Bytes::from(vec![7; 16 << 20])), (2, Bytes::from("data"))]
-            .map(|(index, data)| Entry { index, term: 1, data, ..Entry::default() });
-        let append_entry = async |entry: &Entry| {
-            log.write(&[(ShardId(1), LogWrite::Append(vec![entry.clone()]))], true).await
-        };
-        append_entry(&entries[0]).await.unwrap();
-        run_during_shortage(free_count, async || append_entry(&entries[1]).await).await;
-        log.write(&[(ShardId(1), LogWrite::TruncateBefore(2))], true).await.unwrap();
-        run_during_shortage(free_count, async || log.purge().await).await;
-        drop(log);
-        let logs = EngineLog::open(&directory).unwrap().load().unwrap();
-        assert_eq!(logs[&ShardId(1)].entries, entries[1..]);
-    }
+#[test]
+fn log_writes_resume_after_a_shortage() {
+    run_exclusively(async {
+        for free_count in 0..3 {
+            let directory = tempfile::tempdir().unwrap();
+            let log = EngineLog::open(&directory).unwrap();
+            // The first entry fills a file, so the second one needs a new file.
+            let entries = [(1, Bytes::from(vec![7; 16 << 20])), (2, Bytes::from("data"))]
+                .map(|(index, data)| Entry { index, term: 1, data, ..Entry::default() });
+            let append_entry = async |entry: &Entry| {
+                log.write(&[(ShardId(1), LogWrite::Append(vec![entry.clone()]))], true).await
+            };
+            append_entry(&entries[0]).await.unwrap();
+            run_during_shortage(free_count, async || append_entry(&entries[1]).await).await;
+            log.write(&[(ShardId(1), LogWrite::TruncateBefore(2))], true).await.unwrap();
+            run_during_shortage(free_count, async || log.purge().await).await;
+            drop(log);
+            let logs = EngineLog::open(&directory).unwrap().load().unwrap();
+            assert_eq!(logs[&ShardId(1)].entries, entries[1..]);
+        }
+    });
 }
 
 /// Leaves no descriptor free from the creation of the file `path` on. The engine then syncs that
@@ -125,37 +137,41 @@ fn exhaust_descriptors_after_creation(path: &Path, is_finished: &AtomicBool) -> 
     true
 }
 
-#[tokio::test]
-async fn log_survives_a_shortage_between_a_new_file_and_its_directory_sync() {
-    let _lock = PROCESS_LOCK.lock().await;
-    // An entry of 16 MiB fills a file, so the next append rotates it. Otherwise the purge does.
-    for (first_entry_bytes, extension) in [(16 << 20, "raftlog"), (1, "raftlog"), (1, "rewrite")] {
-        let directory = tempfile::tempdir().unwrap();
-        let log = EngineLog::open(&directory).unwrap();
-        let path = directory.path().join("0000000000000002").with_extension(extension);
-        let is_finished = Arc::new(AtomicBool::new(false));
-        let flag = is_finished.clone();
-        let thread = std::thread::spawn(move || exhaust_descriptors_after_creation(&path, &flag));
-        let entries = [(1, first_entry_bytes), (2, 1), (3, 1)].map(|(index, length)| Entry {
-            index,
-            term: 1,
-            data: vec![7; length].into(),
-            ..Entry::default()
-        });
-        for entry in &entries {
-            let batch = [(ShardId(1), LogWrite::Append(vec![entry.clone()]))];
-            retry_while_full(async || log.write(&batch, true).await).await;
-            if entry.index == 2 && first_entry_bytes == 1 {
-                retry_while_full(async || log.purge().await).await;
+#[test]
+fn log_survives_a_shortage_between_a_new_file_and_its_directory_sync() {
+    run_exclusively(async {
+        // An entry of 16 MiB fills a file, so the next append rotates it. Otherwise the purge does.
+        for (first_entry_bytes, extension) in
+            [(16 << 20, "raftlog"), (1, "raftlog"), (1, "rewrite")]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let log = EngineLog::open(&directory).unwrap();
+            let path = directory.path().join("0000000000000002").with_extension(extension);
+            let is_finished = Arc::new(AtomicBool::new(false));
+            let flag = is_finished.clone();
+            let thread =
+                std::thread::spawn(move || exhaust_descriptors_after_creation(&path, &flag));
+            let entries = [(1, first_entry_bytes), (2, 1), (3, 1)].map(|(index, length)| Entry {
+                index,
+                term: 1,
+                data: vec![7; length].into(),
+                ..Entry::default()
+            });
+            for entry in &entries {
+                let batch = [(ShardId(1), LogWrite::Append(vec![entry.clone()]))];
+                retry_while_full(async || log.write(&batch, true).await).await;
+                if entry.index == 2 && first_entry_bytes == 1 {
+                    retry_while_full(async || log.purge().await).await;
+                }
             }
+            is_finished.store(true, Ordering::Relaxed);
+            assert!(thread.join().unwrap(), "the log has not created a second {extension} file");
+            assert_eq!(log.load().unwrap()[&ShardId(1)].entries, entries);
+            drop(log);
+            let logs = EngineLog::open(&directory).unwrap().load().unwrap();
+            assert_eq!(logs[&ShardId(1)].entries, entries);
         }
-        is_finished.store(true, Ordering::Relaxed);
-        assert!(thread.join().unwrap(), "the log has not created a second {extension} file");
-        assert_eq!(log.load().unwrap()[&ShardId(1)].entries, entries);
-        drop(log);
-        let logs = EngineLog::open(&directory).unwrap().load().unwrap();
-        assert_eq!(logs[&ShardId(1)].entries, entries);
-    }
+    });
 }
 
 async fn retry_while_full(operation: impl AsyncFn() -> Result<()>) {

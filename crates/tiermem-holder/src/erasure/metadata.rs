@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use tiermem_consensus::Standing;
 use tiermem_proto::durable_fs::remove_directory;
-use tiermem_proto::{Error, Result};
+use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::has_surplus_keyspaces;
 use tiermem_storage::StorageError;
 use tiermem_storage::log::LogWrite;
@@ -47,6 +48,13 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
     stop_unless_transient(store, environment.log.purge().await)?;
 
     let Some(path) = &environment.quarantine_path else { return Ok(()) };
+    // It may have the last state of a shard.
+    let describe_wait = || {
+        let shard = store.find_inactive_shard().filter(|_| path.try_exists().unwrap_or(true));
+        Ok(shard
+            .map(|shard| format!("keeps its quarantine until it has caught up with shard {shard}")))
+    };
+    wait_until_done(store, describe_wait).await?;
     let directory = path.clone();
     let removal = tokio::task::spawn_blocking(move || remove_directory(&directory)).await;
     (removal.unwrap_or_else(|error| Err(error.into())))
@@ -57,5 +65,16 @@ fn stop_unless_transient(store: &PayloadStore, result: Result<(), StorageError>)
     match result {
         Err(error @ (StorageError::Full(_) | StorageError::Unavailable(_))) => Err(error.into()),
         result => store.member.check_index(result),
+    }
+}
+
+impl PayloadStore {
+    /// A shard that the map assigns to this node, and of which it has no active replica.
+    pub fn find_inactive_shard(&self) -> Option<ShardId> {
+        let map = self.member.get_map();
+        let assigned = map.shards.iter().filter(|(_, s)| s.replicas.contains(&self.member.id));
+        assigned.map(|(id, _)| *id).find(|id| {
+            self.replicas.get_shard(*id).is_none_or(|s| s.get_view().standing != Standing::Active)
+        })
     }
 }

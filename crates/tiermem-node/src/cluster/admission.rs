@@ -230,6 +230,8 @@ impl NodeService {
                 }
             }
             _ => {
+                // The map of this seed may be outdated, so the node keeps trying.
+                self.describe_earlier_files().map(Error::unavailable).map_or(Ok(()), Err)?;
                 map = self
                     .environment
                     .network
@@ -250,6 +252,7 @@ impl NodeService {
             return Err(Error::unavailable(format!("node {name:?} restarted during init")));
         };
         self.check_no_restore().await?;
+        self.describe_earlier_files().map(Error::invalid_argument).map_or(Ok(()), Err)?;
         let id = NodeId(position as u32 + 1);
         let mut rows = create_initial_rows(id, &genesis);
         if genesis.map.extension.cluster_version >= ClusterVersion::V5 {

@@ -10,6 +10,7 @@ mod heartbeat;
 mod policy;
 mod refresh;
 mod shutdown;
+mod stored_files;
 mod tenant_deletion;
 mod versions;
 
@@ -30,6 +31,7 @@ pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
 pub(crate) use policy::PolicyVotes;
 pub use refresh::refresh_map;
+pub use stored_files::can_catch_up;
 
 /// Serves the membership calls of other nodes, and starts the tasks that follow the control group.
 pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {

@@ -95,7 +95,9 @@ pub(super) fn assess_health(
     shards: &BTreeMap<u32, Vec<u32>>,
     replicas_by_shard: &BTreeMap<u32, Replicas>,
 ) -> ClusterStatus {
-    let conditions = if shards.is_empty() {
+    let conditions = if shards.is_empty() && nodes.iter().any(|node| !node.conditions.is_empty()) {
+        merge_node_conditions(nodes)
+    } else if shards.is_empty() {
         let remedy = "run `tiermem init` to create one, or wait until the node has joined";
         vec![create_problem("no_cluster", "this node belongs to no cluster yet", remedy)]
     } else {

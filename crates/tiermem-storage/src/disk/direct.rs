@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use super::aio::AioQueue;
 use super::aligned::AlignedBuffer;
 use super::{BLOCK_BYTES, Disk, Durability, FileName};
+use crate::failure::is_media_error;
 use crate::{Result, StorageError};
 
 /// Leaves most of the common limit of 1,024 descriptors to sockets and the index.
@@ -117,6 +118,16 @@ impl Disk for DirectDisk {
         .await
     }
 
+    async fn refresh_file(&self, name: FileName) -> Result<()> {
+        self.run_blocking(move |directory| {
+            // The descriptor of a deleted file stays open, because it may have the only copy.
+            directory.get_path(name).metadata().map_err(directory.describe_error("find", name))?;
+            directory.close_file(name);
+            Ok(())
+        })
+        .await
+    }
+
     async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes> {
         if let Some((queue, file)) = self.prepare_aio(name, length) {
             let prefix_length = (offset % BLOCK_BYTES) as usize;
@@ -130,10 +141,14 @@ impl Disk for DirectDisk {
         self.run_blocking(move |directory| {
             let file = directory.open_file(name)?;
             read_aligned(&file, offset, length).map_err(|error| {
-                StorageError::Corrupt(format!(
+                let message = format!(
                     "cannot read {} at offset={offset}, length={length}: {error}",
                     directory.get_path(name).display()
-                ))
+                );
+                match is_media_error(&error) {
+                    true => StorageError::Corrupt(message),
+                    false => StorageError::Unavailable(message),
+                }
             })
         })
         .await

@@ -94,6 +94,12 @@ pub trait Disk: Send + Sync {
     /// Makes all completed creates, renames and deletes durable.
     async fn sync_directory(&self) -> Result<()>;
 
+    /// Checks that the directory still has `name`, and makes later reads use that file. Otherwise
+    /// they may use an open file that another process has deleted or replaced.
+    async fn refresh_file(&self, _name: FileName) -> Result<()> {
+        Ok(())
+    }
+
     /// Reads `length` bytes at any `offset`, or fewer at the end of the file.
     async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes>;
 

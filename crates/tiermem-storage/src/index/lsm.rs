@@ -39,6 +39,9 @@ const TABLE_BYTES: u64 = 16 << 20;
 const FLUSHED_TABLE_COUNT: u8 = 8;
 /// Above this number of runs, compaction is not paced.
 const MAX_PACED_RUN_COUNT: usize = 16;
+/// From this number of runs, a flush waits for a compaction. The manifest counts the runs of a level
+/// in one byte, and a flush adds at most two.
+const MAX_RUN_COUNT: usize = 250;
 /// The period at which retired views are freed and a flush that found no space is retried.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -265,7 +268,8 @@ impl Shared {
             if reply.is_none() && self.buffer.lock().get_dirty_bytes() < FLUSH_THRESHOLD_BYTES {
                 continue;
             }
-            let result = self.write_tables(|| self.flush_rows());
+            let result =
+                self.check_run_count().and_then(|()| self.write_tables(|| self.flush_rows()));
             let has_failed = !matches!(result, Ok(()) | Err(StorageError::Full(_)));
             if let Some(reply) = reply {
                 let _ = reply.send(result);
@@ -275,6 +279,18 @@ impl Shared {
             }
             let _ = compaction_requests.try_send(());
         }
+    }
+
+    fn check_run_count(&self) -> Result<()> {
+        let run_count = self.get_view().tables.count_runs();
+        if run_count < MAX_RUN_COUNT {
+            return Ok(());
+        }
+        Err(StorageError::Full(format!(
+            "tier nvme is full: index {} has {run_count} runs, and waits for their compaction, \
+             which needs free space",
+            self.errors.directory.display()
+        )))
     }
 
     fn flush_rows(&self) -> lsm_tree::Result<()> {

@@ -1,6 +1,7 @@
 //! Opening the files of the LSM index, and classifying its errors.
 
 use std::collections::BTreeSet;
+use std::fs::DirEntry;
 use std::io::ErrorKind;
 use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,9 @@ use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Error, SequenceNumberCounte
 use tiermem_proto::durable_fs::{replace_file, sync_directory};
 
 use super::pacing::{CompactionPacing, Pacer};
-use crate::failure::{catch_recovery_panic, classify_io_error};
+use crate::failure::{
+    catch_recovery_panic, classify_io_error, create_stray_file_error, parse_os_error,
+};
 use crate::{Result, StorageError, Tasks};
 
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
@@ -51,6 +54,7 @@ pub(super) fn classify_error(directory: &Path, error: Error) -> StorageError {
 /// Opens or creates the tree in `directory`.
 pub(super) fn open_tree(directory: &Path, pacer: Arc<Pacer>) -> Result<Tree> {
     let open = || {
+        check_table_names(directory)?;
         verify_manifest(directory)?;
         // The defaults add a 10-bit Bloom filter to each table, and LZ4 below level 0.
         Config::new(directory, SequenceNumberCounter::default(), SequenceNumberCounter::default())
@@ -65,8 +69,11 @@ pub(super) fn open_tree(directory: &Path, pacer: Arc<Pacer>) -> Result<Tree> {
             )))))
             .open()
     };
-    let tree = catch_recovery_panic(open).map_err(|message| {
-        StorageError::Corrupt(format!("index {} is corrupt: {message}", directory.display()))
+    let tree = catch_recovery_panic(open).map_err(|message| match parse_os_error(&message) {
+        Some(error) => classify_error(directory, error.into()),
+        None => {
+            StorageError::Corrupt(format!("index {} is corrupt: {message}", directory.display()))
+        }
     })?;
     match tree.map_err(|error| classify_error(directory, error))? {
         AnyTree::Standard(tree) => Ok(tree),
@@ -74,12 +81,34 @@ pub(super) fn open_tree(directory: &Path, pacer: Arc<Pacer>) -> Result<Tree> {
     }
 }
 
+/// Lists the directory of the tables, without the files of macOS, which lsm-tree ignores.
+fn list_table_files(directory: &Path) -> std::io::Result<Vec<DirEntry>> {
+    let mut files = match std::fs::read_dir(directory.join(TABLES_FOLDER)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        result => result?.collect::<std::io::Result<_>>()?,
+    };
+    let is_ignored = |name: &[u8]| name == b".DS_Store" || name.starts_with(b"._");
+    files.retain(|file| !is_ignored(file.file_name().as_encoded_bytes()));
+    Ok(files)
+}
+
+/// Refuses a foreign file among the tables, which lsm-tree reports like a missing table.
+fn check_table_names(directory: &Path) -> std::io::Result<()> {
+    for file in list_table_files(directory)? {
+        let name = file.file_name();
+        let id = name.to_str().and_then(|name| name.parse::<lsm_tree::TableId>().ok());
+        if id.is_none_or(|id| *id.to_string() != name) || file.path().is_dir() {
+            return Err(create_stray_file_error(&file.path()));
+        }
+    }
+    Ok(())
+}
+
 /// Verifies the manifest against the checksum that lsm-tree writes but never reads.
 pub(super) fn verify_manifest(directory: &Path) -> lsm_tree::Result<()> {
     let pointer = match std::fs::read(directory.join(CURRENT_VERSION_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            let has_tables = std::fs::read_dir(directory.join(TABLES_FOLDER))
-                .is_ok_and(|mut files| files.next().is_some());
+            let has_tables = !list_table_files(directory)?.is_empty();
             return if has_tables { Err(Error::InvalidHeader("missing manifest")) } else { Ok(()) };
         }
         result => result?,

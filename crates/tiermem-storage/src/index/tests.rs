@@ -323,3 +323,15 @@ async fn background_flush_is_charged_to_the_scheduler_and_urgent_flush_is_not() 
     tokio::join!(biased; index.run_pacer(&scheduler), flushes);
     assert!(scheduler.get_status().admitted_bytes > 0);
 }
+
+#[tokio::test]
+async fn stray_file_among_the_tables_is_named_and_is_not_corruption() {
+    for (name, is_directory) in [(".3.Xk29aQ", false), ("00", false), ("77", true)] {
+        let (directory, tasks) = (tempfile::tempdir().unwrap(), Tasks::default());
+        drop(LsmIndex::open(&directory, &tasks).unwrap());
+        let path = directory.path().join("tables").join(name);
+        if is_directory { std::fs::create_dir(path) } else { std::fs::write(path, "") }.unwrap();
+        let error = LsmIndex::open(&directory, &tasks).err().unwrap();
+        assert!(matches!(&error, StorageError::Fatal(text) if text.contains(name)), "{error:?}");
+    }
+}

@@ -1,8 +1,8 @@
 //! The log on disk. One thread writes, and another purges files, so a purge delays only a write
 //! that replaces entries or deletes a group.
 //! After any error other than `Full`, every later write fails with that error.
-//! If the engine panics for lack of file descriptors, the write fails with `Full`, and the next one
-//! recovers the files as after a crash of the process.
+//! If a purge lacks space, or the engine panics for lack of file descriptors, the call fails with
+//! `Full`, and the next one recovers the files as after a crash of the process.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -16,13 +16,12 @@ use parking_lot::{Mutex, RwLock};
 use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
 
-use super::engine_descriptors::parse_shortage_panic;
 use super::engine_files::Engine;
 use super::engine_scrub::{FileLengths, is_in_use, verify_file};
-use super::engine_store::{EngineWriter, classify_error, open_engine, read_logs};
+use super::engine_store::{EngineWriter, catch_read_panic, classify_error, open_engine, read_logs};
 use super::{LogStore, LogWrite, StoredLog};
 use crate::blocking::run_blocking;
-use crate::failure::{catch_panic, catch_recoverable_panic, catch_recovery_panic};
+use crate::failure::{catch_recoverable_panic, is_descriptor_shortage, parse_os_error};
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
 
@@ -74,14 +73,14 @@ struct Health {
 }
 
 impl Health {
-    /// Runs a read of the files. The engine panics on some inconsistent ones.
     fn run_read<T>(&self, operation: impl FnOnce() -> raft_engine::Result<T>) -> Result<T> {
-        catch_recovery_panic(operation)
-            .unwrap_or_else(|message| match parse_shortage_panic(&message) {
-                Some(error) => Err(error.into()),
-                None => Err(raft_engine::Error::Corruption(message)),
-            })
-            .map_err(|error| classify_error(&self.directory, error))
+        catch_read_panic(operation).map_err(|error| classify_error(&self.directory, error))
+    }
+
+    /// Runs a purge. A failed one may have forgotten the deletions of groups, and the next purge
+    /// would delete the files that record them. So the engine is not used again.
+    fn run_purge(&self, operation: impl FnOnce() -> raft_engine::Result<()>) -> Result<()> {
+        self.run_write(operation).map_err(|error| self.failure.get_or_init(|| error).clone())
     }
 
     /// Runs a write unless an earlier one has failed. The engine panics on a failed fsync.
@@ -101,6 +100,18 @@ impl Health {
                 error => self.failure.get_or_init(|| error).clone(),
             })
     }
+}
+
+/// Returns the error that the engine has unwrapped, if it is a lack of descriptors or a lack of space
+/// for a write. A failed fsync is neither: its panic has no error type of the engine.
+fn parse_shortage_panic(message: &str) -> Option<std::io::Error> {
+    let has_any = |texts: [&str; 2]| texts.iter().any(|text| message.contains(text));
+    if message.contains("value: TryAgain(")
+        || (message.contains("value: Io(") && has_any(["kind: StorageFull", "kind: QuotaExceeded"]))
+    {
+        return Some(std::io::ErrorKind::StorageFull.into());
+    }
+    parse_os_error(message).filter(is_descriptor_shortage)
 }
 
 impl EngineLog {
@@ -180,7 +191,7 @@ impl Supervisor {
             let _ = thread.join();
         }
         // The engine syncs its files when it is dropped, and panics if that fails.
-        if let Err(message) = catch_panic(|| drop(running.engine)) {
+        if let Err(message) = catch_recoverable_panic(|| drop(running.engine)) {
             tracing::error!(message, "cannot close the Raft log");
         }
     }
@@ -188,6 +199,13 @@ impl Supervisor {
 
 impl Running {
     fn open(directory: &str, file_bytes: u64, purge_interval: Duration) -> Result<Self> {
+        // After an error the engine is dropped, which syncs its files and may panic.
+        catch_recoverable_panic(|| Self::start(directory, file_bytes, purge_interval)).map_err(
+            |message| classify_error(directory, raft_engine::Error::Other(message.into())),
+        )?
+    }
+
+    fn start(directory: &str, file_bytes: u64, purge_interval: Duration) -> Result<Self> {
         let health = Arc::new(Health { directory: directory.to_owned(), failure: OnceLock::new() });
         let file_lengths = Arc::default();
         let engine =
@@ -204,10 +222,18 @@ impl Running {
         let (requests, receiver) = mpsc::channel::<Request>();
         let writer_thread = spawn_thread("log-write", &health, move |health| {
             for Request { operation, reply } in receiver {
-                let _ = reply.send(health.run_write(|| match operation {
-                    Operation::Write { batch, sync } => writer.write(batch, sync),
-                    Operation::Purge => writer.purge(),
-                }));
+                let _ = reply.send(match operation {
+                    Operation::Write { batch, sync } => {
+                        health.run_write(|| writer.write(batch, sync))
+                    }
+                    // A rewrite makes truncations durable, so the rest of their batches must be too.
+                    Operation::Purge => {
+                        health.run_write(|| writer.write(Vec::new(), true)).and_then(|()| {
+                            let _guard = writer.purge_lock.lock();
+                            health.run_purge(|| writer.purge())
+                        })
+                    }
+                });
             }
         })?;
         let (purge_guard, closed) = mpsc::channel();
@@ -216,7 +242,7 @@ impl Running {
             while closed.recv_timeout(purge_interval) == Err(RecvTimeoutError::Timeout) {
                 let _guard = thread_purge_lock.lock();
                 if let Err(error) =
-                    health.run_write(|| purged_engine.purge_expired_files().map(drop))
+                    health.run_purge(|| purged_engine.purge_expired_files().map(drop))
                 {
                     tracing::warn!(%error, "cannot purge the Raft log");
                 }

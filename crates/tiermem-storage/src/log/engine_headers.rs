@@ -4,13 +4,14 @@
 //! header of version 1. Such a file is valid. Its batches lack the signature of version 2, and the
 //! engine never reuses it.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
 
 use raft_engine::Error;
-use raft_engine::internals::{FileId, FileNameExt, LogQueue};
-use tiermem_proto::durable_fs::sync_directory;
+use raft_engine::internals::{FileId, LogQueue};
+
+use super::engine_recovery::list_log_files;
 
 /// The header of every new file: magic, version 2 and alignment.
 pub(super) const FILE_HEADER: &[u8] =
@@ -25,14 +26,6 @@ pub(super) fn strip_header(content: &[u8], id: FileId) -> Option<(&[u8], u32)> {
     signed.or_else(|| Some((content.strip_prefix(VERSION_1_HEADER)?, 0)))
 }
 
-fn list_log_files(directory: &Path) -> io::Result<Vec<(FileId, PathBuf)>> {
-    let files = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
-    let parse_name = |file: fs::DirEntry| {
-        Some((FileId::parse_file_name(file.file_name().to_str()?)?, file.path()))
-    };
-    Ok(files.into_iter().filter_map(parse_name).collect())
-}
-
 /// Refuses a rewrite file with batches behind an invalid header, before recovery silently drops
 /// them. The sync marker detects the same damage in the append queue.
 pub(super) fn check_rewrite_headers(directory: &Path) -> Result<(), Error> {
@@ -45,13 +38,4 @@ pub(super) fn check_rewrite_headers(directory: &Path) -> Result<(), Error> {
         }
     }
     Ok(())
-}
-
-/// Makes everything that the engine has created or recovered in `directory` durable. That includes
-/// the batches that a killed process left in the page cache.
-pub(super) fn sync_log_files(directory: &Path) -> io::Result<()> {
-    for (_, path) in list_log_files(directory)? {
-        File::open(path)?.sync_all()?;
-    }
-    sync_directory(directory)
 }

@@ -9,10 +9,10 @@ use std::io;
 use std::path::Path;
 
 use raft_engine::Error;
-use raft_engine::internals::parse_reserved_file_name;
+use raft_engine::internals::{FileId, FileNameExt, parse_reserved_file_name};
 
 use super::engine_files::Engine;
-use super::engine_scrub::{is_in_use, parse_append_file_name};
+use super::engine_scrub::is_in_use;
 use super::engine_store::read_logs;
 
 /// The free space that a purge needs beside two copies of the live entries.
@@ -42,7 +42,7 @@ fn delete_reusable_files(engine: &Engine) -> io::Result<()> {
     names.sort();
     for name in names.iter().filter_map(|name| name.to_str()) {
         if parse_reserved_file_name(name).is_some()
-            || parse_append_file_name(name).is_some_and(|id| !is_in_use(engine, id))
+            || FileId::parse_file_name(name).is_some_and(|id| !is_in_use(engine, id))
         {
             let file = File::options().write(true).open(directory.join(name))?;
             std::fs::remove_file(directory.join(name))?;

@@ -12,7 +12,7 @@ use std::path::Path;
 
 use bytes::Buf;
 use parking_lot::Mutex;
-use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt, LogQueue};
+use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt};
 
 use super::engine_files::Engine;
 use super::engine_headers::{FILE_HEADER, strip_header};
@@ -116,13 +116,16 @@ fn has_checksum(block: &[u8], signature: u32) -> bool {
     })
 }
 
-/// Parses the name of a file in which the engine appends batches.
-pub(super) fn parse_append_file_name(name: &str) -> Option<FileId> {
-    FileId::parse_file_name(name).filter(|id| id.queue == LogQueue::Append)
+/// Whether `content` has a valid header, followed by a batch that was written to the file `id`.
+pub(super) fn starts_with_valid_batch(content: &[u8], id: FileId) -> bool {
+    strip_header(content, id)
+        .is_some_and(|(batches, signature)| measure_valid_batch(batches, signature).is_some())
 }
 
 #[cfg(test)]
 mod fuzzing {
+    use raft_engine::internals::LogQueue;
+
     use super::*;
 
     #[test]

@@ -23,11 +23,15 @@ use raft::eraftpb::{Entry, HardState};
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize};
 use tiermem_proto::{ShardId, codec, durable_fs};
 
+use super::engine_file::{SYNC_FAILURE, convert_sync_error};
 use super::engine_files::{Engine, LogFileSystem};
-use super::engine_headers::{check_rewrite_headers, sync_log_files};
+use super::engine_headers::check_rewrite_headers;
+use super::engine_recovery::{
+    delete_unused_files, hide_unused_files, list_log_files, persist_cached_pages,
+};
 use super::engine_scrub::FileLengths;
 use super::{LogWrite, StoredLog};
-use crate::failure::classify_io_error;
+use crate::failure::{catch_recovery_panic, classify_io_error, parse_os_error};
 use crate::{Result, StorageError};
 
 /// Holds node-wide values. It is above every shard ID.
@@ -58,14 +62,18 @@ pub(super) fn classify_error(directory: &str, error: Error) -> StorageError {
     }
 }
 
-/// Opens or creates the engine in `directory`, with files of `file_bytes` each.
+/// Opens or creates the engine in `directory`, with files of `file_bytes` each, and syncs them. It
+/// truncates no file unless the recovery has read all of them, and has found every synced batch.
 pub(super) fn open_engine(
     directory: &str,
     file_bytes: u64,
     lengths: &Arc<FileLengths>,
 ) -> Result<Engine, Error> {
-    durable_fs::create_directory(Path::new(directory), 0o700)?;
-    check_rewrite_headers(Path::new(directory))?;
+    let path = Path::new(directory);
+    durable_fs::create_directory(path, 0o700)?;
+    persist_cached_pages(path)?;
+    check_rewrite_headers(path)?;
+    hide_unused_files(path)?;
     let config = Config {
         dir: directory.to_owned(),
         // Entries are mostly random IDs and checksums, and live for seconds.
@@ -74,9 +82,49 @@ pub(super) fn open_engine(
         purge_threshold: ReadableSize(8 * file_bytes),
         ..Config::default()
     };
-    let engine = Engine::open_with(config, Arc::new(LogFileSystem), vec![lengths.clone()])?;
-    lengths.measure_files(Path::new(directory))?;
+    let paths = list_log_files(path)?.into_iter().map(|(_, path)| path);
+    let files = Arc::new(LogFileSystem::start_recovery(paths.collect()));
+    let result =
+        catch_read_panic(|| Engine::open_with(config, files.clone(), vec![lengths.clone()]));
+    files.check_reads()?;
+    if !matches!(result, Err(Error::Io(_) | Error::Other(_))) {
+        files.check_opened_files()?;
+    }
+    let engine = result?;
+    check_sync_marker(&engine)?;
+    files.finish_recovery()?;
+    delete_unused_files(path)?;
+    lengths.measure_files(path)?;
     Ok(engine)
+}
+
+/// Runs a read of the files. The engine panics on some inconsistent ones, and on a lack of threads.
+pub(super) fn catch_read_panic<T>(read: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    catch_recovery_panic(read).unwrap_or_else(|message| {
+        Err(match parse_os_error(&message) {
+            Some(error) => Error::Io(error),
+            None if message.contains(SYNC_FAILURE) => Error::Other(message.into()),
+            None => Error::Corruption(message),
+        })
+    })
+}
+
+/// Checks that `engine` has recovered every batch that is known to have been synced.
+fn check_sync_marker(engine: &Engine) -> Result<(), Error> {
+    let batch_number = read_number(engine, NODE_GROUP, BATCH_NUMBER_KEY)?;
+    let marker = match std::fs::read(Path::new(engine.path()).join(SYNC_MARKER_FILE)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    if let Some(synced_number) = marker.first_chunk().copied().map(u64::from_le_bytes)
+        && marker == encode_sync_marker(synced_number)
+        && synced_number > batch_number
+    {
+        return Err(Error::Corruption(format!(
+            "the log ends at batch {batch_number}, but batch {synced_number} was synced"
+        )));
+    }
+    Ok(())
 }
 
 /// Reads the logs of all groups that have entries or a hard state.
@@ -198,22 +246,11 @@ pub(super) struct EngineWriter {
 }
 
 impl EngineWriter {
-    /// Checks that `engine` has recovered every batch that is known to have been synced, and syncs
-    /// its files.
     pub fn open(engine: Arc<Engine>) -> Result<Self, Error> {
         let path = Path::new(engine.path()).join(SYNC_MARKER_FILE);
         let sync_marker = File::options().write(true).create(true).truncate(false).open(&path)?;
+        durable_fs::sync_parent(&path).map_err(convert_sync_error)?;
         let batch_number = read_number(&engine, NODE_GROUP, BATCH_NUMBER_KEY)?;
-        let marker = std::fs::read(&path)?;
-        if let Some(synced_number) = marker.first_chunk().copied().map(u64::from_le_bytes)
-            && marker == encode_sync_marker(synced_number)
-            && synced_number > batch_number
-        {
-            return Err(Error::Corruption(format!(
-                "the log ends at batch {batch_number}, but batch {synced_number} was synced"
-            )));
-        }
-        sync_log_files(Path::new(engine.path()))?;
         let groups = read_group_states(&engine)?;
         Ok(Self { engine, groups, batch_number, sync_marker, purge_lock: Arc::default() })
     }
@@ -235,18 +272,16 @@ impl EngineWriter {
         Ok(())
     }
 
-    /// Removes all discarded entries from the files.
-    pub fn purge(&mut self) -> Result<(), Error> {
-        // The rewrite makes truncations durable, so the rest of their batches must be durable too.
-        self.write(Vec::new(), true)?;
-        let _guard = self.purge_lock.lock();
+    /// Removes all discarded entries from the files. The caller holds `purge_lock`, and has synced
+    /// all batches.
+    pub fn purge(&self) -> Result<(), Error> {
         super::engine_purge::rewrite_files(&self.engine)
     }
 
     fn commit(&mut self, mut batch: LogBatch, sync: bool) -> Result<(), Error> {
         let batch_number = self.batch_number + 1;
         batch.put(NODE_GROUP, BATCH_NUMBER_KEY.into(), codec::encode(&batch_number))?;
-        self.engine.write(&mut batch, sync).inspect_err(|_| self.delete_empty_files())?;
+        self.engine.write(&mut batch, sync)?;
         self.batch_number = batch_number;
         if sync
             && let Err(error) = self.sync_marker.write_all_at(&encode_sync_marker(batch_number), 0)
@@ -254,17 +289,6 @@ impl EngineWriter {
             tracing::debug!(%error, "cannot update the sync marker of the Raft log");
         }
         Ok(())
-    }
-
-    /// On a full device, the engine creates its next file, cannot write the header, and continues
-    /// in the previous file. Recovery would then refuse a torn write there, as it is not the last.
-    fn delete_empty_files(&self) {
-        for file in std::fs::read_dir(self.engine.path()).into_iter().flatten().flatten() {
-            let is_log_file = file.path().extension().is_some_and(|suffix| suffix == "raftlog");
-            if is_log_file && file.metadata().is_ok_and(|metadata| metadata.len() == 0) {
-                let _ = std::fs::remove_file(file.path());
-            }
-        }
     }
 }
 

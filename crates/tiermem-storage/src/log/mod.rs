@@ -2,14 +2,18 @@
 
 mod engine;
 mod engine_descriptors;
+mod engine_file;
 mod engine_files;
 mod engine_headers;
 mod engine_purge;
+mod engine_recovery;
 mod engine_scrub;
 mod engine_store;
 mod memory;
 #[cfg(test)]
 mod power_loss_tests;
+#[cfg(test)]
+mod recovery_tests;
 #[cfg(test)]
 mod tests;
 

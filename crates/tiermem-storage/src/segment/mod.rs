@@ -290,6 +290,7 @@ impl SegmentStore {
         priority: Priority,
     ) -> Result<Vec<DirectoryEntry>> {
         let length = self.get_closed_length(segment)?;
+        self.finish_read(segment, self.files.disk.refresh_file(FileName::Segment(segment)).await)?;
         let result = Scanner::new(&self.files, segment, length, priority).scan_batches().await;
         self.finish_read(segment, result)
     }

@@ -260,6 +260,7 @@ impl Cluster {
             archive: Arc::new(self.archive.clone()),
             directory_identity: machine.get_directory_identity(),
             quarantine_path: None,
+            has_earlier_files: false,
             tasks: boot.tasks.clone(),
         };
         let cluster = self.clone();

@@ -215,3 +215,23 @@ async fn failed_sync_stops_the_node() {
         assert!(matches!(node.tasks.wait_until_stopped().await, Some(StorageError::Fatal(_))));
     }
 }
+
+#[tokio::test]
+async fn verification_finds_a_deleted_or_replaced_file_that_is_still_open() {
+    for is_replaced in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = crate::disk::DirectDisk::open(directory.path()).unwrap();
+        let node = TestNode::start(Arc::new(disk), 1, 64 * MIB).await;
+        let segment = node.write_one(1, 100).await.unwrap().get_segment();
+        node.store.seal_open_segments().await.unwrap();
+        let count_payloads = async || Ok(node.store.verify(segment, Priority::Scrub).await?.len());
+        assert_eq!(count_payloads().await, Ok(1));
+        let path = directory.path().join(FileName::Segment(segment).to_string());
+        std::fs::remove_file(&path).unwrap();
+        if is_replaced {
+            std::fs::write(&path, "").unwrap();
+        }
+        let result = count_payloads().await;
+        assert!(matches!(result, Ok(0) | Err(StorageError::NotFound(_))), "{result:?}");
+    }
+}

@@ -1,0 +1,97 @@
+//! Protects the files of a node that has lost its metadata, or is about to set it aside.
+//!
+//! In another cluster, its segments would be unreferenced, and deleted. So such a node neither founds
+//! a cluster nor registers in one.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::{Standing, VOTER_COUNT};
+use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_transport::{CALL_TIMEOUT, Network, PeerCall};
+
+use super::admission::Describe;
+use crate::service::NodeService;
+
+/// Asks a node without a cluster why it may not found one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct DescribeEarlierFiles;
+
+impl PeerCall for DescribeEarlierFiles {
+    const NAME: &str = "DescribeEarlierFiles";
+    type Reply = Option<String>;
+}
+
+/// Asks a member for its ID, and for the shards of which it has state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ListStoredShards;
+
+impl PeerCall for ListStoredShards {
+    const NAME: &str = "ListStoredShards";
+    type Reply = (NodeId, Vec<ShardId>);
+}
+
+impl NodeService {
+    pub(crate) fn register_stored_file_calls(self: &Arc<Self>) {
+        let calls = &self.admission_calls;
+        calls.register(self, |service, DescribeEarlierFiles| async move {
+            Ok(service.describe_earlier_files())
+        });
+        calls.register(self, |service, ListStoredShards| async move {
+            let node = service.get_node()?;
+            let mut shards = node.replicas.list_shards();
+            shards.retain(|shard| shard.get_view().standing != Standing::Empty);
+            Ok((node.member.id, shards.iter().map(|shard| shard.id).collect()))
+        });
+    }
+
+    /// The advice for a node that has no cluster, but files from one.
+    pub fn describe_earlier_files(&self) -> Option<String> {
+        (self.environment.has_earlier_files && self.node.get().is_none()).then(|| {
+            format!(
+                "node {:?} has lost its index and log, but has files of its cluster in `segments` or \
+                 `quarantine`; start the other members so that it catches up. If they have no \
+                 metadata either, stop it and move `index` and `log` back from `quarantine`. To give \
+                 up its data, use an empty data directory",
+                self.options.info.name
+            )
+        })
+    }
+
+    /// Refuses the founders at `addresses` before any of them has changed its state. One that does
+    /// not answer checks its own files when it gets the genesis.
+    pub async fn check_founder_files(&self, addresses: &[String]) -> Result<()> {
+        let network = &self.environment.network;
+        let calls =
+            addresses.iter().map(|a| network.call_address(a, &DescribeEarlierFiles, CALL_TIMEOUT));
+        let problem = join_all(calls).await.into_iter().flatten().flatten().next();
+        problem.map_or(Ok(()), |problem| Err(Error::invalid_argument(problem)))
+    }
+
+    /// Whether each replica that the map assigns to this node is active.
+    pub fn has_caught_up(&self) -> bool {
+        self.node.get().is_some_and(|node| node.store.find_inactive_shard().is_none())
+    }
+}
+
+/// Whether, for each shard of the stopped node `name`, a majority of the voters answers at
+/// `addresses` and has state.
+pub async fn can_catch_up(network: &Arc<dyn Network>, name: &str, addresses: &[String]) -> bool {
+    let calls = addresses.iter().map(|a| network.call_address(a, &ListStoredShards, CALL_TIMEOUT));
+    let (mut members, mut map) = (std::collections::BTreeMap::new(), None);
+    for (address, reply) in addresses.iter().zip(join_all(calls).await) {
+        let Ok((id, shards)) = reply else { continue };
+        members.insert(id, shards);
+        if map.is_none() {
+            let description = network.call_address(address, &Describe, CALL_TIMEOUT).await;
+            map = description.ok().and_then(|description| description.map);
+        }
+    }
+    let Some((id, map)) = map.and_then(|map| Some((map.find_node(name)?, map))) else {
+        return false;
+    };
+    map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&id)).all(|(shard, _)| {
+        members.values().filter(|shards| shards.contains(shard)).count() > VOTER_COUNT / 2
+    })
+}
