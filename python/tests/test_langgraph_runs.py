@@ -347,7 +347,10 @@ def test_replay_keeps_the_memory_of_a_subgraph_under_clock_skew(create_saver, of
     assert run_turn(graph, "d")["messages"][-1].content == "ABCD"
 
 
-def test_update_is_the_latest_after_a_cache_eviction(create_saver):
+@pytest.mark.parametrize("evicts_reads", [False, True])
+def test_update_is_the_latest_after_a_cache_eviction(create_saver, monkeypatch, evicts_reads):
+    if evicts_reads:
+        monkeypatch.setattr("tiermem.langgraph._writers._MAX_ENTRY_COUNT", 1)
     saver = create_saver(cache_bytes=0)
     graph, put = create_chat(saver), saver.put
     with shift_clock(120):

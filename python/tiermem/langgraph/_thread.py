@@ -259,8 +259,9 @@ class ThreadAccess:
             lost_name = None if parent else parent_name
             stored: Mapping[str, Object] = {}
             if is_stale or lost_name or not context.pointer:
-                # A wrapper of the saver may have given the run its parent from a cache.
-                must_exist = bool(lost_name and self.lineage and not context.writer.fence)
+                # A wrapper of the saver may have given the graph its parent from a cache.
+                is_graph = context.writer.origin is Origin.GRAPH
+                must_exist = bool(lost_name and is_graph and not context.writer.fence)
                 stored = yield from self._read_state(filter(None, [lost_name]), must_exist)
             fence, pointer = context.writer.fence, context.pointer
             assert fence

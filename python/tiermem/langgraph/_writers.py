@@ -108,6 +108,7 @@ class WriterRegistry:
 
     def __init__(self, direct_origin: Origin = Origin.DIRECT) -> None:
         self._direct_origin = direct_origin
+        self._start_time = _format_current_time()
         self._lock = threading.Lock()
         self._runs: weakref.WeakKeyDictionary[Any, dict[Address, Context]]
         self._runs = weakref.WeakKeyDictionary()
@@ -185,6 +186,9 @@ class WriterRegistry:
             context = self._recent.get((address, config["configurable"].get("checkpoint_id"), True))
         elif metadata.get("source") in ("input", "update"):
             context = self.find_update(config, address)
+            if not context and metadata["source"] == "update" and "recursion_limit" in config:
+                # Other reads have displaced that of the update.
+                context = Context(Writer(Origin.GRAPH), read_time=self._start_time)
         return context if context and context.read_time <= checkpoint["ts"] else None
 
 
