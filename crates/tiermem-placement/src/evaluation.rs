@@ -17,6 +17,8 @@ use crate::planner::Topology;
 use crate::space::Pressure;
 use crate::{DemotionCause, History, Job, Policy, Purpose, Reason};
 
+const MINUTE_US: u64 = 60_000_000;
+
 /// How often a group that is in the archive for lack of space checks for free space.
 pub(crate) const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -129,6 +131,16 @@ pub fn evaluate_group(
         && !is_move_due
         && let Some(job) = parts.plan_job()?
     {
+        // Parts can become due faster than their jobs end, and uploads can fail for long. In order
+        // that neither starves the other, an overdue upload goes first in every other minute.
+        if job.purpose == Purpose::Demotion
+            && now.0 / MINUTE_US % 2 == 1
+            && let Some(upload) =
+                plan_due_upload(index, group, record, &mut history, &mut unsettled, context)?
+            && Some(unsettled.get_upload_time(context.policy)) <= get_upload_cutoff(context)
+        {
+            return Ok(Decision::Migrate(upload));
+        }
         return Ok(Decision::Migrate(job));
     }
     let job = match record.placement.tier {
@@ -150,24 +162,9 @@ pub fn evaluate_group(
             ..Job::plan_demotion(index, group, record, Purpose::Demotion)?
         }),
         DurableTier::Archive => None,
-        DurableTier::Nvme => match get_upload_cutoff(context) {
-            None => None,
-            Some(cutoff) => {
-                let mut job = Job::plan_upload(group, record, Purpose::Demotion, cutoff)?;
-                if has_outdated_copy_count(&history, context) {
-                    job.versions = record.created_version..=u64::MAX;
-                }
-                let rows = unsettled.observe_sample(index, &job, context.topology)?;
-                unsettled.update_history(&mut history, &job, record, context.topology);
-                let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
-                if is_conclusive {
-                    let old = rows.iter().filter(|(_, payload)| payload.write_time <= cutoff);
-                    let old_bytes = old.map(|(_, payload)| u64::from(payload.size)).sum();
-                    job.estimated_bytes = job.estimated_bytes.min(old_bytes);
-                }
-                (!is_conclusive || unsettled.get_upload_time(context.policy) <= now).then_some(job)
-            }
-        },
+        DurableTier::Nvme => {
+            plan_due_upload(index, group, record, &mut history, &mut unsettled, context)?
+        }
     };
     Ok(match job {
         Some(job) => Decision::Migrate(job),
@@ -175,6 +172,31 @@ pub fn evaluate_group(
             Decision::Wait(build_schedule(index, group, record, &history, &unsettled, context)?)
         }
     })
+}
+
+/// Observes the unsettled payloads of a group on NVMe, and returns their upload if it is due.
+fn plan_due_upload(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    history: &mut History,
+    unsettled: &mut Unsettled,
+    context: &Context<'_>,
+) -> Result<Option<Job>> {
+    let Some(cutoff) = get_upload_cutoff(context) else { return Ok(None) };
+    let mut job = Job::plan_upload(group, record, Purpose::Demotion, cutoff)?;
+    if has_outdated_copy_count(history, context) {
+        job.versions = record.created_version..=u64::MAX;
+    }
+    let rows = unsettled.observe_sample(index, &job, context.topology)?;
+    unsettled.update_history(history, &job, record, context.topology);
+    let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
+    if is_conclusive {
+        let old = rows.iter().filter(|(_, payload)| payload.write_time <= cutoff);
+        let old_bytes = old.map(|(_, payload)| u64::from(payload.size)).sum();
+        job.estimated_bytes = job.estimated_bytes.min(old_bytes);
+    }
+    Ok((!is_conclusive || unsettled.get_upload_time(context.policy) <= context.now).then_some(job))
 }
 
 /// Whether the warm payloads were settled under another `policy.warm_copy_count`.

@@ -471,7 +471,12 @@ impl Progress {
             () => now + context.policy.get_part_granularity(None),
         };
         for time in [&mut schedule.due_time, &mut schedule.due_time_if_changed] {
-            *time = if max_due_time == now { now } else { max_due_time.min(*time) };
+            *time = max_due_time.min(*time);
+            // A change of `time_scale` can set the clock back by the duration of its commit. A group
+            // with remaining work must then still be due.
+            if *time <= now {
+                *time = record.placement.due_time.min(*time);
+            }
         }
         Ok(Cutover { tier: record.placement.tier, hold_time: record.placement.hold_time, schedule })
     }

@@ -149,6 +149,37 @@ fn unread_commits_of_an_active_group_are_demoted_and_a_read_promotes_the_sibling
     assert_eq!((fixture.shard.uploaded_bytes, fixture.shard.downloaded_bytes), (6500, 2000));
 }
 
+/// Writes for 120 days while each job takes three, so that a part is due after each job.
+fn run_slow_jobs(fixture: &mut Fixture) {
+    for _ in 0..40 {
+        fixture.put_objects(1, 1000);
+        fixture.shard.now = fixture.shard.now + 3 * DAY + MINUTE;
+        fixture.shard.run_pass();
+    }
+}
+
+#[test]
+fn jobs_for_parts_do_not_starve_uploads() {
+    let mut fixture = Fixture::new(&Config::default());
+    run_slow_jobs(&mut fixture);
+    let usage = fixture.shard.get_group(&fixture.group).usage;
+    assert!(usage.fresh_bytes <= 2000 && usage.cold_bytes >= 17_000, "{usage:?}");
+}
+
+#[test]
+fn group_stays_due_if_the_clock_steps_back_after_a_job_for_parts() {
+    let mut fixture = Fixture::new(&Config::default());
+    fixture.put_objects(1, 1000);
+    fixture.run_days(50, &[]);
+    fixture.put_objects(1, 500);
+    fixture.shard.now = fixture.shard.now + 20 * DAY;
+    fixture.shard.run_pass();
+    fixture.shard.now = fixture.shard.now - DAY;
+    fixture.advance_time(Duration::ZERO);
+    let usage = fixture.shard.get_group(&fixture.group).usage;
+    assert_eq!((usage.fresh_bytes, usage.cold_bytes), (0, 1000));
+}
+
 #[test]
 fn hourly_reads_are_stored_once_in_two_days() {
     let mut fixture = Fixture::new(&Config::default());

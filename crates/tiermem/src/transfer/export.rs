@@ -19,7 +19,9 @@ use tiermem_client::{Client, ErrorKind};
 
 use super::data_file::{self, DataReader, DataWriter, GroupValidator, Position};
 use super::manifest::{self, Manifest};
-use super::{Concurrency, create_progress_bar, format_group, get_error_kind, should_retry};
+use super::{
+    Concurrency, MAX_ATTEMPT_COUNT, create_progress_bar, format_group, get_error_kind, should_retry,
+};
 use crate::connection::Connection;
 use crate::output::{format_bytes, print_diagnostic};
 
@@ -235,7 +237,14 @@ impl Exporter {
                     return Ok(());
                 }
                 Err(error) if get_error_kind(&error) == Some(ErrorKind::NotFound) => {
-                    return writer.truncate(start).await;
+                    // The error may be about the tenant, so only a successful read proves absence.
+                    let group = self.client.group(&request.namespace, &request.group);
+                    let is_absent = group.read().no_touch().await?.version == 0;
+                    writer.truncate(start).await?;
+                    if is_absent {
+                        return Ok(());
+                    }
+                    ensure!(attempt_count < MAX_ATTEMPT_COUNT, error);
                 }
                 _ if should_retry(&result, attempt_count) => writer.truncate(start).await?,
                 Err(error) => return Err(error),

@@ -13,18 +13,25 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tiermem_client::api::{ExportPage, GetOverridesRequest, Overrides, SetOverridesRequest};
-use tiermem_client::{Bytes, Client, CommitBuilder, Error, Group, Kind, Put, REPLAY_LIMIT_BYTES};
+use tiermem_client::api::{
+    ExportPage, GetOverridesRequest, Overrides, RangeRead, SetOverridesRequest,
+};
+use tiermem_client::{
+    Bytes, Client, CommitBuilder, Error, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES,
+};
 use tokio::sync::Semaphore;
 
 use super::data_file::{self, DataReader, MAX_BUFFERED_PAGE_BYTES, Position, StoredGroup};
 use super::manifest::Manifest;
-use super::{Concurrency, create_progress_bar, format_group, should_retry};
+use super::{
+    Concurrency, MAX_ATTEMPT_COUNT, create_progress_bar, format_group, get_error_kind, should_retry,
+};
 use crate::connection::Connection;
 use crate::output::{format_bytes, format_error, print_diagnostic};
 
 /// The limit for the data that all groups in transfer keep in memory.
 const MAX_BUFFERED_BYTES: usize = 4 * REPLAY_LIMIT_BYTES;
+const MARKER_PREFIX: &str = ".tiermem-import-";
 const PAGE_COUNT_KEY: &str = "page_count";
 const BYTE_COUNTER: &str = "{bytes}/{total_bytes}, {bytes_per_sec}";
 
@@ -55,6 +62,10 @@ enum Outcome {
     Existing,
     /// Another client has committed to the group while it was incomplete.
     Modified,
+    /// The import of another export has left the group incomplete.
+    Abandoned,
+    /// The group is complete, but the cluster has no space for one of its targets.
+    Unpinned,
 }
 
 /// The state that all groups share.
@@ -123,7 +134,7 @@ impl ImportArguments {
         let importer = Arc::new(Importer {
             client: self.connection.create_client()?,
             arguments: self,
-            marker_name: format!(".tiermem-import-{}", manifest.id),
+            marker_name: format!("{MARKER_PREFIX}{}", manifest.id),
             buffered_bytes: Semaphore::new(MAX_BUFFERED_BYTES),
             progress: create_progress_bar("importing", BYTE_COUNTER, data_bytes),
         });
@@ -138,22 +149,26 @@ impl ImportArguments {
         };
         let outcomes =
             scan_groups(&directory, ends).map_ok(import_group).try_buffer_unordered(concurrency);
-        let counts = outcomes.try_fold([0_u64; 3], |mut counts, outcome| {
+        let counts = outcomes.try_fold([0_u64; 5], |mut counts, outcome| {
             counts[outcome as usize] += 1;
             std::future::ready(Ok(counts))
         });
         let counts = counts.await;
         importer.progress.finish_and_clear();
-        let [imported_count, existing_count, modified_count] =
+        let [imported_count, existing_count, modified_count, abandoned_count, unpinned_count] =
             counts.context("the import is incomplete; repeat the command to resume it")?;
         print_diagnostic(format_args!(
-            "imported {imported_count} groups in {:.1?}, and skipped {existing_count} that exist",
+            "imported {} groups in {:.1?}, and skipped {existing_count} that exist",
+            imported_count + unpinned_count,
             start_time.elapsed()
         ));
+        let incomplete_count = modified_count + abandoned_count;
         ensure!(
-            modified_count == 0,
-            "{modified_count} groups are incomplete; delete them and repeat the command"
+            incomplete_count == 0,
+            "{incomplete_count} groups are incomplete; save what other clients wrote to them, delete \
+             them, and repeat the command"
         );
+        ensure!(unpinned_count == 0, "{unpinned_count} groups have their data, but lack a target");
         Ok(())
     }
 }
@@ -211,38 +226,71 @@ impl Importer {
         let buffered_bytes = stored.data_bytes.min(REPLAY_LIMIT_BYTES as u64);
         let _permit = self.buffered_bytes.acquire_many(buffered_bytes as u32).await?;
         let progress = Arc::new(GroupProgress::new(&self.progress, stored.data_bytes));
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut replaced_version) = (0, None);
         let outcome = loop {
-            let result = self.attempt_import(&group, &path, &stored, &progress).await;
+            let result =
+                self.attempt_import(&group, &path, &stored, &progress, &mut replaced_version).await;
             attempt_count += 1;
             if !should_retry(&result, attempt_count) {
                 break result.with_context(|| format!("cannot import '{address}'"))?;
             }
         };
         progress.add_bytes(stored.data_bytes);
-        if let Outcome::Modified = outcome {
-            self.print_warning(format!("another client wrote to '{address}' during its import"));
+        match outcome {
+            Outcome::Modified => {
+                self.print_warning(format!("another client wrote to '{address}' during its import"))
+            }
+            Outcome::Abandoned => self.print_warning(format!(
+                "the import of another export has left '{address}' incomplete"
+            )),
+            Outcome::Imported | Outcome::Existing | Outcome::Unpinned => {}
         }
         Ok(outcome)
     }
 
+    /// Returns whether the target was set. A group that has grown since it was pinned may be too large.
+    fn check_target(&self, group: &Group, result: Result<()>) -> Result<bool> {
+        match result {
+            Err(error) if get_error_kind(&error) == Some(ErrorKind::TierFull) => {
+                let address = format_group(group.namespace(), group.name());
+                self.print_warning(format!("'{address}' lacks a target: {}", format_error(&error)));
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    /// `replaced_version` is the version on which an earlier attempt may have committed. Any later
+    /// version may hold the commit of another client, so it is not replaced.
     async fn attempt_import(
         &self,
         group: &Group,
         path: &Path,
         stored: &StoredGroup,
         progress: &Arc<GroupProgress>,
+        replaced_version: &mut Option<u64>,
     ) -> Result<Outcome> {
-        let snapshot = group.read().metadata(&self.marker_name).no_touch().await?;
+        let markers = RangeRead {
+            prefix: MARKER_PREFIX.into(),
+            limit: 1,
+            metadata_only: true,
+            ..Default::default()
+        };
+        let snapshot = group.read().metadata(&self.marker_name).range(markers).no_touch().await?;
         let mut version = snapshot.version;
         let committed_count: usize = match snapshot.objects.get(&self.marker_name) {
             Some(marker) if marker.version == version => {
+                replaced_version.get_or_insert(version);
                 let count = marker.metadata.get(PAGE_COUNT_KEY).and_then(|text| text.parse().ok());
                 count.with_context(|| format!("{:?} has no {PAGE_COUNT_KEY}", marker.name))?
             }
+            _ if replaced_version.is_some_and(|replaced| replaced != version) => {
+                return Ok(Outcome::Modified);
+            }
             _ if version == 0 || self.arguments.overwrite => 0,
             Some(_) => return Ok(Outcome::Modified),
-            None => return Ok(Outcome::Existing),
+            None if snapshot.ranges[0].objects.is_empty() => return Ok(Outcome::Existing),
+            None => return Ok(Outcome::Abandoned),
         };
         let overrides = stored.header.overrides.filter(|value| *value != Overrides::default());
         // A commit that deletes a group and writes no object would leave it absent.
@@ -254,6 +302,7 @@ impl Importer {
             SystemTime::UNIX_EPOCH + Duration::from_micros(stored.header.last_access_time_us);
         let begin_commit = |version| group.commit().if_version(version).last_access_time(time);
 
+        let mut has_all_targets = true;
         // The targets of the last committed page may be missing, so the loop starts there.
         let pages = stored.boundaries.windows(2).enumerate();
         for (index, bounds) in pages.skip(committed_count.saturating_sub(1)) {
@@ -268,19 +317,44 @@ impl Importer {
                     let marker = Put::new("").metadata(PAGE_COUNT_KEY, (index + 1).to_string());
                     commit = commit.put_with(&self.marker_name, marker);
                 }
-                version = commit_page(commit, &page, reader, progress.clone()).await?;
+                let result = commit_page(commit, &page, reader, progress.clone()).await;
+                match result.as_ref().err().map(get_error_kind) {
+                    // Without a marker, a later attempt cannot tell this commit from another one.
+                    Some(Some(ErrorKind::OutcomeUnknown)) if !needs_marker => {
+                        ensure!(!self.arguments.overwrite, "{:#}", result.unwrap_err());
+                    }
+                    None | Some(Some(ErrorKind::OutcomeUnknown)) => {
+                        replaced_version.get_or_insert(version);
+                    }
+                    Some(_) => {}
+                }
+                version = result?;
             }
             for entry in page.entries.iter().filter(|entry| entry.target.is_some()) {
-                group.set_object_target(&entry.name, entry.target).await?;
+                let result = group.set_object_target(&entry.name, entry.target).await;
+                has_all_targets &= self.check_target(group, result.map_err(Into::into))?;
             }
         }
         if let Some(overrides) = overrides {
-            self.set_overrides(group.namespace(), Some(group.name()), overrides).await?;
+            let set_overrides =
+                |value| self.set_overrides(group.namespace(), Some(group.name()), value);
+            if !self.check_target(group, set_overrides(overrides).await)? {
+                has_all_targets = false;
+                set_overrides(Overrides { target: None, ..overrides }).await?;
+            }
         }
         if needs_marker {
-            begin_commit(version).delete(&self.marker_name).await?;
+            // Once the marker has gone, only this ID can resolve an unknown outcome.
+            let (request_id, mut attempt_count) = (self.client.create_request_id().await?, 1);
+            let delete_marker =
+                || begin_commit(version).delete(&self.marker_name).request_id(request_id);
+            while let Err(error) = delete_marker().await {
+                ensure!(error.kind() == ErrorKind::OutcomeUnknown, error);
+                ensure!(attempt_count < MAX_ATTEMPT_COUNT, "{error}");
+                attempt_count += 1;
+            }
         }
-        Ok(Outcome::Imported)
+        Ok(if has_all_targets { Outcome::Imported } else { Outcome::Unpinned })
     }
 }
 

@@ -29,6 +29,8 @@ use crate::node::Node;
 
 const PAGE_BYTES: u64 = 8 << 20;
 const PAGE_ENTRY_COUNT: usize = 1000;
+/// With the most metadata keys for each object, a listing still fits into one step of a read.
+const LISTING_ENTRY_COUNT: u32 = 100;
 const PAGE_RECORD_COUNT: u64 = 8000;
 const WINDOW_BYTES: u64 = 4 << 20;
 const STEPS_IN_FLIGHT: usize = 4;
@@ -167,7 +169,12 @@ impl Pager {
     /// Refills `pending` if it is empty, unless the listing has ended.
     fn list_objects(&mut self) -> Result<()> {
         let Some(cursor) = self.cursor.take_if(|_| self.pending.is_empty()) else { return Ok(()) };
-        let ranges = vec![api::RangeRead { cursor, metadata_only: true, ..Default::default() }];
+        let ranges = vec![api::RangeRead {
+            cursor,
+            limit: LISTING_ENTRY_COUNT,
+            metadata_only: true,
+            ..Default::default()
+        }];
         let mut plan = self.plan_read(api::ReadRequest { ranges, ..Default::default() })?;
         let api::RangeResult { objects, next_cursor } = plan.response.ranges.remove(0);
         self.pending = objects.into();

@@ -1,0 +1,76 @@
+"""Imports beside other writers, and exports of unusual groups."""
+
+import itertools
+import os
+import string
+import subprocess
+
+import pytest
+from cluster import run_cluster, run_command
+
+import tiermem
+
+
+def export_namespace(cluster, namespace, directory):
+    run_command("export", directory, "--namespace", namespace, "--endpoints", cluster.endpoints)
+
+
+def start_import(cluster, directory, *arguments):
+    command = [os.environ["TIERMEM_BINARY"], "import", directory, "--endpoints", cluster.endpoints]
+    return subprocess.Popen([*command, *arguments], stderr=subprocess.PIPE, text=True)
+
+
+def test_overwriting_import_keeps_a_commit_between_its_pages(cluster, group, tmp_path):
+    for _ in range(30):
+        group.commit(appends={"log": [b"record"] * 8000})
+    export_namespace(cluster, group.namespace, tmp_path)
+    markers = [tiermem.RangeRead(prefix=".tiermem-import-")]
+    for _ in range(20):
+        process = start_import(cluster, tmp_path, "--overwrite")
+        while process.poll() is None and not group.read(ranges=markers).ranges[0].objects:
+            pass
+        group.commit({"concurrent": b"value"})
+        is_between_pages = group.read(ranges=markers).ranges[0].objects
+        output = process.communicate()[1]
+        if is_between_pages:
+            assert group.get("concurrent") == b"value"
+            assert (process.returncode, "another client wrote" in output) == (1, True)
+            return
+    pytest.fail("each import has ended before the commit")
+
+
+def test_import_reports_a_group_that_another_import_left_incomplete(cluster, group, tmp_path):
+    group.commit({"state": b"value"})
+    export_namespace(cluster, group.namespace, tmp_path)
+    group.commit({f".tiermem-import-{0:032}": b""}, delete_group=True)
+    process = start_import(cluster, tmp_path)
+    assert "another export" in process.communicate()[1]
+    assert process.returncode == 1
+
+
+def test_import_continues_after_a_refused_pin(tmp_path):
+    with run_cluster('[dram]\ncapacity = "16 MiB"\n') as cluster:
+        client = tiermem.Client(cluster.endpoints, timeout=60)
+        for name in "ab":
+            client.group("source", name).commit({"state": b"value"})
+        pinned = client.group("source", "a")
+        pinned.set_target("dram")
+        pinned.set_ttl(86_400)
+        pinned.commit({"file": bytes(5 << 20)})
+        export_namespace(cluster, "source", tmp_path)
+        process = start_import(cluster, tmp_path, "--namespace", "copy", "--concurrency", "1")
+        assert "'copy/a' lacks a target" in process.communicate()[1]
+        assert process.returncode == 1
+        assert [client.group("copy", name).stat().object_count for name in "ab"] == [2, 1]
+        assert client.group("copy", "a").get_overrides().ttl == pinned.get_overrides().ttl
+
+
+def test_objects_with_the_most_metadata_keys_are_exported(cluster, client, group, tmp_path):
+    keys = map("".join, itertools.product(string.ascii_letters, repeat=2))
+    metadata = dict.fromkeys(itertools.islice(keys, 2048), "")
+    for batch in range(10):
+        group.commit({f"{batch}-{i}": tiermem.Put(b"", metadata=metadata) for i in range(100)})
+    export_namespace(cluster, group.namespace, tmp_path)
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) > 1000 * 4096
+    run_command("import", tmp_path, "--verify-only")
+    group.delete()
