@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import string
 import subprocess
 
 import pytest
@@ -66,8 +65,9 @@ def test_import_continues_after_a_refused_pin(tmp_path):
 
 
 def test_objects_with_the_most_metadata_keys_are_exported(cluster, client, group, tmp_path):
-    keys = map("".join, itertools.product(string.ascii_letters, repeat=2))
-    metadata = dict.fromkeys(itertools.islice(keys, 2048), "")
+    characters = list(map(chr, range(128)))
+    pairs = itertools.islice(map("".join, itertools.product(characters, repeat=2)), 1983)
+    metadata = {"": "v", **dict.fromkeys([*characters, *pairs], "")}
     for batch in range(10):
         group.commit({f"{batch}-{i}": tiermem.Put(b"", metadata=metadata) for i in range(100)})
     export_namespace(cluster, group.namespace, tmp_path)

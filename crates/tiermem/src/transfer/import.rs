@@ -14,7 +14,7 @@ use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tiermem_client::api::{
-    ExportPage, GetOverridesRequest, Overrides, RangeRead, SetOverridesRequest,
+    ExportPage, GetOverridesRequest, NameRange, Overrides, RangeRead, SetOverridesRequest,
 };
 use tiermem_client::{
     Bytes, Client, CommitBuilder, Error, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES,
@@ -271,7 +271,7 @@ impl Importer {
         replaced_version: &mut Option<u64>,
     ) -> Result<Outcome> {
         let markers = RangeRead {
-            prefix: MARKER_PREFIX.into(),
+range: Some(NameRange { prefix: MARKER_PREFIX.into(), ..Default::default() }),
             limit: 1,
             metadata_only: true,
             ..Default::default()

@@ -1,0 +1,54 @@
+"""The directories, the backup and the export of a release open whole."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from cluster import find_base_port, run_cluster, run_command, wait_until
+from release_data import FIXTURE_DIRECTORY, describe_tenant, list_ports, start_launcher
+
+import tiermem
+
+
+@pytest.fixture(params=["release-4"])
+def expected(request, tmp_path):
+    """Extract the fixture to `tmp_path`, and return what its release has read."""
+    path = FIXTURE_DIRECTORY / f"{request.param}.tar.gz"
+    subprocess.run(["tar", "--extract", "--file", path], cwd=tmp_path, check=True)
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+def start_on_free_ports(directory):
+    base_port, path = find_base_port(), directory / "layout.json"
+    ports = {"base_port": base_port, "node_ports": list_ports(base_port)}
+    path.write_text(json.dumps(json.loads(path.read_text()) | ports))
+    return start_launcher(directory, base_port)
+
+
+def test_directories_open_before_and_after_finalization(expected, tmp_path):
+    for command in (["upgrade", "finalize"], ["backup"]):
+        (tmp_path / "cluster/cluster.json").unlink(missing_ok=True)
+        with start_on_free_ports(tmp_path / "cluster") as endpoints:
+            wait_until((tmp_path / "cluster/cluster.json").exists)
+            assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["cluster"]
+            run_command("archive", "take-ownership", "--endpoints", endpoints)
+            run_command(*command, "--endpoints", endpoints)
+
+
+def test_backup_is_restored(expected, tmp_path):
+    for directory in tmp_path.glob("cluster/node-*"):
+        shutil.rmtree(directory)
+    with start_on_free_ports(tmp_path / "cluster") as endpoints:
+        run_command("restore", "--endpoints", endpoints, "--timeout", "60s")
+        assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
+
+
+def test_export_is_imported(expected, tmp_path):
+    with run_cluster() as cluster:
+        run_command("import", tmp_path / "export", "--endpoints", cluster.endpoints)
+        actual = describe_tenant(tiermem.Client(cluster.endpoints, timeout=60))
+    for namespace in (*actual.values(), *expected["backup"].values()):
+        for group in namespace["groups"].values():
+            del group[""][0]  # An import assigns new versions.
+    assert actual == expected["backup"]
