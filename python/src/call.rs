@@ -9,10 +9,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
+use tiermem_client::locks::Mutex;
 use tiermem_client::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -14,6 +13,7 @@ use tiermem_client::api::{
     ExplainRequest, GetOverridesRequest, ListGroupsRequest, ListNamespacesRequest, MoveRequest,
     ObjectRead, PrefetchRequest, ReadRequest, SetOverridesRequest, StatRequest, TraceRead,
 };
+use tiermem_client::locks::Mutex;
 use tiermem_client::{
     ClientCredentials, ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, Token,
     format_request_id, parse_request_id,

@@ -1,7 +1,7 @@
 //! State that does not survive `fork`: a child has the memory of the runtime but not its threads.
 
-use parking_lot::Mutex;
 use pyo3::prelude::*;
+use tiermem_client::locks::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 /// The threads only move bytes, and each further thread adds wake-ups to small calls.

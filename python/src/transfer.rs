@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
+use tiermem_client::locks::Mutex;
 use tiermem_client::{Bytes, Error, Put};
 use tokio::sync::mpsc;
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tiermem_proto::api::admin_client::AdminClient;
 use tiermem_proto::api::memory_client::MemoryClient;
 use tiermem_proto::{
@@ -16,6 +15,7 @@ use tonic::metadata::MetadataValue;
 use tonic::{Code, Request, Status};
 
 use crate::channel::Channel;
+use crate::locks::Mutex;
 use crate::peer::{describe_status, iterate_causes};
 use crate::request_id::generate_request_id;
 use crate::retry::{Decision, Failure, RetryState, Semantics};

@@ -6,7 +6,6 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
-use parking_lot::Mutex;
 use tiermem_proto::{DEFAULT_TENANT, TENANT_METADATA_KEY};
 use tiermem_security::{ClientCredentials, SERVER_NAME, is_loopback_host};
 use tokio::time::Instant;
@@ -16,6 +15,7 @@ use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{HeaderValue, Request, Response};
 use tonic::transport::{self, Certificate, ClientTlsConfig, Endpoint};
 
+use crate::locks::Mutex;
 use crate::{Error, Result};
 
 /// When a peer last showed that its connection works.

@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tiermem_proto::GroupKey;
 use tonic::codegen::http::HeaderValue;
 
@@ -14,6 +13,7 @@ use crate::api::{
 };
 use crate::channel::ChannelFactory;
 use crate::cluster_time::TimeSample;
+use crate::locks::Mutex;
 use crate::request_id::generate_request_id;
 use crate::retry::{RetryState, Semantics};
 use crate::router::Router;

@@ -34,6 +34,8 @@ mod export;
 mod fuzzing;
 mod group;
 mod listing;
+#[doc(hidden)]
+pub mod locks;
 mod peer;
 mod pipeline;
 mod placement;

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tiermem_proto::api::memory_client::MemoryClient;
 use tiermem_proto::api::{GetRoutingRequest, Routing};
 use tokio::time::{Instant, sleep_until};
@@ -14,6 +13,7 @@ use tonic::Status;
 use tonic::transport::Endpoint;
 
 use crate::channel::{ActivityTime, Channel, ChannelFactory};
+use crate::locks::Mutex;
 use crate::pipeline::Pipeline;
 use crate::{Error, ErrorKind, Result, limits};
 

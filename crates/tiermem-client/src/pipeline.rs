@@ -7,7 +7,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{Stream, stream};
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
@@ -18,6 +17,7 @@ use crate::api::pipeline_response::Result as CallResult;
 use crate::api::{CommitRequest, CommitResponse, PipelineRequest, PipelineResponse};
 use crate::api::{ReadRequest, ReadResponse};
 use crate::call::Attempt;
+use crate::locks::Mutex;
 use crate::peer::{Connection, describe_status};
 use crate::retry::Failure;
 use crate::window::{CallKind, MAX_LIMIT, Window, WindowPermit};

@@ -9,12 +9,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
 use tiermem_proto::api::Routing;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::channel::ChannelFactory;
+use crate::locks::RwLock;
 use crate::peer::{Connection, Peer, ProbeFailure};
 use crate::shard_map::{ShardMap, Target};
 use crate::{Error, Result};

@@ -10,8 +10,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
+
+use crate::locks::Mutex;
 
 /// Half of what a node admits, and enough to saturate it.
 pub(crate) const MAX_LIMIT: usize = 256;

@@ -10,9 +10,10 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-import tiermem
 from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from langgraph.store.base import PutOp
+
+import tiermem
 from tiermem.langgraph import TiermemStore
 
 NAMESPACE = ("bela",)
@@ -20,7 +21,9 @@ NAMESPACE = ("bela",)
 
 def check_searches(cluster: Cluster) -> bool:
     writer, reader = (TiermemStore(tiermem.Client(cluster.endpoints)) for _ in range(2))
-    writer.batch([PutOp(NAMESPACE, f"m{index}", {}) for index in range(900 if IS_CONTROL else 1500)])
+    writer.batch(
+        [PutOp(NAMESPACE, f"m{index}", {}) for index in range(900 if IS_CONTROL else 1500)]
+    )
 
     def set_current(current_key: str) -> None:
         writer.batch([PutOp(NAMESPACE, key, {"is_current": key == current_key}) for key in "az"])

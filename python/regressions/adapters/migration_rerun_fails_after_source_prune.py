@@ -10,7 +10,15 @@ Expected: the rerun exits with 0, and both threads have the messages of the sour
 """
 
 from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
-from _graphs import DeltaState, PlainState, build_chat_graph, create_config, create_input, create_saver, list_texts
+from _graphs import (
+    DeltaState,
+    PlainState,
+    build_chat_graph,
+    create_config,
+    create_input,
+    create_saver,
+    list_texts,
+)
 from _postgresql import format_url, run_postgresql
 from langgraph.checkpoint.postgres import PostgresSaver
 
@@ -18,21 +26,32 @@ STATE_TYPES = {"idle": PlainState, "active": DeltaState}
 
 
 def check_rerun(cluster: Cluster) -> bool:
-    with run_postgresql() as directory, PostgresSaver.from_conn_string(format_url(directory)) as source:
+    with (
+        run_postgresql() as directory,
+        PostgresSaver.from_conn_string(format_url(directory)) as source,
+    ):
         source.setup()
         for thread_id, state_type in STATE_TYPES.items():
             for text in ("one", "two"):
-                build_chat_graph(state_type, source).invoke(create_input(text), create_config(thread_id))
+                build_chat_graph(state_type, source).invoke(
+                    create_input(text), create_config(thread_id)
+                )
         cluster.run_migration(format_url(directory)).check_returncode()
         build_chat_graph(DeltaState, source).invoke(create_input("three"), create_config("active"))
         if not IS_CONTROL:
             source.prune(list(STATE_TYPES))
         reruns = [cluster.run_migration(format_url(directory)) for _ in range(2)]
         print(reruns[-1].stderr)
-        results = [compare_results("exit codes of two reruns", [0, 0], [rerun.returncode for rerun in reruns])]
+        results = [
+            compare_results(
+                "exit codes of two reruns", [0, 0], [rerun.returncode for rerun in reruns]
+            )
+        ]
         for thread_id, state_type in STATE_TYPES.items():
             expected, actual = (
-                list_texts(build_chat_graph(state_type, saver).get_state(create_config(thread_id)).values)
+                list_texts(
+                    build_chat_graph(state_type, saver).get_state(create_config(thread_id)).values
+                )
                 for saver in (source, create_saver(cluster.endpoints))
             )
             results.append(compare_results(f"messages of {thread_id}", expected, actual))

@@ -8,7 +8,14 @@ Expected: the copy keeps its turns. `--control` does not repeat the copy.
 """
 
 from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
-from _graphs import PlainState, build_chat_graph, create_config, create_input, create_saver, list_texts
+from _graphs import (
+    PlainState,
+    build_chat_graph,
+    create_config,
+    create_input,
+    create_saver,
+    list_texts,
+)
 
 
 def check_copy(cluster: Cluster) -> bool:
@@ -20,7 +27,9 @@ def check_copy(cluster: Cluster) -> bool:
         expected = list_texts(graph.invoke(create_input(text), create_config("target")))
     if not IS_CONTROL:
         job_saver.copy_thread("source", "target")
-    return compare_results("messages", expected, list_texts(graph.get_state(create_config("target")).values))
+    return compare_results(
+        "messages", expected, list_texts(graph.get_state(create_config("target")).values)
+    )
 
 
 run_scenario(check_copy)

@@ -7,11 +7,20 @@ Triggers: the checkpoint of a running node is deleted, and the node then stores 
 Expected: no object of the thread has the answer. `--control` leaves out the call during the run.
 """
 
-import tiermem
 from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
-from _graphs import Gate, PlainState, build_chat_graph, create_config, create_input, create_saver, start_call
+from _graphs import (
+    Gate,
+    PlainState,
+    build_chat_graph,
+    create_config,
+    create_input,
+    create_saver,
+    start_call,
+)
 from langchain_core.messages import RemoveMessage
 from langgraph.graph.message import REMOVE_ALL_MESSAGES
+
+import tiermem
 
 
 def check_case(cluster: Cluster, thread_id: str) -> bool:
@@ -35,7 +44,9 @@ def check_case(cluster: Cluster, thread_id: str) -> bool:
     gate.release()
     print("error of the run:", run.exception())
     if thread_id == "prune":
-        graph.update_state(create_config(thread_id), {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES)]})
+        graph.update_state(
+            create_config(thread_id), {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES)]}
+        )
     delete_checkpoints()
     group = tiermem.Client(cluster.endpoints).group("langgraph", thread_id)
     (page,) = group.read(ranges=[tiermem.RangeRead()]).ranges
@@ -43,4 +54,4 @@ def check_case(cluster: Cluster, thread_id: str) -> bool:
     return compare_results(f"{thread_id}: objects with the answer", [], names)
 
 
-run_scenario(lambda cluster: all([check_case(cluster, name) for name in ("rollback", "prune")]))
+run_scenario(lambda cluster: all(check_case(cluster, name) for name in ("rollback", "prune")))

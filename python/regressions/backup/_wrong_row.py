@@ -7,8 +7,9 @@ a backup gets the rows of its predecessor, with valid checksums. The restored na
 import contextlib
 import struct
 
-import tiermem
 from _deployment import Cluster, Deployment
+
+import tiermem
 
 NAMESPACE = "miscounted"
 FOOTER = struct.Struct("<QIII8s")
@@ -30,7 +31,13 @@ def renumber_pack(pack: bytes, backup_number: int) -> bytes:
     directory = bytearray(pack[directory_offset : -FOOTER.size])
     directory[BACKUP_NUMBER_OFFSET] = backup_number
     fields = struct.pack("<QII", directory_offset, compute_crc32c(directory), format_version)
-    return pack[:directory_offset] + directory + fields + struct.pack("<I", compute_crc32c(fields)) + magic
+    return (
+        pack[:directory_offset]
+        + directory
+        + fields
+        + struct.pack("<I", compute_crc32c(fields))
+        + magic
+    )
 
 
 def create_cluster_with_wrong_row(deployment: Deployment, node_count: int = 5) -> Cluster:
@@ -41,13 +48,17 @@ def create_cluster_with_wrong_row(deployment: Deployment, node_count: int = 5) -
     for group_name in ["first", "first", "second", "second"]:
         client.group(NAMESPACE, group_name).commit(puts={"state": b""})
         source.run_command("backup")
-        manifest_keys.append(max(key for key in deployment.list_object_keys() if "/backups/shard-1/" in key))
+        manifest_keys.append(
+            max(key for key in deployment.list_object_keys() if "/backups/shard-1/" in key)
+        )
     source.kill_all_nodes()
     _, previous_key, replaced_key, _ = manifest_keys
     backup_number = int(replaced_key.rsplit("/", 1)[1].split("-")[0])
     deployment.request_object("DELETE", replaced_key)
     deployment.request_object(
-        "PUT", replaced_key, renumber_pack(deployment.request_object("GET", previous_key), backup_number)
+        "PUT",
+        replaced_key,
+        renumber_pack(deployment.request_object("GET", previous_key), backup_number),
     )
     return deployment.restore_cluster(node_count=node_count)
 
@@ -63,12 +74,20 @@ def halt_shard(cluster: Cluster) -> None:
 
 
 def list_halted_nodes(cluster: Cluster) -> list[str]:
-    conditions = [entry for entry in cluster.get_status()["conditions"] if entry["code"] == "replica_halted"]
+    conditions = [
+        entry for entry in cluster.get_status()["conditions"] if entry["code"] == "replica_halted"
+    ]
     return sorted(name for condition in conditions for name in condition["node_names"])
 
 
 def is_shard_serving(cluster: Cluster) -> bool:
     try:
-        return "state" in tiermem.Client(cluster.endpoints, timeout=5).group("intact", "group").read(["state"]).objects
+        return (
+            "state"
+            in tiermem.Client(cluster.endpoints, timeout=5)
+            .group("intact", "group")
+            .read(["state"])
+            .objects
+        )
     except tiermem.UnavailableError:
         return False

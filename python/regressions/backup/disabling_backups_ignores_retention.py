@@ -8,8 +8,9 @@ Control: the backups are new when they are turned off.
 
 import time
 
-import tiermem
 from _deployment import format_current_time, run_scenario, start_deployment
+
+import tiermem
 
 RETENTION_S = 20
 
@@ -17,7 +18,9 @@ RETENTION_S = 20
 def reproduce_bug(is_control: bool) -> bool:
     with start_deployment(f'[backup]\nmax_age = "12s"\nretention = "{RETENTION_S}s"') as deployment:
         source = deployment.create_cluster("--shards", "1")
-        tiermem.Client(source.endpoints).group("bela", "group").commit(puts={"state": bytes(1 << 20)})
+        tiermem.Client(source.endpoints).group("bela", "group").commit(
+            puts={"state": bytes(1 << 20)}
+        )
         source.run_command("backup")
         time.sleep(1 if is_control else RETENTION_S + 2)
         print(source.get_backup_status_line())
@@ -26,7 +29,9 @@ def reproduce_bug(is_control: bool) -> bool:
         time.sleep(8)
         source.kill_all_nodes()
         result = deployment.start_empty_nodes().try_command("restore", "--at", restore_time)
-        print(f"restore --at: expected exit code 0, actual {result.returncode}: {result.stderr.splitlines()[-1]}")
+        print(
+            f"restore --at: expected exit code 0, actual {result.returncode}: {result.stderr.splitlines()[-1]}"
+        )
         return result.returncode != 0
 
 

@@ -11,15 +11,19 @@ import subprocess
 import time
 from datetime import timedelta
 
-import tiermem
 from _deployment import BINARY, run_scenario, start_deployment
+
+import tiermem
 
 EXPORTED_TTL = timedelta(seconds=8)
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
-        cluster, export_directory = deployment.create_cluster(), str(deployment.directory / "export")
+        cluster, export_directory = (
+            deployment.create_cluster(),
+            str(deployment.directory / "export"),
+        )
         group = tiermem.Client(cluster.endpoints).group("bela", "group")
         object_names = [f"object-{index}" for index in range(500)]
         group.commit(puts=dict.fromkeys(object_names, b"exported"))
@@ -29,7 +33,9 @@ def reproduce_bug(is_control: bool) -> bool:
         cluster.run_command("export", export_directory, "--namespace", "bela")
         group.delete()
 
-        importer = subprocess.Popen([BINARY, "import", export_directory, "--endpoints", cluster.endpoints])
+        importer = subprocess.Popen(
+            [BINARY, "import", export_directory, "--endpoints", cluster.endpoints]
+        )
         deployment.processes.append(importer)
         while group.read([]).version == 0 and importer.poll() is None:
             time.sleep(0.002)
@@ -39,7 +45,9 @@ def reproduce_bug(is_control: bool) -> bool:
         group.set_ttl(timedelta(days=1))
         if not is_control and importer.poll() is not None:
             raise RuntimeError("the import ended before set_ttl")
-        print(f"import: exit code {importer.wait(60)}; TTL: expected 1 day, actual {group.get_overrides().ttl}")
+        print(
+            f"import: exit code {importer.wait(60)}; TTL: expected 1 day, actual {group.get_overrides().ttl}"
+        )
         time.sleep(EXPORTED_TTL.total_seconds() + 7)
         has_commit = "state" in group.read(["state"]).objects
         print(f"the acknowledged commit exists: expected True, actual {has_commit}")

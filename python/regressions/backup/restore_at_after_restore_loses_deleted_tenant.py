@@ -10,8 +10,9 @@ Control: no first restore.
 
 import time
 
-import tiermem
 from _deployment import format_current_time, run_scenario, start_deployment
+
+import tiermem
 
 NAMESPACE_COUNT = 20
 
@@ -40,10 +41,14 @@ def reproduce_bug(is_control: bool) -> bool:
 
         restored = deployment.start_empty_nodes()
         result = restored.try_command("restore", "--at", restore_time)
-        print(f"restore --at {restore_time}: exit code {result.returncode}: {result.stderr.splitlines()[-1]}")
+        print(
+            f"restore --at {restore_time}: exit code {result.returncode}: {result.stderr.splitlines()[-1]}"
+        )
         actual_count = 0
         if result.returncode == 0 and "acme" in restored.run_command("tenant", "list"):
-            actual_count = len(list(tiermem.Client(restored.endpoints, token=token).list_namespaces()))
+            actual_count = len(
+                list(tiermem.Client(restored.endpoints, token=token).list_namespaces())
+            )
         print(f"namespaces of acme: expected {NAMESPACE_COUNT}, actual {actual_count}")
         return actual_count != NAMESPACE_COUNT
 

@@ -9,8 +9,9 @@ Control: the same instant with the offset +00:00.
 import time
 from datetime import datetime, timedelta, timezone
 
-import tiermem
 from _deployment import run_scenario, start_deployment
+
+import tiermem
 
 NAMESPACE_COUNT = 20
 

@@ -6,8 +6,9 @@ Expected: the restored cluster returns the value.
 Control: the archive has free space.
 """
 
-import tiermem
 from _deployment import ARCHIVE_PORT, run_scenario, start_deployment
+
+import tiermem
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -20,13 +21,17 @@ def reproduce_bug(is_control: bool) -> bool:
         archive_process.kill()
         archive_process.wait()
         capacity = "1 GiB" if is_control else "2 MiB"
-        (deployment.directory / "config.toml").write_text(f'archive.emulator.capacity = "{capacity}"')
+        (deployment.directory / "config.toml").write_text(
+            f'archive.emulator.capacity = "{capacity}"'
+        )
         deployment.start_archive(ARCHIVE_PORT)
 
         restored = deployment.start_empty_nodes()
         for options in [[], ["--accept-data-loss"], ["--clone"]]:
             result = restored.try_command("restore", *options)
-            print(f"restore {options}: exit code {result.returncode}: {result.stderr.splitlines()[-1]}")
+            print(
+                f"restore {options}: exit code {result.returncode}: {result.stderr.splitlines()[-1]}"
+            )
             if result.returncode == 0:
                 snapshot = tiermem.Client(restored.endpoints).group("bela", "group").read(["state"])
                 return snapshot.objects["state"].data != value

@@ -14,12 +14,12 @@ from _deployment import BINARY, run_scenario, start_deployment
 
 
 def reproduce_bug(is_control: bool) -> bool:
-    os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", AWS_REGION="us-east-1")
+    os.environ.update(
+        AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", AWS_REGION="us-east-1"
+    )
     with start_deployment() as deployment:
         # Like a real bucket, the archive does not depend on the CA of a cluster.
-        deployment.config = (
-            f'[archive]\nurl = "s3://tiermem"\nendpoint = "http://{deployment.archive_addresses}"\ndurable = true\n'
-        )
+        deployment.config = f'[archive]\nurl = "s3://tiermem"\nendpoint = "http://{deployment.archive_addresses}"\ndurable = true\n'
         start_process = deployment.start_process
 
         def start_process_without_archive_option(arguments, log_path):
@@ -27,22 +27,32 @@ def reproduce_bug(is_control: bool) -> bool:
             return start_process(arguments[:index] + arguments[index + 2 :], log_path)
 
         deployment.start_process = start_process_without_archive_option
-        source_credentials, other_credentials = (deployment.directory / name for name in ["source", "other"])
+        source_credentials, other_credentials = (
+            deployment.directory / name for name in ["source", "other"]
+        )
         for directory in [source_credentials, other_credentials]:
-            subprocess.run([BINARY, "init", "--credentials", directory], check=True, capture_output=True)
+            subprocess.run(
+                [BINARY, "init", "--credentials", directory], check=True, capture_output=True
+            )
 
         os.environ["TIERMEM_CREDENTIALS"] = str(source_credentials)
         source = deployment.create_cluster()
         source.run_command("backup")
 
-        os.environ["TIERMEM_CREDENTIALS"] = str(source_credentials if is_control else other_credentials)
+        os.environ["TIERMEM_CREDENTIALS"] = str(
+            source_credentials if is_control else other_credentials
+        )
         result = deployment.start_empty_nodes().try_command("restore")
-        print(f"restore: expected exit code 1, actual {result.returncode}: {result.stderr.splitlines()[-1]}")
+        print(
+            f"restore: expected exit code 1, actual {result.returncode}: {result.stderr.splitlines()[-1]}"
+        )
 
         os.environ["TIERMEM_CREDENTIALS"] = str(source_credentials)
         time.sleep(12)
         backup = source.try_command("backup", "--max-wait", "20s")
-        print(f"backup of the source: exit code {backup.returncode}: {(backup.stdout + backup.stderr).strip()}")
+        print(
+            f"backup of the source: exit code {backup.returncode}: {(backup.stdout + backup.stderr).strip()}"
+        )
         return result.returncode == 0 or backup.returncode != 0
 
 

@@ -10,7 +10,12 @@ Control: no drain.
 import time
 
 from _deployment import run_scenario, start_deployment, wait_until
-from _wrong_row import create_cluster_with_wrong_row, halt_shard, is_shard_serving, list_halted_nodes
+from _wrong_row import (
+    create_cluster_with_wrong_row,
+    halt_shard,
+    is_shard_serving,
+    list_halted_nodes,
+)
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -20,7 +25,9 @@ def reproduce_bug(is_control: bool) -> bool:
         wait_until(lambda: len(list_halted_nodes(cluster)) >= 3, 30, "three replicas have halted")
         if not is_control:
             for name in list_halted_nodes(cluster)[:3]:
-                print(f"drain {name}: exit code {cluster.try_command('node', 'drain', name, '--no-wait').returncode}")
+                print(
+                    f"drain {name}: exit code {cluster.try_command('node', 'drain', name, '--no-wait').returncode}"
+                )
         for restarts_nodes in [False, True]:
             if restarts_nodes:
                 cluster.kill_all_nodes()
@@ -28,7 +35,9 @@ def reproduce_bug(is_control: bool) -> bool:
             time.sleep(6)
             print("halted:", list_halted_nodes(cluster))
             result = cluster.try_command("shard", "repair", "1")
-            print(f"shard repair: exit code {result.returncode}: {(result.stdout + result.stderr).strip()}")
+            print(
+                f"shard repair: exit code {result.returncode}: {(result.stdout + result.stderr).strip()}"
+            )
             if is_shard_serving(cluster):
                 return False
         print("expected a serving shard; actual:", cluster.get_status()["problems"][0])

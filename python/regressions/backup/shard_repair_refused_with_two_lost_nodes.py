@@ -10,7 +10,12 @@ Control: one machine fails.
 import time
 
 from _deployment import run_scenario, start_deployment
-from _wrong_row import create_cluster_with_wrong_row, halt_shard, is_shard_serving, list_halted_nodes
+from _wrong_row import (
+    create_cluster_with_wrong_row,
+    halt_shard,
+    is_shard_serving,
+    list_halted_nodes,
+)
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -20,7 +25,9 @@ def reproduce_bug(is_control: bool) -> bool:
         for index in failed_indexes:
             cluster.kill_node(index)
         halt_shard(cluster)
-        cluster.run_command("node", "declare-lost", *(f"node-{index + 1}" for index in failed_indexes))
+        cluster.run_command(
+            "node", "declare-lost", *(f"node-{index + 1}" for index in failed_indexes)
+        )
         for _ in failed_indexes:
             cluster.ports.append(cluster.ports[-1] + 4)
             cluster.start_node(len(cluster.ports) - 1)
@@ -28,7 +35,9 @@ def reproduce_bug(is_control: bool) -> bool:
             time.sleep(4)
             print("halted:", list_halted_nodes(cluster))
             result = cluster.try_command("shard", "repair", "1")
-            print(f"shard repair: exit code {result.returncode}: {(result.stdout + result.stderr).strip()}")
+            print(
+                f"shard repair: exit code {result.returncode}: {(result.stdout + result.stderr).strip()}"
+            )
             if is_shard_serving(cluster):
                 return False
         print("expected a serving shard; actual:", cluster.get_status()["problems"][0])

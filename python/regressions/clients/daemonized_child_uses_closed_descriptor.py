@@ -13,8 +13,9 @@ import socket
 import sys
 import time
 
-import tiermem
 from _cluster import run_check, start_cluster
+
+import tiermem
 
 MESSAGE = b"data of the application"
 DESCRIPTOR_COUNT = 40
@@ -45,7 +46,10 @@ def run_child(endpoints: str, case_name: str, is_control: bool) -> bool:
         result = error
     time.sleep(0.5)
     lost_count = sum(not has_message(connection) for connection in connections)
-    print(f"{case_name}\n  expected: b'Lisbon', 0 lost messages\n  actual:   {result!r}, {lost_count} lost messages", flush=True)
+    print(
+        f"{case_name}\n  expected: b'Lisbon', 0 lost messages\n  actual:   {result!r}, {lost_count} lost messages",
+        flush=True,
+    )
     return result == b"Lisbon" and not lost_count
 
 

@@ -16,8 +16,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import tiermem
 from _cluster import BINARY, Cluster, is_running, run_check, start_cluster, wait_until
+
+import tiermem
 
 CHUNKS = [bytes([1]) * (1 << 20), bytes([2]) * (1 << 20)]
 
@@ -50,7 +51,9 @@ def check_uploads(is_control: bool) -> bool:
         group, source = tiermem.Client(cluster.endpoints).group("bela", "files"), IdleSource()
         group.commit({"state": b"x"})
         command = [BINARY, "put", "bela/files/cli", "--endpoints", cluster.endpoints]
-        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
+        )
         upload = executor.submit(group.commit, {"python": source})
         try:
             process.stdin.write(b"".join(CHUNKS))

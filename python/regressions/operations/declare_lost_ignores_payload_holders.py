@@ -30,7 +30,8 @@ def reproduce_bug(is_control: bool) -> bool:
         def is_replaced(number: int) -> bool:
             leaders = cluster.get_leader_replicas().values()
             return len(leaders) == 2 and all(
-                number not in leader["voter_numbers"] and leader["active_voter_count"] == 5 for leader in leaders
+                number not in leader["voter_numbers"] and leader["active_voter_count"] == 5
+                for leader in leaders
             )
 
         for number in HOLDER_NUMBERS:
@@ -40,12 +41,17 @@ def reproduce_bug(is_control: bool) -> bool:
         print(f"healthy: {status['healthy']}", *status["problems"], *status["warnings"], sep="\n")
         for number in HOLDER_NUMBERS[: 2 if is_control else 3]:
             result = cluster.run_command("node", "declare-lost", f"node-{number}")
-            print(f"declare-lost node-{number}: exit code {result.returncode} {result.stderr.strip()}")
+            print(
+                f"declare-lost node-{number}: exit code {result.returncode} {result.stderr.strip()}"
+            )
         for number in HOLDER_NUMBERS:
             cluster.start_node(number)
         time.sleep(10)
         failures = find_bad_reads(cluster.create_client(range(4, 9), timeout_s=5), values)
-        print(f"unreadable values: expected 0, actual {len(failures)} of {len(values)}", *list(failures.values())[:1])
+        print(
+            f"unreadable values: expected 0, actual {len(failures)} of {len(values)}",
+            *list(failures.values())[:1],
+        )
         print("node-3:", cluster.nodes[3].read_log().splitlines()[-1])
         return bool(failures)
 

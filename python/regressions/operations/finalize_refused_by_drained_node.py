@@ -24,7 +24,9 @@ def reproduce_bug(is_control: bool) -> bool:
         if is_control:
             cluster.stop_nodes([6])
         result = cluster.run_command("upgrade", "finalize", numbers=[1])
-        print(f"finalize: expected exit code 0, actual {result.returncode}: {(result.stdout + result.stderr).strip()}")
+        print(
+            f"finalize: expected exit code 0, actual {result.returncode}: {(result.stdout + result.stderr).strip()}"
+        )
         return result.returncode != 0
 
 

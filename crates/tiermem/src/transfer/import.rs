@@ -271,7 +271,7 @@ impl Importer {
         replaced_version: &mut Option<u64>,
     ) -> Result<Outcome> {
         let markers = RangeRead {
-range: Some(NameRange { prefix: MARKER_PREFIX.into(), ..Default::default() }),
+            range: Some(NameRange { prefix: MARKER_PREFIX.into(), ..Default::default() }),
             limit: 1,
             metadata_only: true,
             ..Default::default()
