@@ -421,6 +421,26 @@ fn eviction_takes_the_unused_and_unpinned_parts_before_the_cutoff() {
     );
 }
 
+#[test]
+fn eviction_continues_while_a_restoration_waits_for_space() {
+    let mut fixture = Fixture::new(&Config::default());
+    fixture.put_objects(1, 1000);
+    fixture.run_days(70, &[]);
+    fixture.put_objects(1, 1000);
+    fixture.run_days(20, &[]);
+    fixture.shard.pressure = Pressure::High;
+    fixture.set_target(None, Some(Target::Latency(Duration::from_millis(40))));
+    fixture.run_days(1, &[]);
+    fixture.set_target(None, None);
+    fixture.run_days(1, &[]);
+    let Fixture { shard, group, .. } = &fixture;
+    let (snapshot, record) = (shard.index.snapshot(), shard.get_group(group));
+    assert!(record.lacks_local_copies());
+    let cutoff = EvictionRank { class: EvictionClass::Regular, access_time: shard.now - 10 * DAY };
+    let job = plan_eviction(&*snapshot, group, &record, cutoff, &shard.get_context());
+    assert!(job.unwrap().is_some());
+}
+
 /// A snapshot that counts the rows that are read from it.
 struct CountingIndex {
     snapshot: Arc<dyn IndexRead>,

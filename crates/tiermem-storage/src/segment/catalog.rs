@@ -3,6 +3,8 @@
 //! Invariant: an admitted write never takes `used_bytes` beyond the capacity. A write reserves an
 //! upper bound of its size, and a segment is charged for its directory before that is written.
 
+mod evacuations;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -45,6 +47,7 @@ pub(super) struct Catalog {
     used_bytes: u64,
     /// The space of admitted writes that are not yet part of a segment.
     reserved_bytes: u64,
+    evacuations: BTreeMap<SegmentId, evacuations::Evacuation>,
     /// The last measurement, adjusted by the writes since.
     device_free_bytes: u64,
     /// The device refuses the writes of the Raft log, whatever free space it reports.
@@ -62,6 +65,7 @@ impl Catalog {
             last_sequence: 0,
             used_bytes: 0,
             reserved_bytes: 0,
+            evacuations: BTreeMap::new(),
             device_free_bytes: 0,
             is_log_full: false,
         }

@@ -19,6 +19,7 @@ mod devices;
 mod elasticity;
 mod erasure;
 mod fixture;
+mod full_tiers;
 mod inline_commits;
 mod known_faults;
 mod membership;

@@ -1,0 +1,74 @@
+//! A full NVMe tier refuses commits, and returns the space of deleted data.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use tiermem_proto::{ErrorKind, api};
+use tiermem_verify::simulation::ClusterOptions;
+use tiermem_verify::workload::Store;
+
+use crate::fixture::{Scenario, run_script_with_options, sleep_seconds, wait_until};
+use crate::placement::build_put;
+
+const GROUP_COUNT: usize = 11;
+const VALUE_BYTES: usize = 60_000;
+
+fn create_options() -> ClusterOptions {
+    let mut options = ClusterOptions::new(0);
+    options.config.nvme.capacity = ByteSize::mib(64);
+    options.config.nvme.scrub_interval = Duration::from_secs(3600);
+    options.config.archive.durable = Some(false);
+    options
+}
+
+/// Each segment gets objects of all groups.
+fn build_indexed_put(index: usize) -> api::CommitRequest {
+    build_put(&(index % GROUP_COUNT).to_string(), &index.to_string(), VALUE_BYTES)
+}
+
+/// Returns the number of objects that the tier has taken.
+async fn fill_tier(scenario: &Scenario) -> usize {
+    scenario.cluster.skip_deletion_audits();
+    let mut object_count = 0;
+    while scenario.client.commit(build_indexed_put(object_count)).await.is_ok() {
+        object_count += 1;
+    }
+    object_count
+}
+
+#[test]
+fn commits_resume_after_a_fifth_of_a_full_tier_is_deleted() -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
+        let object_count = fill_tier(scenario).await;
+        sleep_seconds(10).await;
+        let deletions = (0..GROUP_COUNT).map(|group| {
+            let indexes = (group..object_count).step_by(GROUP_COUNT).filter(|index| index % 5 == 0);
+            let deletes = indexes.map(|index| index.to_string()).collect();
+            let puts = Vec::new();
+            scenario.client.commit(api::CommitRequest { deletes, puts, ..build_indexed_put(group) })
+        });
+        futures::future::try_join_all(deletions).await?;
+        let is_accepted =
+            async || scenario.client.commit(build_put("new", "value", 4 << 20)).await.is_ok();
+        sleep_seconds(60).await;
+        wait_until("a commit succeeds", 10, is_accepted).await
+    })
+}
+
+#[test]
+fn full_tier_refuses_a_commit_of_only_names() -> Result<()> {
+    let mut options = create_options();
+    options.config.nvme.capacity = ByteSize::mib(16);
+    run_script_with_options(options, async |scenario| {
+        fill_tier(scenario).await;
+        let build_name = |index| api::Put { name: format!("{index:1000}"), ..Default::default() };
+        let puts = (0..1000).map(build_name).collect();
+        let result =
+            scenario.client.commit(api::CommitRequest { puts, ..build_indexed_put(0) }).await;
+        ensure!(result.as_ref().is_err_and(|e| e.kind() == ErrorKind::TierFull), "{result:?}");
+        let deletion =
+            api::CommitRequest { delete_group: true, puts: Vec::new(), ..build_indexed_put(0) };
+        Ok(scenario.client.commit(deletion).await.map(drop)?)
+    })
+}
