@@ -102,6 +102,10 @@ impl Compactor {
             .values()
             .filter_map(|segment| self.assess_segment(segment, references))
             .collect();
+        store.segments.update_evacuations(|id| {
+            let Some(shards) = references.get(&id) else { return Some(0) };
+            Some((shards.values().sum::<u64>() as f64 * self.layouts.get(&id)?.expansion) as u64)
+        });
         let (running, candidates): (Vec<_>, Vec<_>) = candidates
             .into_iter()
             .partition(|segment| self.request_times.contains_key(&segment.id));
@@ -136,6 +140,10 @@ impl Compactor {
             else {
                 continue;
             };
+            let rewritten_bytes = candidate.physical_bytes - candidate.garbage_bytes;
+            if !store.segments.admit_evacuation(id, Some(rewritten_bytes)) {
+                break;
+            }
             backlog_bytes += estimate_charge_bytes(&candidate);
             self.request_times.insert(id, Instant::now());
             let is_dropped = |id| store.dropped_payloads.contains(id);

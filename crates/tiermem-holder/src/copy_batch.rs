@@ -44,13 +44,40 @@ impl PayloadStore {
         writes: &[SegmentWrite],
         before_space_wait: impl FnOnce(),
     ) -> Result<Copies> {
+        // The retries of all waiting commits would form a batch that the freed space cannot hold.
+        let write = |is_retry: bool| self.try_write_copies(shard, writes, !is_retry);
+        self.retry_while_full(shard, measure_writes(writes), write, before_space_wait).await
+    }
+
+    /// As [`Self::write_copies`], for `row_bytes` of names and metadata. Their rows are on the same
+    /// devices, and would otherwise take the space that deletions and restarts need.
+    pub async fn wait_for_row_space(
+        &self,
+        shard: &Shard,
+        row_bytes: u64,
+        before_space_wait: impl FnOnce(),
+    ) -> Result<()> {
+        let check_space = |_| {
+            let holders = self.list_commit_holders(shard);
+            std::future::ready(self.check_space(shard, &holders, row_bytes, get_copy_count()))
+        };
+        self.retry_while_full(shard, row_bytes, check_space, before_space_wait).await
+    }
+
+    async fn retry_while_full<T, F: Future<Output = Result<T>>>(
+        &self,
+        shard: &Shard,
+        bytes: u64,
+        write: impl Fn(bool) -> F,
+        before_space_wait: impl FnOnce(),
+    ) -> Result<T> {
         let can_free_space = || {
             let is_working = |operation| self.packs.get_health().get_failure(operation).is_none();
             self.member.policy.get_config().archive.is_durable()
                 && [ArchiveOperation::Read, ArchiveOperation::Write].into_iter().all(is_working)
         };
         let has_space = |margin_bytes| {
-            let required_bytes = measure_writes(writes) + margin_bytes;
+            let required_bytes = bytes + margin_bytes;
             let healths = self
                 .list_commit_holders(shard)
                 .into_iter()
@@ -64,8 +91,6 @@ impl PayloadStore {
             () if !has_space(self.segments.used_bytes() / 8) => ReportedSpace::Low,
             () => ReportedSpace::Ample,
         };
-        // The retries of all waiting commits would form a batch that the freed space cannot hold.
-        let write = |is_retry: bool| self.try_write_copies(shard, writes, !is_retry);
         self.space_waiters
             .retry_while_full(write, can_free_space, get_space, before_space_wait)
             .await

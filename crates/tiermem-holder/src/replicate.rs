@@ -186,6 +186,28 @@ impl PayloadStore {
         holders
     }
 
+    /// Fails with `TierFull` if, for lack of space, fewer than `copy_count` of `holders` can take `bytes`.
+    pub(crate) fn check_space(
+        &self,
+        shard: &Shard,
+        holders: &[NodeId],
+        bytes: u64,
+        copy_count: usize,
+    ) -> Result<()> {
+        let has_space =
+            |holder: &&NodeId| self.member.get_peer_health(**holder).available_bytes >= bytes;
+        let eligible_count = holders.iter().filter(has_space).count();
+        if eligible_count < copy_count && holders.len() >= copy_count {
+            let message = format!(
+                "the NVMe tier is full: {eligible_count} nodes of shard {} have \
+                 required_bytes={bytes}, but the write needs {copy_count}",
+                shard.id
+            );
+            return Err(Error::new(ErrorKind::TierFull, message));
+        }
+        Ok(())
+    }
+
     /// Writes all of `writes` to `copy_count` holders other than `excluded`, and returns the
     /// locations of each write. A slow or failed holder is replaced by the next one.
     pub async fn replicate(
@@ -199,17 +221,7 @@ impl PayloadStore {
         let mut holders = self.list_commit_holders(shard);
         holders.retain(|holder| !excluded.contains(holder));
         // The copies of a commit that is then refused would take the space that relief frees.
-        let has_space =
-            |holder: &&NodeId| self.member.get_peer_health(**holder).available_bytes >= bytes;
-        let eligible_count = holders.iter().filter(has_space).count();
-        if eligible_count < copy_count && holders.len() >= copy_count {
-            let message = format!(
-                "the NVMe tier is full: {eligible_count} nodes of shard {} have \
-                 required_bytes={bytes}, but the write needs {copy_count}",
-                shard.id
-            );
-            return Err(Error::new(ErrorKind::TierFull, message));
-        }
+        self.check_space(shard, &holders, bytes, copy_count)?;
         let holders = self.sort_holders(holders, bytes);
         let first_holders = &holders[..copy_count.min(holders.len())];
         let mut holders = holders.iter().copied();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::parts::{list_due_payloads, list_retained_payloads};
-use tiermem_shard::{GroupRecord, Slot, Usage};
+use tiermem_shard::{DurableTier, GroupRecord, Slot, Usage};
 use tiermem_storage::{Result, index::IndexRead};
 
 use super::{JOB_PAYLOAD_COUNT, PartPlanner, Rows, are_rules_outdated};
@@ -20,7 +20,11 @@ impl PartPlanner<'_> {
     /// Reads the payloads that one eviction up to `cutoff` considers, and the cursor after them.
     fn list_eviction_rows(&self, cutoff: EvictionRank) -> Result<(Rows, Option<Slot>)> {
         let Self { index, group, record, rules, .. } = self;
-        if record.lacks_local_copies() || are_rules_outdated(record, rules) {
+        // A restoration by idle time waits for free space, so it must not block the eviction.
+        let is_unplaced = record.placement.tier == DurableTier::Archive
+            || record.placement.hold_time.is_some()
+            || record.extension.parts.rules_fingerprint == 0;
+        if (record.lacks_local_copies() && is_unplaced) || are_rules_outdated(record, rules) {
             return Ok((Rows::new(), None));
         }
         // The earliest due times follow the oldest reads, and the latest ones a promotion.

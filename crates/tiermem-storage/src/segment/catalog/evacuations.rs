@@ -1,7 +1,7 @@
 //! Admits the evacuations of segments, for compaction and for erasure.
 //!
 //! A shard empties all requested segments together, so none is free before all copies are written.
-//! Invariant: those copies fit into the reserve, which commits cannot take.
+//! Once the tier is half full, those copies must fit into the reserve, which commits cannot take.
 
 use std::time::Duration;
 
@@ -37,11 +37,11 @@ impl SegmentStore {
         }
         let running_bytes: u64 = catalog.evacuations.values().map(|e| e.remaining_bytes).sum();
         let remaining_bytes = rewritten_bytes.unwrap_or(summary.physical_bytes);
-        let reserve_bytes = catalog.get_available_bytes(Priority::SpaceRelief)
-            - catalog.get_available_bytes(Priority::Foreground);
-        // The last quarter is for padding, and for the repairs that share the reserve.
-        let is_admitted =
-            running_bytes == 0 || running_bytes + remaining_bytes <= reserve_bytes / 4 * 3;
+        let free_bytes = catalog.get_available_bytes(Priority::Foreground);
+        let reserve_bytes = catalog.get_available_bytes(Priority::SpaceRelief) - free_bytes;
+        // The last quarter of the reserve is for padding, and for the repairs that share it.
+        let limit_bytes = reserve_bytes / 4 * 3 + free_bytes.saturating_sub(catalog.used_bytes) / 4;
+        let is_admitted = running_bytes == 0 || running_bytes + remaining_bytes <= limit_bytes;
         if is_admitted {
             catalog.evacuations.insert(segment, Evacuation { remaining_bytes, request_time });
         }
