@@ -10,7 +10,7 @@ import sys
 from contextlib import contextmanager
 
 import pytest
-from cluster import run_cluster, run_command
+from cluster import REPOSITORY, run_cluster, run_command
 
 import tiermem
 
@@ -153,3 +153,12 @@ def test_forked_child_may_close_its_inherited_descriptors(cluster, group):
         finally:
             os._exit(2)
     assert os.waitpid(pid, 0)[1] == 0
+
+
+def test_package_uses_no_global_state_of_tokio():
+    """Only about one fork in 200 hangs with `parking_lot`, so this checks the build instead."""
+    command = ["cargo", "tree", "--package=tiermem-python", "--edges=normal", "--invert=tokio"]
+    command += ["--depth=0", "--format={f}"]
+    features = subprocess.check_output(command, cwd=REPOSITORY, text=True).strip().split(",")
+    assert "net" in features
+    assert not {"parking_lot", "process", "signal"} & set(features)
