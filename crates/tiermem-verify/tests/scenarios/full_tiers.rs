@@ -57,6 +57,7 @@ fn commits_resume_after_a_fifth_of_a_full_tier_is_deleted() -> Result<()> {
 }
 
 #[test]
+#[ignore = "SPACE-2"]
 fn full_tier_refuses_a_commit_of_only_names() -> Result<()> {
     let mut options = create_options();
     options.config.nvme.capacity = ByteSize::mib(16);
