@@ -39,6 +39,8 @@ pub(crate) struct Progress {
     pub is_waiting_for_source: bool,
     /// The request is queued, or the upload has not sent its `End` part, so it has no effect.
     pub is_incomplete: bool,
+    /// The upload has replaced the request ID of its attempt.
+    pub new_request_id: Option<RequestId>,
 }
 
 /// One attempt of a call.
@@ -46,6 +48,8 @@ pub(crate) struct Progress {
 pub(crate) struct Attempt {
     pub route: Route,
     pub request_id: Option<RequestId>,
+    /// The call has issued `request_id`, and no attempt with it can have been applied.
+    pub may_replace_request_id: bool,
     /// An attempt that is still queued at this time is not sent: its reply would come too late.
     pub send_deadline: Instant,
     pub progress: Arc<Mutex<Progress>>,
@@ -58,7 +62,10 @@ pub(crate) struct Attempt {
 impl Attempt {
     pub fn create_memory_stub(&self) -> MemoryClient<Channel> {
         MemoryClient::new(self.route.connection.channel.with_tenant(self.tenant.as_ref()))
-            .max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
+            // The header of a read stream has all names and metadata.
+            .max_decoding_message_size(
+                limits::MAX_MESSAGE_BYTES + limits::MAX_READ_PLAN_BYTES as usize,
+            )
     }
 
     pub fn create_admin_stub(&self) -> AdminClient<Channel> {
@@ -171,6 +178,7 @@ impl Client {
         Attempt {
             route,
             request_id,
+            may_replace_request_id: false,
             send_deadline: deadline - self.options.timeout / 10,
             progress: Arc::default(),
             tenant: self.selected_tenant.clone(),
@@ -214,13 +222,15 @@ impl Client {
             if state.needs_request_id() {
                 state.request_id = self.router.get_cluster_time_us().map(generate_request_id);
             }
-            let attempt = self.create_attempt(route, state.request_id, deadline);
+            let mut attempt = self.create_attempt(route, state.request_id, deadline);
+            attempt.may_replace_request_id = state.may_replace_request_id();
             let start_time = Instant::now();
             let future = Box::pin(run_attempt(attempt.clone()));
             let failure = match self.supervise(target, &attempt, deadline, future).await {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
             };
+            state.request_id = attempt.progress.lock().new_request_id.or(state.request_id);
             if let Failure::Rejected(error) = &failure
                 && error.kind() == ErrorKind::NotLeader
             {
@@ -279,7 +289,7 @@ impl Client {
             sleep_until(deadline.min(start + STALL_THRESHOLD)).await;
             loop {
                 let now = Instant::now();
-                let Progress { last_time, is_waiting_for_source, is_incomplete } =
+                let Progress { last_time, is_waiting_for_source, is_incomplete, .. } =
                     *attempt.progress.lock();
                 let last_time = if is_waiting_for_source { Some(now) } else { last_time };
                 let deadline =

@@ -96,6 +96,10 @@ impl RetryState {
         self.semantics == Semantics::Write && self.request_id.is_none()
     }
 
+    pub fn may_replace_request_id(&self) -> bool {
+        self.semantics == Semantics::Write && !self.may_be_applied
+    }
+
     pub fn handle_failure(&mut self, failure: Failure) -> Decision {
         let error = match failure {
             Failure::NotSent(reason) => return self.retry_without_reply(reason),
@@ -122,10 +126,7 @@ impl RetryState {
                 self.may_be_applied |= self.semantics != Semantics::Read;
                 self.retry_after(error)
             }
-            _ if has_wrong_issue_time
-                && self.semantics == Semantics::Write
-                && !self.may_be_applied =>
-            {
+            _ if has_wrong_issue_time && self.may_replace_request_id() => {
                 let cluster_time_us = error.detail.cluster_time_us;
                 self.last_error = Some(error);
                 Decision::Reissue { cluster_time_us }

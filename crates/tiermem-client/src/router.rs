@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::api::Routing;
+use tiermem_proto::boundary::is_owner_hidden;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -130,6 +131,10 @@ impl Router {
         self.state.write().clock = Some((time_us, Instant::now()));
     }
 
+    pub fn get_deduplication_window_us(&self) -> u64 {
+        self.state.read().map.deduplication_window_us
+    }
+
     pub fn list_shard_ids(&self) -> Vec<u32> {
         self.state.read().map.shards.iter().map(|shard| shard.route.shard_id).collect()
     }
@@ -195,6 +200,9 @@ impl Router {
             Target::AnyNode => return select_any(&state.peers),
             Target::Key(_) | Target::Shard(_) => state.map.find_shard(target)?,
         };
+        if matches!(target, Target::Key(key) if is_owner_hidden(&shard.start_key, key)) {
+            return select_any(&state.peers);
+        }
         let select_direct = |(leader_id, peer): (u32, &Arc<Peer>)| {
             let connection = peer.get_connection()?;
             if state.clock.is_some_and(|(_, time)| time.elapsed() > REFRESH_INTERVAL) {

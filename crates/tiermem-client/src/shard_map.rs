@@ -65,6 +65,8 @@ pub(crate) struct ShardMap {
     confirmation_time: Option<Instant>,
     /// A partial answer has not matched `shards`.
     is_contradicted: bool,
+    /// As in `Routing`.
+    pub deduplication_window_us: u64,
     /// In key order.
     pub shards: Vec<Shard>,
 }
@@ -103,6 +105,7 @@ impl ShardMap {
         }
         (self.version, self.confirmation_time) = (routing.map_version, Some(now));
         self.is_contradicted = false;
+        self.deduplication_window_us = routing.deduplication_window_us;
         let node_id = routing.nodes.iter().find(|n| n.endpoint == **address).map(|n| n.node_id);
         let mut previous: BTreeMap<u32, Shard> =
             self.shards.drain(..).map(|shard| (shard.route.shard_id, shard)).collect();

@@ -8,10 +8,13 @@ use futures::{Stream, StreamExt};
 use prost::Message;
 use tokio::sync::{Mutex, mpsc};
 
+use crate::RequestId;
 use crate::api::commit_part::{AppendRecords, End, Part, PutData};
 use crate::api::{CommitPart, CommitRequest, CommitResponse};
 use crate::call::Attempt;
+use crate::request_id::generate_request_id;
 use crate::retry::Failure;
+use crate::router::Router;
 use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Result, limits};
 
@@ -111,13 +114,24 @@ impl Client {
         self.call(Target::Key(key.as_bytes()), state, |attempt| {
             attempt.progress.lock().is_incomplete = true;
             let header = CommitRequest { request_id: attempt.request_id, ..header.clone() };
-            send_upload(attempt, header, &upload)
+            send_upload(&self.router, attempt, header, &upload)
         })
         .await
     }
 }
 
+/// Replaces the ID of `attempt` if that is safe, and a tenth of the deduplication window has passed.
+fn renew_request_id(router: &Router, attempt: &Attempt) -> Option<RequestId> {
+    let id = attempt.request_id.filter(|_| attempt.may_replace_request_id)?;
+    let (now_us, window_us) = (router.get_cluster_time_us()?, router.get_deduplication_window_us());
+    let is_old = window_us > 0 && now_us.saturating_sub(id.issue_time_us) > window_us / 10;
+    let new_id = is_old.then(|| generate_request_id(now_us));
+    attempt.progress.lock().new_request_id = new_id;
+    new_id
+}
+
 async fn send_upload(
+    router: &Router,
     attempt: Attempt,
     header: CommitRequest,
     upload: &Mutex<Upload>,
@@ -135,6 +149,12 @@ async fn send_upload(
         let mut part = Part::Header(header);
         for index in 0.. {
             let is_end = matches!(part, Part::End(_));
+            if is_end && let Some(id) = renew_request_id(router, &attempt) {
+                let Ok(()) = sender.send(CommitPart { part: Some(Part::NewRequestId(id)) }).await
+                else {
+                    break;
+                };
+            }
             let Ok(permit) = sender.reserve().await else { break };
             attempt.progress.lock().is_incomplete = !is_end;
             permit.send(CommitPart { part: Some(part) });
@@ -231,7 +251,7 @@ impl PartValidator {
                     limits::validate_record_size(name, record.len() as u64)?;
                 }
             }
-            Part::End(_) => {}
+            Part::NewRequestId(_) | Part::End(_) => {}
         }
         Ok(part)
     }

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, limits};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, ShardId, limits};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{AccessCommand, ClusterMap};
@@ -31,6 +32,9 @@ pub struct TenantDeletions {
     /// By the hash of a name, the map version in which its latest deletion began. A restore repeats
     /// that deletion in older backups.
     deletion_versions: Arc<BTreeMap<u64, u64>>,
+    /// For a tenant that has succeeded a deleted one, the next shard ID at its creation.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    first_shard_ids: Arc<BTreeMap<String, ShardId>>,
 }
 
 /// A step of a deletion. Each may be delayed or repeated.
@@ -59,6 +63,12 @@ impl ClusterMap {
         self.extension.tenant_deletions.deletion_versions.get(&xxh3_64(tenant.as_bytes())).copied()
     }
 
+    /// Whether the start key of `shard` may have a group name of a deleted predecessor of `tenant`.
+    pub fn predates_tenant(&self, shard: ShardId, tenant: &str) -> bool {
+        let first_id = self.extension.tenant_deletions.first_shard_ids.get(tenant);
+        self.find_deletion_version(tenant).is_some() && first_id.is_none_or(|first| shard < *first)
+    }
+
     pub(crate) fn change_access(&mut self, command: AccessCommand) -> Result<(), Error> {
         let new_name = match &command {
             AccessCommand::PutTenant { name, .. } if self.get_incarnation(name).is_none() => {
@@ -66,6 +76,9 @@ impl ClusterMap {
             }
             _ => return Arc::make_mut(&mut self.access).apply(command),
         };
+        let is_successor = self.extension.cluster_version >= ClusterVersion::V5
+            && self.find_deletion_version(&new_name).is_some();
+        let first_shard_id = self.get_next_shard_id();
         let deletions = &mut self.extension.tenant_deletions;
         if deletions.pending.contains_key(&new_name) {
             let message = format!(
@@ -74,6 +87,9 @@ impl ClusterMap {
             return Err(Error::new(ErrorKind::Conflict, message));
         }
         Arc::make_mut(&mut self.access).apply(command)?;
+        if is_successor {
+            Arc::make_mut(&mut deletions.first_shard_ids).insert(new_name.clone(), first_shard_id);
+        }
         if deletions.latest_version != 0 {
             Arc::make_mut(&mut deletions.incarnations).insert(new_name, deletions.latest_version);
         }
@@ -89,6 +105,7 @@ impl ClusterMap {
                     self.change_access(AccessCommand::DeleteTenant(name.clone()))?;
                     let deletions = &mut self.extension.tenant_deletions;
                     deletions.seals.remove(&name);
+                    Arc::make_mut(&mut deletions.first_shard_ids).remove(&name);
                     deletions.latest_version = self.version + 1;
                     Arc::make_mut(&mut deletions.incarnations).remove(&name);
                     Arc::make_mut(&mut deletions.deletion_versions)

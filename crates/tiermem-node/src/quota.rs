@@ -53,6 +53,8 @@ struct UsageState {
     remote: TenantBytes,
     /// On the control leader, the latest report of each shard.
     reports: UsageReport,
+    /// The commits on this node that have passed the check, but are not counted yet.
+    reserved: TenantBytes,
 }
 
 #[derive(Default)]
@@ -121,6 +123,23 @@ impl TenantUsage {
     }
 }
 
+/// The bytes of one commit in flight.
+pub(crate) struct QuotaReservation {
+    node: Arc<Node>,
+    tenant: TenantId,
+    bytes: u64,
+}
+
+impl Drop for QuotaReservation {
+    fn drop(&mut self) {
+        let reserved = &mut self.node.tenant_usage.state.lock().reserved;
+        let remaining_bytes = reserved.remove(&self.tenant).unwrap_or(0).saturating_sub(self.bytes);
+        if remaining_bytes > 0 {
+            reserved.insert(self.tenant.clone(), remaining_bytes);
+        }
+    }
+}
+
 /// The quota that applies to one commit.
 pub(crate) struct CommitQuota {
     tenant: TenantId,
@@ -141,8 +160,24 @@ impl CommitQuota {
 
     /// Refuses a write that adds `commit_bytes` if they do not fit.
     pub fn check_space(&self, node: &Node, commit_bytes: u64) -> Result<()> {
+        self.check_state(&node.tenant_usage.state.lock(), commit_bytes)
+    }
+
+    /// As [`Self::check_space`]. Other writes then count `commit_bytes` until the result is dropped.
+    pub fn reserve_space(&self, node: &Arc<Node>, commit_bytes: u64) -> Result<QuotaReservation> {
+        let mut state = node.tenant_usage.state.lock();
+        self.check_state(&state, commit_bytes)?;
+        *state.reserved.entry(self.tenant.clone()).or_default() += commit_bytes;
+        Ok(QuotaReservation {
+            node: node.clone(),
+            tenant: self.tenant.clone(),
+            bytes: commit_bytes,
+        })
+    }
+
+    fn check_state(&self, state: &UsageState, commit_bytes: u64) -> Result<()> {
         let Self { tenant, limit_bytes } = self;
-        let stored_bytes = node.tenant_usage.state.lock().sum_bytes(tenant);
+        let stored_bytes = state.sum_bytes(tenant) + state.reserved.get(tenant).unwrap_or(&0);
         if commit_bytes == 0 || stored_bytes.saturating_add(commit_bytes) <= *limit_bytes {
             return Ok(());
         }

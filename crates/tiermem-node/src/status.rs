@@ -52,8 +52,16 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     });
     let mut shards: Vec<_> = shards.collect();
     shards.sort_by(|left, right| left.start_key.cmp(&right.start_key));
+    let window = node.member.policy.get_config().cluster.deduplication_window;
+    let can_replace_ids =
+        map.extension.cluster_version >= tiermem_proto::codec::version::ClusterVersion::V5;
     api::Routing {
         map_version: map.version,
+        deduplication_window_us: if can_replace_ids {
+            tiermem_proto::round_up_to_microseconds(window)
+        } else {
+            0
+        },
         is_time_unconfirmed: node.member.clock.get_confirmed_time_us().is_none(),
         cluster_time_us: node.member.get_request_time_us(),
         unix_time_us: node.member.get_unix_time_us(),

@@ -70,6 +70,17 @@ pub fn get_divided_scope(boundary: &[u8]) -> Option<&[u8]> {
     (!bound.is_empty()).then_some(scope)
 }
 
+/// Moves a boundary inside a namespace to the start of that namespace, so that it names no group.
+pub fn hide_group_name(boundary: &Bytes) -> Bytes {
+    get_divided_scope(boundary).map_or(boundary.clone(), |scope| [scope, &[0, 1]].concat().into())
+}
+
+/// Whether `boundary` is a result of [`hide_group_name`] in the namespace of `key`. Only a node can
+/// then find the shard of `key`.
+pub fn is_owner_hidden(boundary: &[u8], key: &[u8]) -> bool {
+    split_key(boundary)[2] == [1] && resolve_in_namespace(boundary, key).is_some()
+}
+
 /// Returns bytes that are, in byte order, above all keys that are below `boundary`.
 pub fn compute_scan_end(boundary: &[u8]) -> Vec<u8> {
     match split_key(boundary) {

@@ -18,6 +18,7 @@ use tonic::codegen::http::HeaderMap;
 use tonic::codegen::http::header::AUTHORIZATION;
 
 use crate::grpc::confirm_map;
+use crate::hidden_boundaries::{CursorAliases, hide_boundaries};
 use crate::rate_limit::RateLimiter;
 
 /// An authenticated caller.
@@ -78,9 +79,22 @@ impl Principal {
         revoked_id.map_or(Ok(()), |id| Err(create_token_denial(id)))
     }
 
+    /// The aliases in the cursors of `request`. An admin, and so a forwarding node, has none.
+    pub fn find_cursor_aliases(
+        &self,
+        map: &ClusterMap,
+        request: &api::ListGroupsRequest,
+    ) -> CursorAliases {
+        match self.role {
+            Role::Tenant => CursorAliases::new(map, self.get_tenant(), request),
+            Role::Admin => CursorAliases::default(),
+        }
+    }
+
     /// Removes the names of other tenants from the shard boundaries, unless the caller is an admin.
-    pub fn redact_routing(&self, mut routing: api::Routing) -> api::Routing {
+    pub fn redact_routing(&self, map: &ClusterMap, mut routing: api::Routing) -> api::Routing {
         if self.role == Role::Tenant {
+            hide_boundaries(map, self.get_tenant(), &mut routing);
             for shard in &mut routing.shards {
                 shard.start_key = GroupKey::redact_boundary(&shard.start_key, self.get_tenant());
                 shard.end_key = GroupKey::redact_boundary(&shard.end_key, self.get_tenant());

@@ -13,6 +13,7 @@ mod directory;
 mod directory_identity;
 mod error;
 mod grpc;
+mod hidden_boundaries;
 mod memory_service;
 mod monitoring;
 mod options;

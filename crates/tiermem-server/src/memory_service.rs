@@ -19,7 +19,9 @@ use crate::access::{Metering, Principal};
 use crate::grpc::account::{Charge, get_account};
 use crate::grpc::deadline::{parse_deadline, run_forwarded_call};
 use crate::grpc::forwarded_upload::forward_upload;
-use crate::grpc::{Effect, Gateway, Reply, convert_receive_error, run_until_stopped};
+use crate::grpc::{
+    Effect, Gateway, Reply, convert_receive_error, get_principal, run_until_stopped,
+};
 use crate::monitoring::{Measured, Operation};
 
 /// A move takes as long as its group is large, so the deadline of the caller is the real limit.
@@ -277,9 +279,17 @@ impl Memory for Gateway {
         self.dispatch_query(request, NodeService::get_overrides, forward).await
     }
 
-    async fn list_groups(&self, request: Request<api::ListGroupsRequest>) -> Reply<api::NamePage> {
+    async fn list_groups(
+        &self,
+        mut request: Request<api::ListGroupsRequest>,
+    ) -> Reply<api::NamePage> {
+        let map = self.get_service()?.get_node()?.member.get_map();
+        let aliases = get_principal(&request)?.find_cursor_aliases(&map, request.get_ref());
+        aliases.restore_name(&mut request.get_mut().cursor);
         let forward = async |client: Client, message| client.list_groups_page(message).await;
-        self.dispatch_query(request, NodeService::list_groups, forward).await
+        let mut page = self.dispatch_query(request, NodeService::list_groups, forward).await?;
+        aliases.hide_name(&mut page.get_mut().next_cursor);
+        Ok(page)
     }
 
     async fn list_namespaces(
@@ -321,7 +331,7 @@ impl Memory for Gateway {
     async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
         let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         let routing = service.get_routing_since(request.get_ref().known_map_version)?;
-        Ok(Response::new(principal.redact_routing(routing)))
+        Ok(Response::new(principal.redact_routing(&service.get_node()?.member.get_map(), routing)))
     }
 }
 
@@ -337,6 +347,7 @@ async fn receive_upload(
             Some(Part::AppendRecords(part)) => {
                 upload.add_records(part.append_index, part.records).await?
             }
+            Some(Part::NewRequestId(id)) => upload.replace_request_id(id)?,
             Some(Part::End(_)) => return upload.finish().await,
             Some(Part::Header(_)) => {
                 return Err(Error::invalid_argument("the commit stream has a second header"));

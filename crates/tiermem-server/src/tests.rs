@@ -26,6 +26,7 @@ mod halts;
 mod late_attempts;
 mod metadata_recovery;
 mod partial_views;
+mod request_age;
 mod row_repair;
 mod slow_clients;
 

@@ -101,7 +101,11 @@ impl GroupRecord {
 
     /// What this record of `group` counts against the quota of its tenant.
     pub fn sum_charged_bytes(&self, group: &GroupKey) -> u64 {
-        measure_empty_group(group) + self.logical_bytes + self.extension.metadata_bytes.unwrap_or(0)
+        // A payload can hold trimmed records beside a remaining one.
+        let payload_bytes = self.usage.fresh_bytes + self.usage.warm_bytes + self.usage.cold_bytes;
+        measure_empty_group(group)
+            + self.logical_bytes.max(payload_bytes)
+            + self.extension.metadata_bytes.unwrap_or(0)
     }
 
     /// What `object`, which is stored under `key`, contributes to `metadata_bytes`.

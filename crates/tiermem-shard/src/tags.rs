@@ -15,12 +15,14 @@ use tiermem_storage::index::IndexRead;
 
 use crate::counter::Counter;
 use crate::keys::{self, Key, KeyReader, Table};
-use crate::rows::{self, NamespaceRow, get_row};
+use crate::rows::{self, Collector, Garbage, GarbageKind, NamespaceRow, ObjectRow, get_row};
 use crate::writer::Writer;
 use crate::{query, split};
 
 /// The number of rows without a result after which a listing returns a short page.
 const MAX_SKIPPED_ROW_COUNT: usize = 10_000;
+/// With a longer garbage queue, a listing of unmarked groups reads the groups instead of the queue.
+const MAX_INSPECTED_GARBAGE_COUNT: u64 = 256;
 
 /// Encodes the common prefix of the rows of all tags that start with `tag`.
 fn encode_tag_prefix(tenant: &str, namespace: &str, tag: &str) -> Key {
@@ -91,6 +93,29 @@ impl Writer<'_> {
     }
 }
 
+/// Whether `group` exists and has `tag`. A trace with the name of a tag is none.
+pub fn has_tag(index: &dyn IndexRead, group: &GroupKey, tag: &str) -> Result<bool> {
+    let Some(record) = query::get_group(index, group)? else { return Ok(false) };
+    let object = rows::get_object(index, group, &record, &format!("{TAG_PREFIX}{tag}"))?;
+    Ok(matches!(object, Some(ObjectRow::Value { .. })))
+}
+
+/// Whether a queued range deletion may hide a marker of a group with the encoded `prefix`.
+fn may_hide_marker(index: &dyn IndexRead, collector: &Collector, prefix: &[u8]) -> Result<bool> {
+    if collector.queue_tail - collector.queue_head > MAX_INSPECTED_GARBAGE_COUNT {
+        return Ok(true);
+    }
+    for sequence in collector.queue_head..collector.queue_tail {
+        if let Some(Garbage { kind: GarbageKind::Objects { group, .. }, .. }) =
+            get_row(index, &keys::encode_garbage(sequence))?
+            && group.as_bytes().starts_with(prefix)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Lists up to `limit` groups that have a tag in `tags`, in the order of their tags.
 pub fn list_tagged_groups(
     index: &dyn IndexRead,
@@ -116,12 +141,10 @@ pub fn list_tagged_groups(
         [cursor.tag, cursor.group] = decode_tag(&row?.0);
         // The row may await collection after a deletion or a split.
         let group = GroupKey::new(tenant, namespace, &cursor.group);
-        let object_name = format!("{TAG_PREFIX}{}", cursor.tag);
         if cursor.group.starts_with(&request.prefix)
             && page.names.last() != Some(&cursor.group)
             && owned.contains(group.as_bytes())
-            && let Some(record) = query::get_group(index, &group)?
-            && rows::get_object(index, &group, &record, &object_name)?.is_some()
+            && has_tag(index, &group, &cursor.tag)?
         {
             page.names.push(cursor.group.clone());
         }
@@ -147,7 +170,10 @@ pub fn list_unmarked_groups(
     let marker_count = get_row::<u64>(index, &encode_marker_count(tenant, namespace))?;
     let row = get_row::<NamespaceRow>(index, &keys::encode_namespace(&key_prefix))?;
     // The count includes the groups of a deleted namespace of this name until they are collected.
-    if collector.deleted_namespace_count == 0 && marker_count == row.map(|row| row.group_count) {
+    if collector.deleted_namespace_count == 0
+        && marker_count == row.map(|row| row.group_count)
+        && !may_hide_marker(index, &collector, &key_prefix)?
+    {
         let next_cursor = split::find_next_shard_cursor(&shard.range, &key_prefix);
         return Ok(api::NamePage { next_cursor, ..Default::default() });
     }
@@ -156,7 +182,9 @@ pub fn list_unmarked_groups(
         let group = GroupKey::new(tenant, namespace, &name);
         let Some(record) = rows::get_group_row(index, &group)? else { continue };
         let marker = encode_tag(tenant, namespace, "", &name).with_integer(record.created_version);
-        if get_row::<bool>(index, &marker)?.is_none() {
+        if get_row::<bool>(index, &marker)?.is_none()
+            || (!record.range_deletions.is_empty() && !has_tag(index, &group, "")?)
+        {
             page.names.push(name);
         }
     }

@@ -228,6 +228,9 @@ impl Memory for MockNode {
         let (mut commit, mut value) = (CommitRequest::default(), Vec::new());
         while let Some(message) = parts.message().await? {
             match message.part.unwrap() {
+                commit_part::Part::NewRequestId(_) => {
+                    panic!("the routing has no deduplication window")
+                }
                 commit_part::Part::Header(header) => {
                     value.extend(&header.puts[0].data);
                     commit = header;

@@ -88,12 +88,28 @@ pub(super) fn resolve_failure(
     }
 }
 
+/// Refuses an ID that is older than the deduplication window. The floor of a shard rises only when it
+/// removes results, so a shard without writes would accept it.
+fn check_request_age(node: &Node, request: api::RequestId) -> Result<()> {
+    let Some(time_us) = node.member.clock.get_confirmed_time_us() else { return Ok(()) };
+    let (map, window) =
+        (node.member.get_map(), node.member.policy.get_config().cluster.deduplication_window);
+    let floor_us = map.compute_request_floor(time_us, window);
+    if request.issue_time_us >= floor_us {
+        return Ok(());
+    }
+    let mut error = Error::request_expired(request.issue_time_us, floor_us);
+    error.detail.cluster_time_us = map.convert_to_request_time(time_us);
+    Err(error)
+}
+
 pub(super) async fn propose_write(
     node: &Arc<Node>,
     shard: &Shard,
     request: api::RequestId,
     command: &Command,
 ) -> Result<WriteOutcome> {
+    check_request_age(node, request)?;
     match node
         .propose_following_split(shard, command)
         .await

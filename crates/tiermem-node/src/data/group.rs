@@ -7,6 +7,7 @@ use tiermem_migration::{create_absent_group_error, describe_group};
 use tiermem_proto::{Error, GroupKey, Result, ShardId, Tier, api, limits};
 use tiermem_shard::query;
 
+use super::listing::list_group_page;
 use crate::node::Node;
 
 const DEFAULT_PREFETCH_BYTES: u64 = 64 << 20;
@@ -104,7 +105,7 @@ pub(crate) async fn list_groups(
     tenant: &str,
     request: &api::ListGroupsRequest,
 ) -> Result<api::NamePage> {
-    let api::ListGroupsRequest { namespace, prefix, cursor, limit, tags, unmarked } = request;
+    let api::ListGroupsRequest { namespace, prefix, limit, .. } = request;
     limits::validate_name("namespace", namespace)?;
     limits::validate_bound("group", prefix)?;
     tiermem_proto::tags::validate_listing(request)?;
@@ -112,13 +113,7 @@ pub(crate) async fn list_groups(
     let key = tiermem_proto::tags::encode_listing_start(tenant, request);
     let rows = node.replicas.find_key_leader(&key)?.take_owning_snapshot(&key).await?.rows;
     let _permit = admit_query(node, tenant, limit).await?;
-    node.member.check_index(match tags {
-        Some(tags) => tiermem_shard::tags::list_tagged_groups(&rows, tenant, request, tags, limit),
-        None if *unmarked => {
-            tiermem_shard::tags::list_unmarked_groups(&rows, tenant, request, limit)
-        }
-        None => query::list_groups(&rows, tenant, namespace, prefix, cursor, limit),
-    })
+    node.member.check_index(list_group_page(&rows, tenant, request.clone(), limit).await)
 }
 
 pub(crate) async fn list_namespaces(

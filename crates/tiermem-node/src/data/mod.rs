@@ -4,6 +4,7 @@ mod caller;
 mod commit;
 mod commit_permit;
 mod group;
+mod listing;
 mod name_ranges;
 mod overrides;
 mod read;

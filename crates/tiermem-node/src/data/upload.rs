@@ -21,7 +21,7 @@ use super::commit::{self, PreparedCommit};
 use super::commit_permit::CommitPermit;
 use super::subtask::Subtask;
 use crate::node::Node;
-use crate::quota::CommitQuota;
+use crate::quota::{CommitQuota, QuotaReservation};
 
 /// Smaller than for values, because a read of the newest records fetches whole payloads.
 const TRACE_PAYLOAD_BYTES: usize = 256 << 10;
@@ -58,7 +58,8 @@ pub struct CommitUpload {
     node: Arc<Node>,
     shard: Arc<Shard>,
     group: GroupKey,
-    request_id: api::RequestId,
+    /// Without an ID of the client, `finish` issues one, so that it cannot expire during the upload.
+    request_id: Option<api::RequestId>,
     scope: TenantScope,
     /// One for each of `values`.
     hashers: Vec<ValueHasher>,
@@ -81,6 +82,7 @@ pub struct CommitUpload {
     inline_reservation: Option<InlineReservation>,
     pin: Option<Arc<Pin>>,
     quota: Option<CommitQuota>,
+    quota_reservation: Option<QuotaReservation>,
     permit: CommitPermit,
     /// The failure of a write, which ends the commit unless an earlier attempt has a result.
     deferred_error: Option<Error>,
@@ -97,12 +99,13 @@ impl CommitUpload {
         let group = GroupKey::new(tenant, &request.namespace, &request.group);
         let shard = node.replicas.find_led_shard(&group)?;
         let mut upload = Self {
-            request_id: commit::resolve_request_id(&node, &shard, request.request_id)?,
+            request_id: None,
             shard,
             scope,
             hashers: Vec::with_capacity(request.puts.len() + request.appends.len()),
             permit: CommitPermit::new(tenant, request),
             quota: CommitQuota::find(&node, tenant),
+            quota_reservation: None,
             node,
             group,
             header: api::CommitRequest { request_id: None, ..request.clone() },
@@ -120,6 +123,7 @@ impl CommitUpload {
             pin: None,
             deferred_error: None,
         };
+        request.request_id.map(|id| upload.replace_request_id(id)).transpose()?;
         for index in 0..request.puts.len() {
             let data = std::mem::take(&mut upload.header.puts[index].data);
             upload.add_value(request.puts[index].kind().into());
@@ -192,9 +196,17 @@ impl CommitUpload {
         self.write_received_data().await
     }
 
+    /// Handles a `CommitPart.new_request_id`.
+    pub fn replace_request_id(&mut self, request_id: api::RequestId) -> Result<()> {
+        self.request_id =
+            Some(commit::resolve_request_id(&self.node, &self.shard, Some(request_id))?);
+        Ok(())
+    }
+
     /// Makes the remaining payloads durable, unless the entry carries them, and commits.
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
-        let (request, scope) = (self.request_id, self.scope);
+        let request = commit::resolve_request_id(&self.node, &self.shard, self.request_id)?;
+        let scope = self.scope;
         let digest = ContentDigest::of_commit(&self.header, &self.hashers);
         reach_failpoint(self.node.member.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
@@ -265,14 +277,17 @@ impl CommitUpload {
         };
         let Err(error) = result else { return Ok(()) };
         self.deferred_error = Some(error.clone());
-        let key = self.scope.convert_request_id(self.request_id, self.group.as_bytes());
+        let Some(request_id) = self.request_id else { return Err(error) };
+        let key = self.scope.convert_request_id(request_id, self.group.as_bytes());
         let result = query::get_request_result(&self.shard.take_snapshot().rows, key, None);
         self.node.member.check_index(result)?.map(drop).ok_or(error)
     }
 
     async fn write_remaining_payloads(&mut self) -> Result<()> {
         self.deferred_error.take().map_or(Ok(()), Err)?;
-        self.check_quota()?;
+        if let Some(quota) = &self.quota {
+            self.quota_reservation = Some(quota.reserve_space(&self.node, self.measure_commit()?)?);
+        }
         self.cut_payloads(1).await?;
         if self.permit.is_bulk_work() && self.batch.size > 0 {
             self.start_batch().await?;

@@ -114,3 +114,26 @@ fn commit_of_format_3_creates_no_tag() {
     commit_tags(&mut shard, "g", vec![Operation::DeleteGroup]);
     assert_eq!(count_tag_rows(&shard), 0);
 }
+
+/// More objects than a commit collects itself. They sort before the tags.
+fn put_fillers() -> impl Iterator<Item = Operation> {
+    (0..2000).map(|index| build_put(&format!("\0\0{index}"), Vec::new()))
+}
+
+#[test]
+fn queued_range_deletion_unmarks_its_group() {
+    let mut shard = Shard::new();
+    commit_tags(&mut shard, "g", put_fillers().chain([put_tag("")]).collect());
+    let (prefix, start, end) = Default::default();
+    commit_tags(&mut shard, "g", vec![Operation::DeleteRange { prefix, start, end }]);
+    assert_eq!(list_names(&shard, None), ["g".to_owned()].into());
+}
+
+#[test]
+fn trace_does_not_revive_the_tag_of_a_deleted_group() {
+    let mut shard = Shard::new();
+    commit_tags(&mut shard, "g", put_fillers().chain([put_tag("a")]).collect());
+    let append = build_append(&format!("{TAG_PREFIX}a"), Vec::new());
+    commit_tags(&mut shard, "g", vec![Operation::DeleteGroup, append]);
+    assert_eq!(list_names(&shard, Some(Default::default())), BTreeSet::new());
+}

@@ -1,8 +1,10 @@
 //! A deleted tenant leaves nothing to the next tenant of its name.
 
 use anyhow::{Context, Result, ensure};
-use tiermem_control::{AccessCommand, TokenRecord};
+use futures::future::join_all;
+use tiermem_control::{AccessCommand, Quota, TokenRecord};
 use tiermem_node::{Caller, NodeService};
+use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{ErrorKind, api};
 use tiermem_verify::simulation::ClusterOptions;
 
@@ -222,5 +224,68 @@ fn revocation_fails_while_unreached_nodes_can_serve_a_shard() -> Result<()> {
             })
         };
         wait_until("the revocation names the minority", 60, has_failed).await
+    })
+}
+
+#[test]
+fn cursor_names_no_tag_of_a_deleted_group() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        create_tenant(&service).await?;
+        for batch in 0..2 {
+            let name_tag = |index| format!("{TAG_PREFIX}{batch}-{index}");
+            let puts =
+                (0..7000).map(|index| api::Put { name: name_tag(index), ..Default::default() });
+            service
+                .commit(TENANT, &api::CommitRequest { puts: puts.collect(), ..build_commit("n") })
+                .await?;
+        }
+        service.delete_namespace(TENANT, &"n".into()).await?;
+        let (namespace, tags) = ("n".into(), Some(Default::default()));
+        let request = api::ListGroupsRequest { namespace, tags, ..Default::default() };
+        let page = service.list_groups(TENANT, &request).await?;
+        ensure!(page == api::NamePage::default(), "page: {page:?}");
+        Ok(())
+    })
+}
+
+async fn create_tenant_with_quota(service: &NodeService, max_bytes: u64) -> Result<()> {
+    let change = Quota { stored_bytes: Some(max_bytes), ..Quota::default() };
+    let command = AccessCommand::PutTenant { name: TENANT.into(), change, may_create: true };
+    Ok(service.change_access(command).await.map(drop)?)
+}
+
+/// Appends 10,001 bytes to a new trace.
+fn build_append(index: usize) -> api::CommitRequest {
+    let records = vec![vec![0; 10_000].into(), "x".into()];
+    let appends = vec![api::Append { name: "trace".into(), records }];
+    api::CommitRequest { appends, ..build_commit(&index.to_string()) }
+}
+
+#[test]
+fn concurrent_commits_share_the_quota() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        create_tenant_with_quota(&service, 35_000).await?;
+        let commit = async |index| service.commit(TENANT, &build_append(index)).await;
+        let applied_count = join_all((0..10).map(commit)).await.iter().flatten().count();
+        ensure!(applied_count == 3, "applied_count={applied_count}");
+        Ok(())
+    })
+}
+
+#[test]
+fn trimmed_records_count_while_they_are_stored() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        create_tenant_with_quota(&service, 35_000).await?;
+        let trim = api::Trim { name: "trace".into(), bound: Some(api::trim::Bound::KeepLast(1)) };
+        for index in 0..4 {
+            let request = api::CommitRequest { trims: vec![trim.clone()], ..build_append(index) };
+            let kind = service.commit(TENANT, &request).await.err().map(|error| error.kind());
+            ensure!(kind == (index == 3).then_some(ErrorKind::QuotaExceeded), "{index}: {kind:?}");
+            sleep_seconds(3).await;
+        }
+        Ok(())
     })
 }

@@ -1,5 +1,6 @@
 //! A generated gRPC client, without routing, retries or validation.
 
+use tiermem_client::api;
 use tiermem_proto::api::commit_part::{End, Part, PutData};
 use tiermem_proto::api::memory_client::MemoryClient;
 use tiermem_proto::api::{
@@ -152,4 +153,32 @@ async fn invalid_requests_fail_clearly_and_have_no_effect() {
     }
     let snapshot = group.read().object("state").await.unwrap();
     assert_eq!((snapshot.version, &snapshot.data("state").unwrap()[..]), (version, &b"intact"[..]));
+}
+
+#[tokio::test]
+async fn read_returns_more_metadata_than_fits_in_a_request() {
+    let cluster = TestCluster::start().await;
+    let (namespace, group) = ("n".to_owned(), "g".to_owned());
+    let mut read = api::ReadRequest {
+        namespace: namespace.clone(),
+        group: group.clone(),
+        ..Default::default()
+    };
+    let commit = api::CommitRequest { namespace, group, ..Default::default() };
+    for prefix in (0..17).map(|index| format!("{index}/")) {
+        let puts = (0..1000).map(|index| api::Put {
+            name: format!("{prefix}{index}"),
+            metadata: [("key".into(), "x".repeat(4000))].into(),
+            ..Default::default()
+        });
+        cluster
+            .client
+            .commit(api::CommitRequest { puts: puts.collect(), ..commit.clone() })
+            .await
+            .unwrap();
+        let range = Some(api::NameRange { prefix, ..Default::default() });
+        read.ranges.push(api::RangeRead { range, limit: 1000, ..Default::default() });
+    }
+    let ranges = cluster.client.read(read).await.unwrap().ranges;
+    assert_eq!(ranges.iter().map(|range| range.objects.len()).sum::<usize>(), 17_000);
 }
