@@ -285,7 +285,7 @@ impl Client {
         let (client, (namespace, group, object)) = (self.get_client(py)?, address);
         let target = target.map(import_target);
         let request =
-            SetOverridesRequest { namespace, group, object, request_id: None, target, ttl_us };
+            SetOverridesRequest { namespace, group, object, target, ttl_us, ..Default::default() };
         Ok(Call::new(async move { client.set_overrides(request).await.map(drop) }))
     }
 

@@ -118,7 +118,7 @@ impl Group {
     ) -> Result<()> {
         let (namespace, group) = (self.namespace.clone(), Some(self.name.clone()));
         let request =
-            SetOverridesRequest { namespace, group, object, request_id: None, target, ttl_us };
+            SetOverridesRequest { namespace, group, object, target, ttl_us, ..Default::default() };
         self.client.set_overrides(request).await.map(drop)
     }
 

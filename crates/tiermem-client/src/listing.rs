@@ -116,7 +116,7 @@ fn merge_pages(pages: Vec<NamePage>, page_length: usize) -> NamePage {
         names.truncate(page_length);
         next_cursor.clone_from(&names[page_length - 1]);
     }
-    NamePage { names, next_cursor, next_shard_id: None }
+    NamePage { names, next_cursor, ..Default::default() }
 }
 
 fn stream_pages<F>(fetch_page: impl Fn(String) -> F + Send + 'static) -> NameStream
@@ -144,7 +144,7 @@ mod tests {
         NamePage {
             names: names.chars().map(String::from).collect(),
             next_cursor: next_cursor.into(),
-            next_shard_id: None,
+            ..Default::default()
         }
     }
 

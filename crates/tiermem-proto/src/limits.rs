@@ -116,6 +116,9 @@ pub fn validate_override_change(tenant: &str, request: &SetOverridesRequest) -> 
         (_, Some(object)) if ttl_us.is_some() => {
             format!("a TTL applies to a whole group, but the address names object {object:?}")
         }
+        _ if request.if_version.is_some() && group.is_none() => {
+            "if_version is set, but the address names no group".into()
+        }
         _ => return Ok(prefix),
     };
     Err(Error::invalid_argument(defect))

@@ -30,4 +30,7 @@ pub struct WriteGuard {
     /// A version of the cluster map in which the tenant existed. It must not have been deleted since.
     #[serde(rename = "v")]
     pub map_version: u64,
+    /// The version that the group of a change of overrides must have.
+    #[serde(rename = "g", skip_serializing_if = "is_default")]
+    pub group_version: Option<u64>,
 }

@@ -6,6 +6,7 @@
 use tiermem_proto::limits::{MAX_OBJECT_TARGET_COUNT, check_limit, validate_bound};
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey};
 use tiermem_storage::Result;
+use tiermem_storage::index::IndexRead;
 
 use crate::keys::{self, Key, Table};
 use crate::request::Execution;
@@ -52,6 +53,22 @@ impl OverrideAddress {
         Error::new(ErrorKind::NotFound, format!("{owner} does not exist"))
     }
 
+    /// The inner result is `Conflict` if the group has another version than `expected_version`.
+    pub fn check_version(
+        &self,
+        index: &dyn IndexRead,
+        expected_version: Option<u64>,
+    ) -> Result<Result<(), Error>> {
+        let (Self::Group(group) | Self::Object(group, _), Some(expected)) =
+            (self, expected_version)
+        else {
+            return Ok(Ok(()));
+        };
+        let version = crate::query::get_group(index, group)?.map_or(0, |record| record.version);
+        let message = format!("the group has version {version}, but if_version is {expected}");
+        Ok(if version == expected { Ok(()) } else { Err(Error::new(ErrorKind::Conflict, message)) })
+    }
+
     fn validate_names(&self) -> Result<(), Error> {
         match self {
             Self::Namespace { tenant, namespace } => {
@@ -80,6 +97,9 @@ impl Writer<'_> {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
         self.execute_once(change.request, guard, &prefix, |writer| {
+            if let Err(error) = change.address.check_version(&writer.rows, guard.group_version)? {
+                return Ok(Execution::Refused(error));
+            }
             writer.record_ttl_start(ttl_time);
             let result = match &change.address {
                 OverrideAddress::Namespace { .. } => {

@@ -297,7 +297,7 @@ impl Memory for MockNode {
             "b" => (vec![], "c"),
             _ => (vec!["d".into()], ""),
         };
-        Ok(Response::new(NamePage { names, next_cursor: next_cursor.into(), next_shard_id: None }))
+        Ok(Response::new(NamePage { names, next_cursor: next_cursor.into(), ..Default::default() }))
     }
 
     async fn read(&self, _: Request<ReadRequest>) -> Reply<ReadResponse> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tiermem_holder::get_copy_count;
+use tiermem_holder::{Pin, get_copy_count};
 use tiermem_proto::api::commit_request::Imported;
 use tiermem_proto::api::condition::Expected;
 use tiermem_proto::digest::ContentDigest;
@@ -175,6 +175,7 @@ impl PreparedCommit {
         commit.extension.inline_data = inline_data;
         commit.extension.guard = scope.create_guard(digest);
         let mut command = Command::Commit(commit);
+        let mut pin = None;
         for _ in 0..MAX_COPY_ROUNDS {
             match propose_write(node, shard, request, &command).await? {
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
@@ -198,9 +199,15 @@ impl PreparedCommit {
                 WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
                 WriteOutcome::Refused(error) => return Err(error),
                 WriteOutcome::StaleLocations(stale) => {
-                    for payload in list_payloads(&mut command) {
+                    // Holders would release the unreferenced copies while the others are written.
+                    let payloads = list_payloads(&mut command);
+                    let locations = payloads.iter().flat_map(|payload| &payload.locations);
+                    let pin = pin.get_or_insert_with(|| Pin::new(&node.store, locations));
+                    for payload in payloads {
                         replace_stale_copies(node, shard, &group, payload, &stale).await?;
+                        pin.add(&payload.locations);
                     }
+                    reach_failpoint(node.member.id, "Commit.after_new_copies").await;
                 }
             }
         }

@@ -113,7 +113,16 @@ pub(crate) async fn list_groups(
     let key = tiermem_proto::tags::encode_listing_start(tenant, request);
     let rows = node.replicas.find_key_leader(&key)?.take_owning_snapshot(&key).await?.rows;
     let _permit = admit_query(node, tenant, limit).await?;
-    node.member.check_index(list_group_page(&rows, tenant, request.clone(), limit).await)
+    let page =
+        node.member.check_index(list_group_page(&rows, tenant, request.clone(), limit).await)?;
+    // A leader serves a read only if its map has every deletion of a tenant that the shard has.
+    let map = node.member.get_map();
+    let [restore_id, incarnation] =
+        [map.get_restore_id(), map.get_incarnation(tenant)].map(Option::unwrap_or_default);
+    Ok(api::NamePage {
+        source_id: format!("{}-{restore_id:x}-{incarnation}", map.cluster_id),
+        ..page
+    })
 }
 
 pub(crate) async fn list_namespaces(

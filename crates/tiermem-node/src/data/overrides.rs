@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
 use tiermem_shard::{
@@ -49,7 +50,10 @@ pub(crate) async fn set_overrides(
     );
     let target = request.target.map(Target::from_message);
     let key = scope.convert_request_id(id, &prefix);
-    let guard = scope.create_guard(ContentDigest::of_override_change(request));
+    let mut guard = scope.create_guard(ContentDigest::of_override_change(request));
+    let extension = query::get_shard_extension(&shard.take_snapshot().rows);
+    let checks_in_apply = node.member.check_index(extension)?.cluster_version >= ClusterVersion::V5;
+    guard.group_version = request.if_version.filter(|_| checks_in_apply);
     let change = OverrideChange {
         request: key,
         address: address.clone(),
@@ -64,6 +68,10 @@ pub(crate) async fn set_overrides(
         ttl_time: node.member.get_ttl_start_time().await?,
     };
     let propose = async {
+        if !checks_in_apply {
+            let check = address.check_version(&shard.take_snapshot().rows, request.if_version);
+            node.member.check_index(check)??;
+        }
         if let Some(quota) = CommitQuota::find(node, tenant)
             && sets_value
             && request.group.is_none()

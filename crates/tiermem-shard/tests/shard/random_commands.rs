@@ -359,7 +359,7 @@ impl Simulation {
             let names =
                 names.into_iter().filter(|name| name.starts_with(&prefix) && *name > cursor);
             let (names, next_cursor) = compute_page(names.collect(), limit);
-            api::NamePage { names, next_cursor, next_shard_id: None }
+            api::NamePage { names, next_cursor, ..Default::default() }
         };
         let keys = || self.groups.keys().map(GroupKey::decode_names);
         let page = query::list_namespaces(&*snapshot, "t", &prefix, &cursor, 1).unwrap();

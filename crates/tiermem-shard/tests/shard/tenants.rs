@@ -6,7 +6,8 @@ use tiermem_shard::erasure::{ErasureStep, list_unredacted_results};
 use crate::fixture::*;
 
 fn add_guard(mut commit: Commit, digest: u64, map_version: u64) -> Commit {
-    commit.extension.guard = WriteGuard { digest: Some(ContentDigest(digest)), map_version };
+    commit.extension.guard =
+        WriteGuard { digest: Some(ContentDigest(digest)), map_version, group_version: None };
     commit
 }
 

@@ -29,6 +29,7 @@ async fn set_overrides(
         group: get_name(0),
         object: get_name(1),
         request_id: None,
+        if_version: None,
         target,
         ttl_us: ttl_seconds.map(|seconds| seconds * 1_000_000),
     };

@@ -101,3 +101,43 @@ fn upload_holds_its_segments_only_while_it_receives_data() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn commit_holds_the_copies_that_replace_those_of_a_restarted_node() -> Result<()> {
+    crate::fixture::run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let puts = vec![api::Put {
+            name: "state".into(),
+            data: vec![0; 300_000].into(),
+            ..Default::default()
+        }];
+        let request = api::CommitRequest {
+            namespace: "n".into(),
+            group: "g".into(),
+            puts,
+            ..Default::default()
+        };
+        let [copies, new_copies, further_copies] =
+            ["Commit.after_copies", "Commit.after_new_copies", "Commit.after_new_copies"]
+                .map(|name| scenario.breakpoints.set(name));
+        let delay_commit = async {
+            let hit = copies.wait_for_hit().await?;
+            for machine in scenario.list_followers()? {
+                scenario.cluster.power_off(machine);
+                scenario.cluster.power_on(machine);
+                sleep_seconds(3).await;
+            }
+            drop(hit);
+            let hit = new_copies.wait_for_hit().await?;
+            sleep_seconds(120).await;
+            drop(hit);
+            further_copies.wait_for_hit().await?;
+            anyhow::bail!("the holders have released the new copies")
+        };
+        tokio::select! {
+            biased;
+            result = service.commit(tiermem_proto::DEFAULT_TENANT, &request) => Ok(result.map(drop)?),
+            result = delay_commit => result,
+        }
+    })
+}

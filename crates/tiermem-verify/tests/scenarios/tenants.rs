@@ -244,7 +244,7 @@ fn cursor_names_no_tag_of_a_deleted_group() -> Result<()> {
         let (namespace, tags) = ("n".into(), Some(Default::default()));
         let request = api::ListGroupsRequest { namespace, tags, ..Default::default() };
         let page = service.list_groups(TENANT, &request).await?;
-        ensure!(page == api::NamePage::default(), "page: {page:?}");
+        ensure!(page.names.is_empty() && page.next_cursor.is_empty(), "page: {page:?}");
         Ok(())
     })
 }

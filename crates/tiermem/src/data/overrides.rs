@@ -75,8 +75,14 @@ impl OverrideArguments {
         if self.target.is_some() || self.ttl_us.is_some() {
             let GetOverridesRequest { namespace, group, object } = query.clone();
             let Self { target, ttl_us, .. } = self;
-            let change =
-                SetOverridesRequest { namespace, group, object, request_id: None, target, ttl_us };
+            let change = SetOverridesRequest {
+                namespace,
+                group,
+                object,
+                target,
+                ttl_us,
+                ..Default::default()
+            };
             client.set_overrides(change).await?;
         }
         let overrides = client.get_overrides(query).await?;

@@ -89,7 +89,7 @@ async fn write_overrides(client: &Client, tenant: &mut ExpectedTenant) {
         let ([group, object], target, ttl_us) =
             (names.map(|name| name.map(String::from)), message.target, message.ttl_us);
         let request =
-            SetOverridesRequest { namespace, group, object, target, ttl_us, request_id: None };
+            SetOverridesRequest { namespace, group, object, target, ttl_us, ..Default::default() };
         client.set_overrides(request).await.unwrap();
         overrides
     };
