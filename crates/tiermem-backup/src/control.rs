@@ -57,6 +57,8 @@ pub(crate) struct ControlBackups {
     needs_shard_backups: AtomicBool,
     /// When this node last had no change of the map to back up.
     current_time: parking_lot::Mutex<Instant>,
+    /// Since when this boot has seen that backups are off.
+    disabling_time: parking_lot::Mutex<Option<Instant>>,
 }
 
 /// A listing of the backups of the map.
@@ -94,6 +96,7 @@ impl ControlBackups {
             needs_cleanup: true.into(),
             needs_shard_backups: false.into(),
             current_time: Instant::now().into(),
+            disabling_time: None.into(),
         })
     }
 
@@ -149,6 +152,14 @@ impl ControlBackups {
             *current_time = Instant::now();
         }
         is_outdated.then(|| current_time.elapsed())
+    }
+
+    /// A lower bound of the time for which backups have been off. Each node updates it at every poll.
+    pub fn measure_disabled_time(&self) -> Duration {
+        let mut disabling_time = self.disabling_time.lock();
+        let is_disabled = !Schedule::new(&self.store.member).is_enabled;
+        *disabling_time = is_disabled.then(|| disabling_time.unwrap_or_else(Instant::now));
+        disabling_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     async fn read_committed_map(&self) -> Result<Arc<ClusterMap>> {
@@ -226,6 +237,7 @@ impl ControlBackups {
 
     async fn maintain_backups(&self) -> Result<()> {
         let (member, is_outdated) = (&self.store.member, self.measure_age().is_some());
+        self.measure_disabled_time();
         if !self.is_responsible() || check_backups_enabled(member).is_err() {
             *self.last_listing.lock().await = None;
             return Ok(());

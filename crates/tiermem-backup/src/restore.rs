@@ -7,6 +7,7 @@ mod load;
 mod selection;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ use self::selection::{Selection, select_backups};
 /// The step by which a restore raises versions and epochs. A source would need years to assign this
 /// many after its last backup.
 const COUNTER_STEP: u64 = 1 << 40;
+/// Twice the time after which a running cluster replaces its claim.
+pub const MAX_CLAIM_AGE: Duration = Duration::from_secs(600);
 
 /// The choices of the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +38,7 @@ pub struct RestoreOptions {
     pub is_clone: bool,
     /// The cluster time after which backups are ignored.
     pub max_time_us: Option<u64>,
-    /// Missing backups and packs do not stop the restore.
+    /// Missing backups and packs, and a full archive, do not stop the restore.
     pub accepts_data_loss: bool,
 }
 
@@ -89,21 +92,45 @@ impl RestorePlan {
         get_ownership(&self.map).replaced_claims.iter().any(|id| !earlier.has_claim(*id))
     }
 
+    /// Whether the source has written a claim within [`MAX_CLAIM_AGE`] before the plan.
+    pub async fn has_recent_source_claim(&self, packs: &PackStore) -> Result<bool> {
+        let min_time_us = self.time_us.saturating_sub(MAX_CLAIM_AGE.as_micros() as u64);
+        for id in get_ownership(&self.map).replaced_claims.clone() {
+            if packs.read_claim(id).await?.is_none_or(|claim| claim.write_time_us > min_time_us) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Writes the first claim of the new cluster, which stops the deletions of all other clusters.
-    pub async fn write_claim(&self, packs: &PackStore) -> Result<()> {
+    /// Returns false if the restore continues without it.
+    pub async fn write_claim(&self, packs: &PackStore) -> Result<bool> {
         let replicas = self.map.shards[&ShardId::CONTROL].replicas.iter();
         let endpoints = replicas.map(|id| self.map.nodes[id].info.endpoint.clone()).collect();
         let claim =
             Claim { is_copy: true, write_time_us: self.time_us, endpoints, ..Claim::default() };
-        Ok(packs.write_claim(self.get_claim_id(), claim).await?)
+        self.check_write(packs.write_claim(self.get_claim_id(), claim).await)
     }
 
     /// Records the first counter in the archive, so that a later restore starts above it. It must
-    /// succeed before a cluster that is no clone serves a request.
+    /// return before a cluster that is no clone serves a request.
     pub async fn reserve_counter(&self, packs: &PackStore) -> Result<()> {
         let (shard, kind) = (ShardId::CONTROL, BackupObjectKind::Rows);
         let marker = PackId::for_backup(shard, self.map.version, BootId::default(), kind, 0);
-        Ok(packs.upload(marker, PackBuilder::default()).await.map(drop)?)
+        self.check_write(packs.upload(marker, PackBuilder::default()).await.map(drop)).map(drop)
+    }
+
+    /// Returns whether a write has succeeded, or an error unless the restore continues without it.
+    fn check_write(&self, result: Result<(), StorageError>) -> Result<bool> {
+        match result {
+            Err(StorageError::Full(_)) if self.options.accepts_data_loss => Ok(false),
+            Err(StorageError::Full(cause)) => Err(Error::invalid_argument(format!(
+                "{cause}; add space, or use --accept-data-loss to serve without a claim and a backup \
+                 until there is some"
+            ))),
+            result => Ok(result.map(|()| true)?),
+        }
     }
 }
 
@@ -156,7 +183,12 @@ pub async fn create_plan(
     let Selection { state, maps, source_addresses, manifests, backup_time_us, max_counter } =
         select_backups(packs, options).await?;
     let source_addresses = source_addresses.into_iter().collect();
-    let mut map = state.assign_to_founders(nodes, max_counter + COUNTER_STEP)?;
+    let mut counter = max_counter + COUNTER_STEP;
+    if options.accepts_data_loss {
+        // A full archive may refuse the marker. The time then keeps the versions of two restores apart.
+        counter += COUNTER_STEP / 2 + time_us.saturating_sub(backup_time_us);
+    }
+    let mut map = state.assign_to_founders(nodes, counter)?;
     let RestoreOptions { is_clone, .. } = options;
     let mut ownership =
         ArchiveOwnership { claim: Some(claim_id), is_copy: is_clone, ..Default::default() };

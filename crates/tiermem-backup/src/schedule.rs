@@ -66,13 +66,18 @@ impl Schedule {
         self.is_enabled && (record.is_backup_demanded() || age.is_some_and(|age| age >= interval))
     }
 
-    /// Selects the backups that expire, provided that all their keys have a newer backup.
-    pub fn select_expired_backups<'a>(&self, record: &'a BackupRecord) -> Vec<&'a Backup> {
+    /// Selects the backups that expire, provided that all their keys have a newer backup. Backups have been off
+    /// for `disabled_time`, if they are.
+    pub fn select_expired_backups<'a>(
+        &self,
+        record: &'a BackupRecord,
+        disabled_time: Duration,
+    ) -> Vec<&'a Backup> {
         let is_expired = |(index, backup): &(usize, &Backup)| {
             let is_forced = !record.demand.retained.admits(backup);
             match record.backups.get(index + 1) {
                 Some(successor) => is_forced || self.has_retention_ended(successor.time_us),
-                None => !self.is_enabled && (is_forced || self.has_retention_ended(backup.time_us)),
+                None => !self.is_enabled && (is_forced || disabled_time >= self.retention),
             }
         };
         record.backups.iter().enumerate().filter(is_expired).map(|(_, backup)| backup).collect()
@@ -174,7 +179,9 @@ mod tests {
             let (interval, retention) = (Duration::ZERO, Duration::from_micros(50));
             let schedule = Schedule { is_enabled, interval, retention, confirmed_time_us };
             let record = create_record(retained);
-            let expired = schedule.select_expired_backups(&record);
+            let disabled_us = confirmed_time_us.unwrap_or(0).saturating_sub(300);
+            let expired =
+                schedule.select_expired_backups(&record, Duration::from_micros(disabled_us));
             let actual = Vec::from_iter(expired.iter().map(|backup| backup.number));
             assert_eq!(actual, expected, "case: {case_name}");
         }

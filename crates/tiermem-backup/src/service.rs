@@ -166,6 +166,14 @@ impl BackupService {
                 let message = format!("{cause}; {INCOMPLETE_BACKUP_REMEDY}");
                 return Err(Error::new(ErrorKind::Conflict, message));
             }
+            (
+                BackupCall::ReplaceAncestorBackup { counter: RESTORED_BACKUP_NUMBER, .. },
+                BackupReply::Pending(_),
+                _,
+            ) => {
+                let error = term.last_error.lock().clone();
+                error.filter(|error| error.kind() == ErrorKind::TierFull).map_or(Ok(()), Err)?;
+            }
             _ => {}
         }
         if let Some(demand) = demand {
@@ -192,7 +200,13 @@ impl BackupService {
             status.stored_bytes += record.runs.iter().map(|run| run.bytes).sum::<u64>();
             let Some(age) = age.filter(|_| status.enabled) else { continue };
             status.age_us = status.age_us.max(age.as_micros() as u64);
-            status.missing_shard_count += u32::from(record.latest_time_us.is_none());
+            status.missing_shard_count += u32::from(
+                record.latest_time_us.is_none()
+                    || record
+                        .backups
+                        .last()
+                        .is_some_and(|backup| backup.number == RESTORED_BACKUP_NUMBER),
+            );
             // A new leader overestimates the age of a shard that was idle, until its first backup.
             let error = term.last_error.lock().clone();
             if age > max_age && (error.is_some() || term.start_time.elapsed() > max_age / 3) {

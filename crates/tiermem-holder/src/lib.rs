@@ -28,7 +28,7 @@ pub use erasure::{
 };
 pub use inline::{InlineReservation, request_write_back, run_write_backs};
 pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive, select_lifetime};
-pub use pins::{PackPins, Pin};
+pub use pins::{PackPins, Pin, limit_holds};
 pub use replicate::get_copy_count;
 pub use scrub::{MAX_START_DELAY, ScrubState, get_scrub_status};
 pub use store::PayloadStore;

@@ -17,6 +17,8 @@ use crate::store::PayloadStore;
 /// A file is kept for this long after its last write or hold.
 pub(crate) const HOLD_PERIOD: Duration = Duration::from_secs(4);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest time for which an erasure waits for the reads and uploads that hold a file.
+const MAX_ERASURE_DELAY: Duration = Duration::from_secs(600);
 
 /// Delays the collection of segments of the recipient.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,11 +29,34 @@ impl PeerCall for HoldSegments {
     type Reply = ();
 }
 
-pub(crate) fn register_calls(store: &PayloadStore) {
-    store.member.calls.register(&store.segments, |segments, HoldSegments(ids)| async move {
-        segments.hold(&ids);
+pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+    store.member.calls.register(store, |store, HoldSegments(mut ids)| async move {
+        ids.retain(|id| store.erasure.hold_limits.permits_hold(FileId::Segment(*id)));
+        store.segments.hold(&ids);
         Ok(())
     });
+}
+
+/// The files that an erasure waits for, with the time from which this node ignores their holds.
+#[derive(Default)]
+pub(crate) struct HoldLimits(Mutex<BTreeMap<FileId, Instant>>);
+
+impl HoldLimits {
+    fn permits_hold(&self, file: FileId) -> bool {
+        self.0.lock().get(&file).is_none_or(|limit| Instant::now() < *limit)
+    }
+
+    /// Forgets the limits that have long passed.
+    pub fn remove_old_limits(&self) {
+        self.0.lock().retain(|_, limit| limit.elapsed() < MAX_ERASURE_DELAY);
+    }
+}
+
+/// Limits the time for which `file` can still be held on this node, so that a slow client cannot keep
+/// deleted data beyond `erasure.deadline`.
+pub fn limit_holds(store: &PayloadStore, file: FileId) {
+    let delay = MAX_ERASURE_DELAY.min(store.member.policy.get_config().erasure.deadline / 8);
+    store.erasure.hold_limits.0.lock().entry(file).or_insert(Instant::now() + delay);
 }
 
 /// The packs that reads on this node use, with the time of their last hold.
@@ -110,6 +135,7 @@ fn hold_files(store: &Arc<PayloadStore>, PinState { files, expiry_time }: &PinSt
             FileId::Pack(pack) => packs.push(pack),
         }
     }
+    packs.retain(|pack| store.erasure.hold_limits.permits_hold(FileId::Pack(*pack)));
     store.pack_pins.hold(packs);
     for (holder, segments) in segments {
         let caller = store.clone();

@@ -2,8 +2,10 @@
 
 mod inventory;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{Epoch, Error, FileId, KeyRange, PackId, Result};
 use tiermem_replica::Shard;
@@ -32,6 +34,15 @@ impl PeerCall for GetOldestAttempt {
     type Reply = Option<Epoch>;
 }
 
+/// Reads the counter of a shard. The attempts that begin later have higher epochs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GetCounter;
+
+impl PeerCall for GetCounter {
+    const NAME: &str = "GetCounter";
+    type Reply = u64;
+}
+
 /// Counts the live bytes that a shard has in each pack.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct CountLiveBytes(Vec<PackId>);
@@ -50,6 +61,10 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
     replicas.register_owner_call(member, |member, shard, GetOldestAttempt| async move {
         let rows = shard.take_linearizable_snapshot().await?.rows;
         member.check_index(find_oldest_uploading_epoch(&rows))
+    });
+    replicas.register_owner_call(member, |member, shard, GetCounter| async move {
+        let rows = shard.take_linearizable_snapshot().await?.rows;
+        Ok(member.check_index(query::get_shard(&rows))?.counter)
     });
     replicas.register_owner_call(member, |member, shard, CountLiveBytes(packs)| async move {
         let rows = shard.take_snapshot().rows;
@@ -87,14 +102,29 @@ impl Migrator {
 
     /// Whether an ancestor of the shard with `record` may still add a pack of a migration from
     /// before the split, which has groups of both halves. Ancestors keep the lower keys.
-    pub(crate) async fn has_ancestor_attempt(&self, record: &ShardRecord) -> Result<bool> {
+    ///
+    /// Each shard advances its own counter, so a new attempt of a relative can have an epoch below that of
+    /// the split. `counters` excludes those: it keeps the counter of each start key at the first call.
+    pub(crate) async fn has_ancestor_attempt(
+        &self,
+        record: &ShardRecord,
+        counters: &mut BTreeMap<Bytes, u64>,
+    ) -> Result<bool> {
         let Some(lineage) = &record.lineage else { return Ok(false) };
         let mut key = Some(lineage.root_range.start.clone());
         while let Some(start) = key.filter(|key| *key < record.range.start) {
             let reply = self.replicas.call_owner(&start, GetOldestAttempt, CALL_TIMEOUT).await?;
-            let epoch = reply.result;
-            if epoch.is_some_and(|epoch| epoch.0 <= lineage.split_counter) {
-                return Ok(true);
+            if let Some(epoch) = reply.result.filter(|epoch| epoch.0 <= lineage.split_counter) {
+                // A leader of cluster version 4 does not know the call, so all its attempts count.
+                if !counters.contains_key(&start)
+                    && let Ok(reply) =
+                        self.replicas.call_owner(&start, GetCounter, CALL_TIMEOUT).await
+                {
+                    counters.insert(start.clone(), reply.result);
+                }
+                if counters.get(&start).is_none_or(|counter| epoch.0 <= *counter) {
+                    return Ok(true);
+                }
             }
             key = Some(reply.end).filter(|end| !end.is_empty());
         }

@@ -13,9 +13,9 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tiermem_backup::{erase_backups, unpin_packs};
 use tiermem_holder::{LiveBytes, load_hashes, measure_age, request_evacuation};
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::{FileId, KeyRange, PackId, Result};
+use tiermem_proto::{FileId, GroupKey, KeyRange, PackId, Result};
 use tiermem_shard::erasure::{
-    ErasureRecord, ErasureStep, UNKNOWN_TIME_US, get_erasure, hash_group_scopes,
+    ErasureRecord, ErasureStep, UNKNOWN_TIME_US, UnrestoredData, get_erasure, hash_group_scopes,
 };
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
@@ -101,8 +101,11 @@ impl Engine {
                 .member
                 .check_index(find_oldest_uploading_epoch(&self.shard.take_snapshot().rows))
         };
+        let mut ancestor_counters = BTreeMap::new();
         while find_oldest_epoch()?.is_some_and(|epoch| epoch.0 <= last_epoch)
-            || migrator.has_ancestor_attempt(&self.get_shard_record()?).await?
+            || migrator
+                .has_ancestor_attempt(&self.get_shard_record()?, &mut ancestor_counters)
+                .await?
         {
             self.report_activity("waits for running migrations".to_owned());
             sleep(RETRY_DELAY).await;
@@ -114,28 +117,64 @@ impl Engine {
         self.report_activity("reads their directories".to_owned());
         self.complete_inventory().await?;
         let record = self.get_shard_record()?;
-        let Lineage { root_range, split_counter } =
-            record.lineage.unwrap_or(Lineage { root_range: record.range, split_counter: 0 });
+        let Lineage { root_range, split_counter } = record
+            .lineage
+            .unwrap_or(Lineage { root_range: record.range.clone(), split_counter: 0 });
         let query = InventoryQuery { shard: self.shard.id, last_epoch, split_counter, after: None };
         let candidates = self.find_candidate_packs(&root_range, query, &hashes, contents).await?;
-        self.evacuate_packs(&root_range, self.select_packs(candidates, &hashes).await?).await?;
+        let is_deleted =
+            |group: &GroupKey| hash_group_scopes(group).iter().any(|hash| hashes.contains(hash));
+        let mut packs = self.select_packs(candidates, is_deleted).await?;
+        if hashes.contains(&UnrestoredData::InAncestorPacks.compute_hash()) {
+            packs
+                .extend(self.find_unrestored_packs(&root_range, query, Some(&record.range)).await?);
+        } else if hashes.contains(&UnrestoredData::Unreferenced.compute_hash()) {
+            packs.extend(self.find_unrestored_packs(&root_range, query, None).await?);
+        }
+        self.evacuate_packs(&root_range, packs).await?;
         let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
         self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
     }
 
-    /// Selects the `candidates` that may have a dead payload of the deletions with `hashes`.
+    /// Finds the packs of `query` to which no shard in `root_range` refers, and those of other shards that
+    /// have a dead payload in `shared_range`.
+    async fn find_unrestored_packs(
+        &self,
+        root_range: &KeyRange,
+        query: InventoryQuery,
+        shared_range: Option<&KeyRange>,
+    ) -> Result<Vec<PackId>> {
+        let (mut packs, mut selected) = (BTreeSet::new(), Vec::new());
+        self.migrator.scan_inventories(root_range, query, |(pack, _)| packs.extend([pack])).await?;
+        for page in Vec::from_iter(packs.clone()).chunks(MAX_POLLED_COUNT) {
+            for (pack, live_bytes) in
+                page.iter().zip(self.migrator.sum_pack_rows(root_range, page).await?)
+            {
+                if live_bytes.unwrap_or(0) == 0 {
+                    selected.extend(packs.take(pack));
+                }
+            }
+        }
+        if let Some(range) = shared_range {
+            packs.retain(|pack| pack.shard != self.shard.id);
+            selected
+                .extend(self.select_packs(packs, |group| range.contains(group.as_bytes())).await?);
+        }
+        Ok(selected)
+    }
+
+    /// Selects the `candidates` that may have a dead payload of a group that `is_affected`.
     async fn select_packs(
         &self,
         candidates: BTreeSet<PackId>,
-        hashes: &BTreeSet<u64>,
+        is_affected: impl Fn(&GroupKey) -> bool,
     ) -> Result<Vec<PackId>> {
-        let is_affected = |content: &[u64]| content.iter().any(|hash| hashes.contains(hash));
         let mut directories = self.read_directories(candidates);
         let (mut packs, mut live_bytes) = (Vec::new(), LiveBytes::default());
         while let Some((pack, directory)) = directories.next().await {
             if let Ok(entries) = directory {
                 let groups = entries.iter().map(|entry| &entry.group);
-                let groups = Vec::from_iter(groups.filter(|g| is_affected(&hash_group_scopes(g))));
+                let groups = Vec::from_iter(groups.filter(|group| is_affected(group)));
                 let file = FileId::Pack(pack);
                 if !live_bytes.has_dead_payload(&self.store, file, &entries, groups).await? {
                     continue;

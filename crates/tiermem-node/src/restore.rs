@@ -11,12 +11,12 @@ use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
 use tiermem_backup::restore::{
-    Founders, RestoreOptions, RestorePlan, compute_claim_id, compute_restore_id, create_plan,
-    find_source_cluster,
+    Founders, MAX_CLAIM_AGE, RestoreOptions, RestorePlan, compute_claim_id, compute_restore_id,
+    create_plan, find_source_cluster,
 };
 use tiermem_proto::{BootId, Error, ErrorKind, Result, api};
 use tiermem_storage::pack::PackStore;
-use tiermem_transport::PeerCall;
+use tiermem_transport::{Network, PeerCall};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::participant::RestoreState;
@@ -95,10 +95,23 @@ impl NodeService {
             // A node whose directory was emptied after the start of the others joins them.
             return Ok(match member_map {
                 Some(map) if outsiders.is_empty() => {
-                    // The shards have no leaders at first, and `tiermem status` reports other causes.
                     let counts = self.call_addresses(&addresses[..1], PollFirstBackups).await;
-                    let pending_backup_count =
-                        counts.map_or(map.data_shards().count() as u32, |counts| counts[0]);
+                    let pending_backup_count = match counts {
+                        Ok(counts) => counts[0],
+                        Err(error)
+                            if error.kind() == ErrorKind::TierFull && options.accepts_data_loss =>
+                        {
+                            0
+                        }
+                        Err(error) if error.kind() == ErrorKind::TierFull => {
+                            let message = format!(
+                                "the cluster serves, but has no backup of its own: {error}"
+                            );
+                            return Err(Error::new(ErrorKind::TierFull, message));
+                        }
+                        // The shards have no leaders at first, and `tiermem status` reports other causes.
+                        Err(_) => map.data_shards().count() as u32,
+                    };
                     let is_complete = pending_backup_count == 0;
                     api::RestoreResponse {
                         is_complete,
@@ -182,7 +195,7 @@ impl NodeService {
         }
         self.check_source_stopped(&plan).await?;
         plan.reserve_counter(&packs).await?;
-        plan.write_claim(&packs).await.map(|()| plan)
+        plan.write_claim(&packs).await.map(|_| plan)
     }
 
     /// Whether the claim of `plan` still protects its backups, and they are the newest ones. It fails if
@@ -194,9 +207,12 @@ impl NodeService {
         is_resumed: bool,
     ) -> Result<bool> {
         let packs = self.open_packs(plan.map.cluster_id);
-        let has_claim = packs.read_claim(plan.get_claim_id()).await?.is_some();
+        let is_claim_settled = async || -> Result<bool> {
+            Ok(packs.read_claim(plan.get_claim_id()).await?.is_some()
+                || plan.options.accepts_data_loss && !plan.write_claim(&packs).await?)
+        };
         if plan.options.is_clone {
-            return Ok(has_claim);
+            return is_claim_settled().await;
         }
         let new_plan =
             create_plan(&packs, plan.options, founders, plan.get_origin().restore_id).await?;
@@ -208,7 +224,7 @@ impl NodeService {
                  nodes for good, and repeat the command",
             ));
         }
-        Ok(has_claim && !has_source_run && new_plan.has_same_backups(plan))
+        Ok(!has_source_run && new_plan.has_same_backups(plan) && is_claim_settled().await?)
     }
 
     /// Fails if a node of the source answers, because the restored cluster will delete its packs.
@@ -217,7 +233,20 @@ impl NodeService {
         let nodes = join_all(Vec::from_iter(
             addresses.into_iter().map(|address| self.fetch_description(address)),
         ));
-        for node in nodes.await.into_iter().flatten() {
+        let nodes = nodes.await;
+        let mut errors = nodes.iter().filter_map(|node| node.as_ref().err());
+        // The address may also have been reused, so only a recent claim makes it count as the source.
+        if let Some(error) = errors.find(|error| <dyn Network>::is_handshake_failure(error))
+            && plan.has_recent_source_claim(&self.open_packs(plan.map.cluster_id)).await?
+        {
+            return Err(Error::invalid_argument(format!(
+                "a node of the source cluster may run with other credentials: {error}; stop all its nodes \
+                 for good, or use --clone for a drill; if another program has that address, repeat the \
+                 command {} minutes after the end of the source",
+                MAX_CLAIM_AGE.as_secs() / 60
+            )));
+        }
+        for node in nodes.into_iter().flatten() {
             if node.map.is_some_and(|map| map.cluster_id == plan.map.cluster_id && !map.is_clone())
             {
                 let info = node.identity.info;

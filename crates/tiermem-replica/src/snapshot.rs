@@ -58,8 +58,24 @@ struct SnapshotChunk {
 
 pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
     host.member.calls.register(host, |host, FetchSnapshot { shard, session, cursor }| async move {
+        if cursor.is_none() {
+            host.member.tasks.spawn(close_idle_session(host.clone(), (shard, session)));
+        }
         host.serve_snapshot_chunk(shard, session, cursor).await
     });
+}
+
+/// Closes the session `key` once it is idle, because its snapshot keeps deleted rows on the disk.
+async fn close_idle_session(host: Arc<ReplicaHost>, key: (ShardId, u64)) {
+    let mut deadline = Instant::now() + SESSION_TIMEOUT;
+    loop {
+        tokio::time::sleep_until(deadline).await;
+        let mut sessions = host.snapshot_sessions.0.lock();
+        match sessions.get(&key).map(|(_, last_use)| *last_use + SESSION_TIMEOUT) {
+            Some(time) if time > Instant::now() => deadline = time,
+            _ => return drop(sessions.remove(&key)),
+        }
+    }
 }
 
 /// The snapshots that other nodes are downloading, by shard and session.
@@ -67,17 +83,21 @@ pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
 pub(crate) struct SnapshotSessions(Mutex<BTreeMap<(ShardId, u64), (ShardSnapshot, Instant)>>);
 
 impl SnapshotSessions {
-    /// Closes idle sessions, and returns the lowest index of a remaining snapshot of `shard`.
+    /// Returns the lowest index of an open snapshot of `shard`.
     /// Its recipient will need the entries after that index.
     pub(crate) fn get_oldest_index(&self, shard: ShardId) -> Option<u64> {
-        let mut sessions = self.0.lock();
-        sessions.retain(|_, (_, last_use)| last_use.elapsed() < SESSION_TIMEOUT);
+        let sessions = self.0.lock();
         let sessions = sessions.range((shard, 0)..=(shard, u64::MAX));
         sessions.map(|(_, (snapshot, _))| snapshot.applied.index).min()
     }
 }
 
 impl ReplicaHost {
+    /// The number of snapshots that are open for other nodes.
+    pub fn count_snapshot_sessions(&self) -> usize {
+        self.snapshot_sessions.0.lock().len()
+    }
+
     /// Returns the snapshot of `session`, which a request without `cursor` opens.
     fn renew_snapshot_session(
         &self,

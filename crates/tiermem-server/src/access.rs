@@ -216,6 +216,12 @@ impl AccessControl {
         let parts = TokenParts::parse(token).ok_or_else(|| {
             create_denial("the token is not of the form tiermem.TENANT.ID.SECRET")
         })?;
+        if parts.id != 0 && service.get_node().is_err() {
+            return Err(Error::unavailable(format!(
+                "node {:?} belongs to no cluster yet, so it accepts only the token in its admin.token",
+                service.options.info.name
+            )));
+        }
         if parts.id != 0 {
             return verify_stored_token(&get_map(service)?.access, parts);
         }

@@ -65,6 +65,27 @@ pub enum ErasureStep {
     ConfirmArchive { count: u64, start_time_us: u64 },
 }
 
+/// Data that the source of a restored shard wrote after its backup. It counts as deleted.
+#[derive(Clone, Copy, Debug)]
+pub enum UnrestoredData {
+    /// It is in backups, and in packs to which no restored shard refers.
+    Unreferenced = 0,
+    /// It may also be in the live packs of an ancestor that was restored from a later backup.
+    InAncestorPacks = 1,
+}
+
+impl UnrestoredData {
+    /// A scope that is shorter than the key of any group or namespace.
+    pub(crate) fn encode_scope(self) -> [u8; 1] {
+        [self as u8]
+    }
+
+    /// The hash under which its deletion is recorded.
+    pub fn compute_hash(self) -> u64 {
+        xxh3_64(&self.encode_scope())
+    }
+}
+
 /// The hashes under which the deletion of `group` and that of its namespace are recorded.
 pub fn hash_group_scopes(group: &GroupKey) -> [u64; 2] {
     [xxh3_64(group.as_bytes()), xxh3_64(&keys::encode_namespace(group.as_bytes()))]

@@ -34,7 +34,16 @@ impl dyn Network {
         })?;
         response?.decode_reply::<C>()
     }
+
+    /// Whether the call that failed with `error` reached a process with other credentials, versions or
+    /// protocol.
+    pub fn is_handshake_failure(error: &Error) -> bool {
+        error.message.contains(HANDSHAKE_FAILURE)
+    }
 }
+
+/// Ends the message of a connection that was refused in its handshake.
+pub(crate) const HANDSHAKE_FAILURE: &str = " (the handshake failed)";
 
 /// The protocol between nodes.
 pub struct PeerProtocol;

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use chrono::DateTime;
 use clap::Args;
 use tiermem_client::ErrorKind;
 use tiermem_client::api::{BackupStatus, RestoreRequest};
@@ -13,6 +14,7 @@ use crate::output::{print_diagnostic, print_line};
 
 /// The first call of a restore reads a manifest of each shard.
 const MIN_RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The arguments of `backup`.
@@ -31,7 +33,7 @@ pub struct RestoreArguments {
     /// Create a clone for a drill, which never deletes or replaces an object of its source
     #[arg(long)]
     clone: bool,
-    /// Use the newest backups before this UTC time, such as 2027-01-08T06:30:00Z
+    /// Use the newest backups before this time, such as 2027-01-08T06:30:00Z; without an offset, it is UTC
     #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
     at: Option<u64>,
     /// Cluster to restore [default: the only one with backups in the archive]
@@ -45,8 +47,13 @@ pub struct RestoreArguments {
 }
 
 fn parse_time_us(text: &str) -> Result<u64> {
-    let time_us = humantime::parse_rfc3339_weak(text)?.duration_since(UNIX_EPOCH)?.as_micros();
-    Ok(u64::try_from(time_us)?.max(1))
+    let time = DateTime::parse_from_rfc3339(&format!("{text}Z"))
+        .or_else(|_| DateTime::parse_from_rfc3339(text))?;
+    ensure!(
+        SystemTime::from(time) <= SystemTime::now() + MAX_CLOCK_SKEW,
+        "the time is in the future; check its UTC offset"
+    );
+    Ok(u64::try_from(time.timestamp_micros())?.max(1))
 }
 
 /// Prints each message that differs from the previous one.
@@ -121,8 +128,16 @@ impl RestoreArguments {
                 "warning: an earlier command has restored these nodes, and they keep their data",
             );
         }
-        if !self.clone && client.get_status().await?.backups.is_some_and(|status| !status.enabled) {
-            print_diagnostic("warning: the restored cluster writes no backups");
+        if !self.clone
+            && client
+                .get_status()
+                .await?
+                .backups
+                .is_some_and(|status| !status.enabled || status.missing_shard_count > 0)
+        {
+            print_diagnostic(
+                "warning: the restored cluster has no backup of its own; see `tiermem status`",
+            );
         }
         let time: SystemTime = UNIX_EPOCH + Duration::from_micros(response.backup_time_us);
         let time = humantime::format_rfc3339_seconds(time);
@@ -140,5 +155,25 @@ pub fn format_backup_status(status: BackupStatus) -> String {
         0 if status.age_us == 0 => "current".into(),
         0 => format!("{age} old (limit {max_age})"),
         count => format!("none yet for {count} shards after {age} (limit {max_age})"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_time_us_applies_offsets_and_refuses_the_future() {
+        let cases = [
+            ("1970-01-01T03:00:00Z", Some(10_800_000_000)),
+            ("1970-01-01 03:00:00", Some(10_800_000_000)),
+            ("1970-01-01T03:00:00.5+02:00", Some(3_600_500_000)),
+            ("1970-01-01T03:00:00-01:00", Some(14_400_000_000)),
+            ("1970-01-01T03:00:00.5+2", None),
+            ("9999-01-01T00:00:00Z", None),
+        ];
+        for (text, expected) in cases {
+            assert_eq!(parse_time_us(text).ok(), expected, "text: {text}");
+        }
     }
 }

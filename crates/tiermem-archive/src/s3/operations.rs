@@ -115,7 +115,8 @@ impl S3 for Backend {
         let destination = self
             .call_store(|store| store.check_destination(&destination).map(|()| destination))
             .await?;
-        let ReceivedBody { staged, md5 } = self.receive_body(&request.headers, body).await?;
+        let ReceivedBody { staged, md5 } =
+            self.receive_body(&request.headers, body, Some(&destination)).await?;
         let (etag, attributes) = (format_etag(&md5), create_attributes(content_type, metadata));
         let record = self
             .call_store(|store| store.commit_object(destination, staged, etag, attributes))
@@ -303,7 +304,7 @@ impl S3 for Backend {
         }
         let upload_key = (bucket, key, upload_id);
         drop(self.uploads.get_upload(&upload_key)?);
-        let part = self.receive_body(&request.headers, body).await?;
+        let part = self.receive_body(&request.headers, body, None).await?;
         let e_tag = Some(ETag::Strong(format_etag(&part.md5)));
         self.uploads.get_upload(&upload_key)?.parts.insert(part_number, Arc::new(part));
         Ok(S3Response::new(UploadPartOutput { e_tag, ..Default::default() }))

@@ -1,20 +1,27 @@
 //! Writes a request body to the staging directory and verifies its length and checksums.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 use hyper::HeaderMap;
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum, Crc32c, Md5};
 use s3s::{S3Result, dto::StreamingBlob, s3_error};
 use tiermem_proto::PACK_CONTENT_TYPE;
+use tokio::time::{Instant, timeout};
 
 use super::Backend;
 use super::aws_chunked::ChunkedDecoder;
 use crate::store::direct_writer::DirectWriter;
-use crate::store::{StagedData, Store};
+use crate::store::{Destination, StagedData, Store};
 
 /// The bytes that one blocking task hashes and writes.
 const WRITE_BATCH_BYTES: usize = 256 << 10;
+/// A sender that has lost its power or its network never closes its connection. S3 has the same limit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time between two checks of the precondition of an upload that receives nothing.
+const PRECONDITION_INTERVAL: Duration = Duration::from_millis(100);
 const CRC32: &str = "x-amz-checksum-crc32";
 const CRC32C: &str = "x-amz-checksum-crc32c";
 const CRC64NVME: &str = "x-amz-checksum-crc64nvme";
@@ -139,10 +146,29 @@ fn verify_checksums(
 }
 
 impl Backend {
+    /// Fails once the precondition of `destination` does, so a tombstone removes a stalled upload of its key.
+    async fn receive_frame<S: Stream + Unpin>(
+        &self,
+        frames: &mut S,
+        destination: Option<&Destination>,
+    ) -> S3Result<Option<S::Item>> {
+        let start_time = Instant::now();
+        while start_time.elapsed() < IDLE_TIMEOUT {
+            if let Ok(frame) = timeout(PRECONDITION_INTERVAL, frames.next()).await {
+                return Ok(frame);
+            }
+            if let Some(destination) = destination.cloned() {
+                self.call_store(move |store| store.check_destination(&destination)).await?;
+            }
+        }
+        Err(s3_error!(RequestTimeout, "the body had no data for {IDLE_TIMEOUT:?}"))
+    }
+
     pub(super) async fn receive_body(
         &self,
         headers: &HeaderMap,
         body: Option<StreamingBlob>,
+        destination: Option<&Destination>,
     ) -> S3Result<ReceivedBody> {
         let is_chunked = get_header(headers, CONTENT_SHA256)
             .is_some_and(|value| value.starts_with("STREAMING-"));
@@ -167,7 +193,7 @@ impl Backend {
         while !is_complete {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             while batch_bytes < WRITE_BATCH_BYTES {
-                let Some(frame) = frames.next().await else {
+                let Some(frame) = self.receive_frame(&mut frames, destination).await? else {
                     is_complete = true;
                     break;
                 };

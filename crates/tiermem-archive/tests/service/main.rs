@@ -1,5 +1,6 @@
 //! Tests of a real service on a loopback port.
 
+mod erasure;
 mod fixture;
 mod mock_bucket;
 mod other_services;

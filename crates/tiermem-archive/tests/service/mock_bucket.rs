@@ -17,7 +17,7 @@ pub type SelectRefusal = Box<dyn Fn(&Parts) -> Option<(u16, &'static str)> + Sen
 #[derive(Default)]
 pub struct Bucket {
     pub is_versioned: bool,
-    /// The reply to a PUT has no version ID, as with suspended versioning.
+    /// The replies to a PUT and a DELETE name no version, as on MinIO with suspended versioning.
     pub omits_version_header: bool,
     /// The ID and the size of each version, oldest first. A delete marker has no size.
     pub versions: Vec<(usize, Option<usize>)>,
@@ -40,10 +40,21 @@ impl Bucket {
         }
         let query = urlencoding::decode(request.uri.query().unwrap_or_default()).unwrap();
         match (request.method.as_str(), query.strip_prefix("versionId=")) {
+            ("GET", _) if query == "versioning=" => {
+                assert_eq!(request.uri.path(), "/bucket");
+                let status = if self.is_versioned { "<Status>Suspended</Status>" } else { "" };
+                body = format!("<VersioningConfiguration>{status}</VersioningConfiguration>");
+            }
             ("GET", _) => {
                 let expected_query = format!("prefix={}&versions=", self.key);
                 assert_eq!((request.uri.path(), &*query), ("/bucket", &*expected_query));
                 body = self.format_versions();
+            }
+            ("HEAD", _) => {
+                let size = self.list_sizes().pop().flatten().expect("the key exists");
+                response = response
+                    .header("last-modified", "Fri, 08 Jan 2027 06:30:00 GMT")
+                    .header("content-length", size);
             }
             ("DELETE", Some(id)) => self.versions.retain(|version| version.0.to_string() != id),
             (method, _) => {
@@ -53,10 +64,11 @@ impl Bucket {
                 self.versions.push((id, size));
                 if !self.is_versioned {
                     self.versions.retain(|version| version.0 == id && size.is_some());
-                } else if size.is_none() {
-                    response = response.header("x-amz-delete-marker", "true");
                 } else if !self.omits_version_header {
-                    response = response.header("x-amz-version-id", id);
+                    response = match size {
+                        None => response.header("x-amz-delete-marker", "true"),
+                        Some(_) => response.header("x-amz-version-id", id),
+                    };
                 }
             }
         }

@@ -147,8 +147,11 @@ async fn removal_of_a_pack_leaves_no_version_with_its_bytes() {
             let (traffic, requests) = (packs.get_traffic(), &bucket.lock().requests);
             let counts = ["GET", "DELETE"]
                 .map(|method| requests.iter().filter(|r| r.method == method).count() as u64);
-            assert_eq!([traffic.list_requests, traffic.delete_requests], counts);
-            assert!(is_versioned || keeps_name || counts[0] == 0, "counts: {counts:?}");
+            assert_eq!(
+                [traffic.get_requests + traffic.list_requests, traffic.delete_requests],
+                counts
+            );
+            assert!(is_versioned || keeps_name || traffic.list_requests == 0, "{traffic:?}");
         }
     }
 }

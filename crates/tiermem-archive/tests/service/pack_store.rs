@@ -369,3 +369,20 @@ async fn pack_of_a_copy_is_listed_and_has_no_name_of_format_3() {
         assert!(pack::format_pack_path(BOOT, pack.id).as_ref().ends_with(expected));
     }
 }
+
+#[tokio::test]
+async fn unrelated_keys_hide_no_cluster() {
+    let (service, cluster_id) = (Service::start().await, tiermem_proto::BootId([7; 16]));
+    for key in ["/notes", "tab%09/notes", "tab%09", &format!("{cluster_id}/claims/1")] {
+        let path = format!("/tiermem/production/{key}");
+        assert_eq!(service.send_request(reqwest::Method::PUT, &path, "text").await.0, 200);
+    }
+    let variables = [("AWS_SKIP_SIGNATURE".into(), "true".into())];
+    let store = tiermem_storage::pack::connect_with_variables(
+        "s3://tiermem/production",
+        Some(&service.endpoint),
+        variables,
+    );
+    let packs = PackStore::new(store.unwrap(), cluster_id);
+    assert_eq!(packs.list_cluster_ids().await.unwrap(), [cluster_id]);
+}

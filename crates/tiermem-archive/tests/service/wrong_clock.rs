@@ -53,7 +53,11 @@ async fn answer_request(
     let status = if is_current && has_valid_signature(request).await { 200 } else { 403 };
     state.lock().statuses.push(status);
     let date = format_time(time, TimestampFormat::HttpDate);
-    Response::builder().status(status).header("date", date).header("etag", "1").body(Body::empty())
+    Response::builder()
+        .status(status)
+        .header("date", date)
+        .header("etag", "1")
+        .body("<VersioningConfiguration/>".to_owned().into())
 }
 
 #[tokio::test]
@@ -74,10 +78,10 @@ async fn requests_are_signed_with_the_time_of_the_service() {
 
     let packs = connect_packs(&endpoint, "AWS_SESSION_TOKEN=token AWS_REQUEST_PAYER=true").unwrap();
     let cases: [(_, _, &[u16]); 4] = [
-        ("correct", now, &[200, 200]),
-        ("behind", now + skew, &[403, 200, 200]),
-        ("ahead", now - skew, &[403, 200, 200]),
-        ("corrected", now, &[403, 200, 200]),
+        ("correct", now, &[200, 200, 200]),
+        ("behind", now + skew, &[403, 200, 200, 200]),
+        ("ahead", now - skew, &[403, 200, 200, 200]),
+        ("corrected", now, &[403, 200, 200, 200]),
     ];
     for (case_name, time, expected_statuses) in cases {
         *state.lock() = ServiceState { time, statuses: Vec::new() };

@@ -18,7 +18,7 @@ const PACK_PAGE_LENGTH: usize = 256;
 /// Stops retaining the backups that `schedule` has expired.
 pub(super) async fn expire_backups(host: &ShardHost, schedule: Schedule) -> Result<()> {
     let (record, mut numbers, mut result) = (host.read_record()?, Vec::new(), Ok(()));
-    let expired = schedule.select_expired_backups(&record);
+    let expired = schedule.select_expired_backups(&record, host.control.measure_disabled_time());
     for backup in &record.backups {
         let is_expired = expired.contains(&backup);
         // Erasure has a deadline, so the relatives write their backups before the retention has ended.
@@ -47,8 +47,12 @@ pub(super) async fn expire_backups(host: &ShardHost, schedule: Schedule) -> Resu
 }
 
 /// Expires the replaced backups early, because the archive has refused a new one. The newest one stays
-/// even if it pins deleted packs, because the shard could not be restored without it.
+/// even if it pins deleted packs, because the shard could not be restored without it. If it is
+/// incomplete, all stay.
 pub(super) async fn free_archive_space(host: &ShardHost) -> Result<()> {
+    if host.verification.lock().defect.is_some() {
+        return Ok(());
+    }
     let mut record = host.read_record()?;
     let Some(newest) = record.backups.pop() else { return Ok(()) };
     let replaced = record.backups.extract_if(.., |backup| backup.range == newest.range);

@@ -10,7 +10,7 @@ use tiermem_shard::backup::import::{
     BackupPackReferences, RestoreParameters, get_restore_version, import_row, list_tenants,
     reset_shard,
 };
-use tiermem_shard::erasure::get_garbage_queue;
+use tiermem_shard::erasure::{UnrestoredData, get_garbage_queue};
 use tiermem_shard::{Command, Half, Outcome};
 use tiermem_storage::index::{Direction, Index, IndexRead, Keyspace, Transaction, WriteBatch};
 use tiermem_storage::pack::PackStore;
@@ -152,8 +152,15 @@ impl Replica<'_> {
             request_floor_us: plan.map.convert_to_request_time(plan.time_us),
             time_us: plan.time_us,
             is_without_backup: object.is_none(),
+            unrestored_data: (!plan.options.is_clone).then_some(match object {
+                Some(object) if object.shard == shard => UnrestoredData::Unreferenced,
+                _ => UnrestoredData::InAncestorPacks,
+            }),
         };
-        self.update_rows(|rows| reset_shard(rows, parameters)).await
+        self.update_rows(|rows| reset_shard(rows, parameters)).await?;
+        self.apply_command(Command::ActivateVersion(plan.map.extension.cluster_version))
+            .await
+            .map(drop)
     }
 
     async fn load_rows(&mut self, packs: &PackStore, objects: Vec<PackId>) -> Result<()> {

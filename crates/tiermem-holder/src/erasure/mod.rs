@@ -29,6 +29,7 @@ use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use crate::pins::HoldLimits;
 use crate::store::PayloadStore;
 
 pub use live_bytes::LiveBytes;
@@ -36,8 +37,9 @@ pub use replicas::load_hashes;
 pub use segments::request_evacuation;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The cluster time may jump, so a sleep until the next pass is cut into pieces.
-const MAX_SLEEP: Duration = Duration::from_secs(600);
+/// The cluster time may jump, and the deadline may change, so a sleep until the next pass is cut into pieces.
+const MAX_SLEEP: Duration = Duration::from_secs(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// A token that has not been polled for this long is forgotten.
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -46,6 +48,7 @@ const TOKEN_TIMEOUT: Duration = Duration::from_secs(600);
 pub struct ErasureState {
     progress: Mutex<Progress>,
     request: Notify,
+    pub(crate) hold_limits: HoldLimits,
 }
 
 #[derive(Default)]
@@ -129,6 +132,7 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
             (Instant::now(), store.member.clock.get_confirmed_time_us());
         let result = run_pass(&store, is_forced).await;
         store.replicas.log_floors.lock().clear();
+        state.hold_limits.remove_old_limits();
         match result {
             Ok(()) => {
                 if let Some(time_us) = start_time_us {
@@ -143,7 +147,7 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
                 tracing::warn!(%error, "an erasure pass failed");
                 state.set_activity(format!("retries after an error: {error}"));
                 sleep(retry_delay).await;
-                retry_delay = (2 * retry_delay).min(MAX_SLEEP).min(interval);
+                retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY).min(interval);
             }
         }
     }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::replicas::Deletions;
 use super::{LiveBytes, POLL_INTERVAL};
 use crate::compaction::Evacuate;
+use crate::pins::limit_holds;
 use crate::store::PayloadStore;
 
 const PRIORITY: Priority = Priority::Demotion;
@@ -54,6 +55,7 @@ pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deleti
     let mut live_bytes = LiveBytes::default();
     for segment in listed {
         if needs_erasure(store, deletions, &mut live_bytes, segment.id).await? {
+            limit_holds(store, FileId::Segment(segment.id));
             remaining.insert(segment.id, None);
         }
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tiermem_holder::limit_holds;
 use tiermem_proto::{Error, FileId, KeyRange, PackId, Result};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_shard::query;
@@ -27,7 +28,7 @@ impl PeerCall for ReadInventory {
     type Reply = InventoryPage;
 }
 
-/// Finds the live bytes of each pack that has a row in a shard.
+/// Finds the live bytes of each pack that has a row in a shard. An erasure waits for these packs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct FindPackRows(Vec<PackId>);
 
@@ -68,6 +69,9 @@ impl Migrator {
     async fn find_pack_rows(&self, shard: &Shard, packs: Vec<PackId>) -> Result<Vec<Option<u64>>> {
         let rows = shard.take_linearizable_snapshot().await?.rows;
         let find_row = |pack| {
+            if self.store.pack_pins.is_pinned(pack) {
+                limit_holds(&self.store, FileId::Pack(pack));
+            }
             let file = self.member.check_index(query::get_file(&rows, FileId::Pack(pack)))?;
             Ok(file.map(|file| file.live_bytes))
         };

@@ -12,7 +12,7 @@ use tiermem_storage::{Result, StorageError};
 use super::export::{get_absent_pack, is_in_table};
 use super::{Backup, BackupRecord, BackupState, Demand, RESTORED_BACKUP_NUMBER, Threshold};
 use crate::counter::Counter;
-use crate::erasure::get_erasure;
+use crate::erasure::{UnrestoredData, get_erasure};
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{get_group_row, get_row, get_shard_row};
 use crate::uploads::encode_inventory_flag;
@@ -137,12 +137,20 @@ pub struct RestoreParameters {
     pub time_us: u64,
     /// The shard starts empty, so it does not know which other shards refer to its packs.
     pub is_without_backup: bool,
+    /// What the shard must erase from the archive. A clone erases nothing of its source.
+    pub unrestored_data: Option<UnrestoredData>,
 }
 
 /// Removes what belongs to the nodes and leaders of the source, and pins everything that the source
 /// has left in the archive until the restored shards have their own backups.
 pub fn reset_shard(transaction: &mut Transaction<'_>, parameters: RestoreParameters) -> Result<()> {
-    let RestoreParameters { counter, request_floor_us, time_us, is_without_backup } = parameters;
+    let RestoreParameters {
+        counter,
+        request_floor_us,
+        time_us,
+        is_without_backup,
+        unrestored_data,
+    } = parameters;
     let membership = Membership::default();
     let mut writer = Writer::open(transaction.lend_changes(), &membership)?;
     let shard = &mut writer.shard;
@@ -172,6 +180,9 @@ pub fn reset_shard(transaction: &mut Transaction<'_>, parameters: RestoreParamet
     erasure.archive_wait_start_us = None;
     erasure.forced_count = erasure.archive_count;
     writer.put(&Key::new(Table::Erasure), &erasure);
+    if let Some(data) = unrestored_data {
+        writer.record_deletion(&data.encode_scope())?;
+    }
 
     let number = RESTORED_BACKUP_NUMBER;
     writer.extension.backup_state = BackupState::Outdated;

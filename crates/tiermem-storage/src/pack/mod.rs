@@ -15,6 +15,7 @@ mod health;
 mod latency;
 mod overload;
 mod pacing;
+mod prefix_listing;
 mod retry;
 mod settings;
 mod signing_time;

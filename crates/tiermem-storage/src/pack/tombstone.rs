@@ -67,11 +67,14 @@ impl ArchiveClient {
                 return Ok(());
             }
             // S3 also reports a conflict with an upload that is running, and that may still fail.
-            match self.send_head(path).await.map(drop).map_err(AttemptError::from) {
+            match self.send_head(path).await.map_err(AttemptError::from) {
+                Ok(object) if object.size > 0 && options.mode == PutMode::Overwrite => {
+                    Err(AttemptError::Transient("the archive reported a conflict".into()))
+                }
                 Err(AttemptError::Final(StorageError::NotFound(reason))) => {
                     Err(AttemptError::Transient(reason))
                 }
-                result => result,
+                result => result.map(drop),
             }
         };
         let (overlap, progress) = (self.overlap_on_stall(), Progress::default());

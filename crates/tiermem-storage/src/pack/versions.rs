@@ -2,7 +2,7 @@
 //!
 //! `object_store` has no call for versions and hides the headers of a reply, so this is a layer of its
 //! HTTP client. Invariant: the removal of a pack succeeds only once no version has its bytes. A bucket
-//! without versioning gets no additional request for a DELETE.
+//! without versioning gets one additional GET for a DELETE.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,16 +20,23 @@ use reqwest::{Method, StatusCode, Url, header::IF_NONE_MATCH};
 use serde::Deserialize;
 
 use super::client::ArchiveClient;
+use super::prefix_listing::{filter_prefix_listing, is_prefix_listing};
 use super::signing_time::SigningTimeService;
 
 tokio::task_local! {
-    /// The LIST and the DELETE requests of the current call, beyond the one that its caller counts.
-    static REQUEST_COUNTS: [Cell<i64>; 2];
+    /// The requests of each [`RequestKind`] of the current call, beyond the one that its caller counts.
+    static REQUEST_COUNTS: [Cell<i64>; 3];
 }
 
-fn add_request_count(method: &Method, change: i64) {
-    let index = usize::from(method == Method::DELETE);
-    let _ = REQUEST_COUNTS.try_with(|counts| counts[index].update(|count| count + change));
+#[derive(Clone, Copy)]
+enum RequestKind {
+    List,
+    Delete,
+    Get,
+}
+
+fn add_request_count(kind: RequestKind, change: i64) {
+    let _ = REQUEST_COUNTS.try_with(|counts| counts[kind as usize].update(|count| count + change));
 }
 
 impl ArchiveClient {
@@ -37,10 +44,11 @@ impl ArchiveClient {
     pub async fn count_version_requests<T>(&self, call: impl Future<Output = T>) -> T {
         let counted_call = async {
             let result = call.await;
-            let [list_count, delete_count] = REQUEST_COUNTS.get().map(Cell::into_inner);
+            let [list_count, delete_count, get_count] = REQUEST_COUNTS.get().map(Cell::into_inner);
             let mut traffic = self.traffic.lock();
             traffic.list_requests = traffic.list_requests.saturating_add_signed(list_count);
             traffic.delete_requests = traffic.delete_requests.saturating_add_signed(delete_count);
+            traffic.get_requests = traffic.get_requests.saturating_add_signed(get_count);
             result
         };
         REQUEST_COUNTS.scope(Default::default(), counted_call).await
@@ -57,6 +65,8 @@ pub(super) struct BucketAccess {
     pub credentials: OnceLock<AwsCredentialProvider>,
     /// A reply has shown that versioning is enabled or suspended. A bucket cannot leave that state.
     pub is_versioned: AtomicBool,
+    /// The service has answered that it does not implement versioning.
+    pub lacks_versioning: AtomicBool,
 }
 
 /// Adds the deletion of versions, and the correction of the signing time, to the clients of `connector`.
@@ -112,6 +122,12 @@ struct Version {
     is_latest: bool,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct VersioningConfiguration {
+    status: String,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Selection {
     AllVersions,
@@ -138,6 +154,9 @@ impl HttpService for VersionService {
         let selection = match *request.method() {
             Method::DELETE if is_pack => Selection::AllVersions,
             Method::PUT if is_pack && is_overwrite => Selection::NoncurrentVersions,
+            Method::GET if is_prefix_listing(&request) => {
+                return filter_prefix_listing(self.client.execute(request).await?).await;
+            }
             _ => return self.client.execute(request).await,
         };
         let url = Url::parse(&request.uri().to_string()).map_err(describe_failure)?;
@@ -145,7 +164,7 @@ impl HttpService for VersionService {
         if self.bucket.is_versioned.load(Ordering::Relaxed) {
             self.delete_versions(&url, selection).await?;
             if selection == Selection::AllVersions {
-                add_request_count(&Method::DELETE, -1);
+                add_request_count(RequestKind::Delete, -1);
                 return Ok(HttpResponse::new(Bytes::new().into()));
             }
         }
@@ -158,13 +177,16 @@ impl HttpService for VersionService {
             || get_header("x-amz-delete-marker").is_some_and(|value| value == "true");
         if self.bucket.is_versioned.fetch_or(has_version, Ordering::Relaxed) || has_version {
             self.delete_versions(&url, selection).await?;
-        } else if selection == Selection::NoncurrentVersions {
-            // The reply to a PUT does not show suspended versioning. A bucket that never had
+        } else if selection == Selection::NoncurrentVersions
+            || self.may_have_versioning(&url).await?
+        {
+            // A reply need not show suspended versioning. A bucket that never had
             // versioning needs neither the permission nor the API to list versions.
             match self.list_versions(&url, selection).await {
                 Ok((version_ids, _)) if version_ids.is_empty() => {}
                 Ok(_) => self.delete_versions(&url, selection).await?,
-                Err(VersionError::Refused { .. }) => {}
+                Err(VersionError::Refused { .. })
+                    if !self.bucket.is_versioned.load(Ordering::Relaxed) => {}
                 Err(error) => return Err(error.into()),
             }
         }
@@ -173,13 +195,46 @@ impl HttpService for VersionService {
 }
 
 impl VersionService {
+    /// Splits the `url` of an object into that of its bucket and its encoded key.
+    fn split_url<'a>(&self, url: &'a Url) -> (Url, &'a str) {
+        let (path, mut bucket_url) = (&url.path()[1..], url.clone());
+        let (bucket_path, encoded_key) =
+            path.split_once('/').filter(|_| !self.bucket.is_virtual_hosted).unwrap_or(("", path));
+        bucket_url.set_path(bucket_path);
+        (bucket_url, encoded_key)
+    }
+
+    /// Returns false if the bucket of the object at `url` confirms that it has never had versioning.
+    async fn may_have_versioning(&self, url: &Url) -> Result<bool, VersionError> {
+        if self.bucket.lacks_versioning.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let (mut bucket_url, _) = self.split_url(url);
+        bucket_url.set_query(Some("versioning="));
+        match self.send_request(RequestKind::Get, &bucket_url).await {
+            Ok(body) => {
+                let configuration: VersioningConfiguration =
+                    quick_xml::de::from_reader(&body[..]).map_err(describe_failure)?;
+                let is_versioned = !configuration.status.is_empty();
+                self.bucket.is_versioned.fetch_or(is_versioned, Ordering::Relaxed);
+                Ok(is_versioned)
+            }
+            Err(VersionError::Refused { status: StatusCode::NOT_IMPLEMENTED, .. }) => {
+                self.bucket.lacks_versioning.store(true, Ordering::Relaxed);
+                Ok(false)
+            }
+            Err(VersionError::Refused { .. }) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn delete_versions(&self, url: &Url, selection: Selection) -> Result<(), VersionError> {
         loop {
             let (version_ids, is_truncated) = self.list_versions(url, selection).await?;
             for version_id in &version_ids {
                 let mut url = url.clone();
                 url.query_pairs_mut().append_pair("versionId", version_id);
-                match self.send_request(Method::DELETE, &url).await {
+                match self.send_request(RequestKind::Delete, &url).await {
                     // A concurrent attempt has deleted the version.
                     Ok(_) | Err(VersionError::Refused { status: StatusCode::NOT_FOUND, .. }) => {}
                     Err(error) => return Err(error),
@@ -198,14 +253,10 @@ impl VersionService {
         url: &Url,
         selection: Selection,
     ) -> Result<(Vec<String>, bool), VersionError> {
-        let path = &url.path()[1..];
-        let (bucket_path, encoded_key) =
-            path.split_once('/').filter(|_| !self.bucket.is_virtual_hosted).unwrap_or(("", path));
-        let mut list_url = url.clone();
-        list_url.set_path(bucket_path);
+        let (mut list_url, encoded_key) = self.split_url(url);
         list_url.set_query(Some(&format!("prefix={}&versions=", encoded_key.replace('/', "%2F"))));
         let (_, key) = list_url.query_pairs().next().expect("the query starts with the prefix");
-        let body = self.send_request(Method::GET, &list_url).await?;
+        let body = self.send_request(RequestKind::List, &list_url).await?;
         let page: VersionPage = quick_xml::de::from_reader(&body[..]).map_err(describe_failure)?;
         let versions = page.version.into_iter().chain(page.delete_marker).filter(|version| {
             version.key == key && (selection == Selection::AllVersions || !version.is_latest)
@@ -213,10 +264,11 @@ impl VersionService {
         Ok((versions.map(|version| version.version_id).collect(), page.is_truncated))
     }
 
-    async fn send_request(&self, method: Method, url: &Url) -> Result<Bytes, VersionError> {
-        add_request_count(&method, 1);
+    async fn send_request(&self, kind: RequestKind, url: &Url) -> Result<Bytes, VersionError> {
+        add_request_count(kind, 1);
         let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.method_mut() = method;
+        *request.method_mut() =
+            if matches!(kind, RequestKind::Delete) { Method::DELETE } else { Method::GET };
         *request.uri_mut() = url.as_str().parse().map_err(describe_failure)?;
         if let Some(provider) = self.bucket.credentials.get() {
             let credential = provider.get_credential().await.map_err(describe_failure)?;

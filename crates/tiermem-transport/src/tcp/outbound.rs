@@ -22,6 +22,7 @@ use super::connection::{
 use super::liveness::Role;
 use super::{Protocol, TransportError};
 use crate::messages::Lane;
+use crate::network::HANDSHAKE_FAILURE;
 
 /// The unsent messages and the unanswered requests of one connection.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -178,11 +179,14 @@ async fn run_link<P: Protocol>(
                 tracing::debug!(address, %error, "a peer connection ended");
             }
             Err(error) => {
-                if error.kind() == io::ErrorKind::InvalidData && !has_reported_mismatch {
+                let is_mismatch = error.kind() == io::ErrorKind::InvalidData;
+                let suffix = if is_mismatch { HANDSHAKE_FAILURE } else { "" };
+                if is_mismatch && !has_reported_mismatch {
                     has_reported_mismatch = true;
                     tracing::error!(address, %error, "cannot connect to a peer");
                 }
-                let error = io::Error::new(error.kind(), format!("cannot connect: {error}"));
+                let error =
+                    io::Error::new(error.kind(), format!("cannot connect: {error}{suffix}"));
                 first.fail(&error);
                 let deadline = Instant::now() + RECONNECT_BACKOFF;
                 while let Ok(Some(outgoing)) = timeout_at(deadline, queue.recv()).await {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_node::NodeService;
-use tiermem_proto::api;
+use tiermem_proto::{ShardId, api, codec};
 use tiermem_verify::history::Snapshot;
 use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
 use tiermem_verify::workload::Workload;
@@ -144,4 +144,11 @@ fn list_backup_objects(cluster: &Cluster) -> Vec<(String, u64)> {
     let objects = cluster.archive.list_objects().into_iter();
     let objects = objects.map(|object| (object.location.to_string(), object.size));
     objects.filter(|(path, _)| path.contains("/backups/") && !path.contains("/shard-0/")).collect()
+}
+
+/// Starts a backup of the shard with the lowest keys, and of no other.
+async fn request_backup_of_first_shard(scenario: &Scenario) -> Result<()> {
+    let service = get_leader_service(&scenario.cluster, 0)?;
+    let range = service.get_map()?.shards[&ShardId(1)].range.clone();
+    Ok(service.create_backup(&codec::encode(&vec![(range, u64::MAX)])).await.map(drop)?)
 }

@@ -1,6 +1,7 @@
 //! Erasure under migrations, crashes and outages.
 
 mod archive_requests;
+mod waits;
 
 use std::time::Duration;
 

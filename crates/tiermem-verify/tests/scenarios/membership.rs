@@ -381,7 +381,7 @@ fn replica_that_a_stale_message_created_is_dropped() -> Result<()> {
 }
 
 /// Drains `machine` after a new one has joined, and waits until it has no replica.
-async fn replace_by_drain(scenario: &Scenario, machine: usize) -> Result<()> {
+pub async fn replace_by_drain(scenario: &Scenario, machine: usize) -> Result<()> {
     scenario.cluster.add_machine();
     sleep_seconds(2).await;
     let service = scenario.get_service(machine)?;

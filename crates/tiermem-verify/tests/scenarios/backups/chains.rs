@@ -126,15 +126,7 @@ fn backup_of_a_parent_is_retained_from_the_first_backup_of_its_child() -> Result
         scenario.write_turns().await?;
         cluster.create_backup().await?;
         split_after_group(scenario, 0).await?;
-        // This cursor requests a backup of the lower half only.
-        let range = get_leader_service(cluster, 0)?
-            .get_map()?
-            .data_shards()
-            .next()
-            .map(|(_, shard)| shard.range.clone());
-        let cursor =
-            tiermem_proto::codec::encode(&vec![(range.context("the map has no shard")?, u64::MAX)]);
-        scenario.get_service(0)?.create_backup(&cursor).await?;
+        request_backup_of_first_shard(scenario).await?;
         sleep_seconds(50).await;
         let time_us = cluster.get_unix_time_us();
         sleep_seconds(50).await;

@@ -133,3 +133,17 @@ fn full_archive_keeps_the_last_backup_until_the_next_one() -> Result<()> {
         check_backup(scenario, &read_groups(scenario, &scenario.cluster).await?).await
     })
 }
+
+#[test]
+fn retention_of_the_last_backup_begins_when_backups_are_turned_off() -> Result<()> {
+    run_script_with_options(create_options(12, 30), async |scenario| {
+        scenario.write_turns().await?;
+        sleep_seconds(60).await;
+        let values = [("backup.enabled".into(), "false".into())].into();
+        let request = api::UpdatePolicyRequest { values, ..Default::default() };
+        scenario.get_service(0)?.update_policy(&request).await?;
+        sleep_seconds(25).await;
+        check_current_backup(scenario).await?;
+        wait_until("no backup remains", 20, async || sum_backup_bytes(scenario) == 0).await
+    })
+}

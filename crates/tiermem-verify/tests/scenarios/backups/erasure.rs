@@ -148,3 +148,36 @@ fn restored_cluster_erases_what_its_source_has_left() -> Result<()> {
         check_groups(scenario, &successor, &expected).await
     })
 }
+
+#[test]
+fn restored_cluster_erases_the_writes_that_it_has_not_restored() -> Result<()> {
+    for (has_later_backup, splits) in [(false, false), (true, false), (false, true)] {
+        run_script_with_options(create_erasure_options(), async |scenario| {
+            let source = &scenario.cluster;
+            source.create_backup().await?;
+            let max_time_us = if has_later_backup { source.get_unix_time_us() } else { 0 };
+            scenario.write_turns().await?;
+            sleep_seconds(30).await;
+            if splits {
+                // The parent keeps a pack alive that the restored child does not know.
+                split_after_group(scenario, 0).await?;
+                request_backup_of_first_shard(scenario).await?;
+                sleep_seconds(5).await;
+            }
+            if has_later_backup {
+                source.create_backup().await?;
+            }
+            let target = replace_cluster(scenario, source, max_time_us).await?;
+            let expected = read_groups(scenario, &target).await?;
+            ensure!(expected[1].version == 0, "the restored cluster has the group");
+            ensure!(is_in_archive(scenario, &target, 1).await?, "the archive lacks the group");
+            force_erasure(&target).await?;
+            ensure!(!is_in_archive(scenario, &target, 1).await?, "the archive has the group");
+            check_groups(scenario, &target, &expected).await?;
+            target.power_off_all();
+            Ok(())
+        })
+        .with_context(|| format!("has_later_backup={has_later_backup}, splits={splits}"))?;
+    }
+    Ok(())
+}

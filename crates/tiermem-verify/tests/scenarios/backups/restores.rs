@@ -384,7 +384,8 @@ fn copy_of_the_directories_writes_backups_only_as_the_owner() -> Result<()> {
         writer.commit(&SimulatedClient::new(copy.clone()), 1, commit).await;
         let objects = list_backup_objects(source);
         sleep_seconds(20).await;
-        ensure!(list_backup_objects(source) == objects, "the backups have changed");
+        let actual = list_backup_objects(source);
+        ensure!(actual == objects, "actual={actual:#?}, expected={objects:#?}");
         check_backup(scenario, &read_groups(scenario, source).await?).await?;
 
         source.power_off_all();

@@ -4,6 +4,8 @@ use std::process::Output;
 
 use futures::TryStreamExt;
 use tiermem_client::ErrorKind::PermissionDenied;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
 
 use super::{SecureCluster, expect_error};
 use crate::support::command::{expect_failure, expect_success, run_command};
@@ -45,6 +47,8 @@ async fn restore_on_empty_nodes_brings_back_data_tenants_and_policy() {
     (0..5).for_each(|index| secure.cluster.node_mut(index).erase().unwrap());
     secure.cluster.launch().await.unwrap();
     secure.cluster.add_node(Default::default()).await.unwrap();
+    let client = secure.connect(Some(&kept_token)).with_timeout(std::time::Duration::from_secs(3));
+    assert_contains(&client.get_node_status().await.unwrap_err().message, &["admin.token"]);
     let early = run_admin_command(&secure, &["restore", "--at", "2020-01-01T00:00:00Z"]).await;
     expect_failure(early, &["no backup from before"]);
     assert_eq!(get_text(&secure, &["restore"]).await.trim(), cluster_id);
@@ -65,4 +69,29 @@ async fn restore_on_empty_nodes_brings_back_data_tenants_and_policy() {
     let status = secure.cluster.wait_until_healthy().await.unwrap();
     assert!(!status.warnings.concat().contains("claim"), "{:?}", status.warnings);
     assert_eq!(status.nodes.len(), 6);
+}
+
+#[tokio::test]
+async fn restore_refuses_a_source_address_that_fails_the_handshake() {
+    let mut secure = SecureCluster::start_with(|options| {
+        (options.node_count, options.shard_count) = (Some(6), 1)
+    })
+    .await;
+    get_text(&secure, &["backup"]).await;
+    (0..6).for_each(|index| secure.cluster.node_mut(index).erase().unwrap());
+    secure.cluster.launch().await.unwrap();
+    secure.cluster.node_mut(5).erase().unwrap();
+    let address = secure.cluster.node(5).peer_address();
+    let listener = TcpListener::bind(address).await.unwrap();
+    tokio::spawn(async move {
+        let mut streams = Vec::new();
+        while let Ok((mut stream, _)) = listener.accept().await {
+            // The handshake of a node without credentials.
+            let _ = stream.write_all(b"tiermem\n").await;
+            streams.push(stream);
+        }
+    });
+    let endpoints = secure.cluster.endpoints()[..5].join(",");
+    let output = run_admin_command(&secure, &["restore", "--endpoints", &endpoints]).await;
+    expect_failure(output, &["may run with other credentials"]);
 }

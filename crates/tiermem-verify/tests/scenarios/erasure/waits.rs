@@ -1,0 +1,98 @@
+//! Unrelated activity delays an erasure only for a bounded time.
+
+use anyhow::{Result, bail, ensure};
+use tiermem_proto::{DEFAULT_TENANT, Tier, api};
+
+use super::*;
+
+async fn wait_for_absence(scenario: &Scenario, group: usize, timeout_seconds: u64) -> Result<()> {
+    let is_absent = async || {
+        sleep_seconds(5).await;
+        find_group(scenario, group).await.is_ok_and(|kinds| kinds.is_empty())
+    };
+    wait_until("the group is erased", timeout_seconds, is_absent).await
+}
+
+#[test]
+fn erasure_does_not_wait_for_later_uploads_of_an_ancestor() -> Result<()> {
+    run_script(async |scenario| {
+        split_after_first_group(scenario).await?;
+        for _ in 0..1000 {
+            scenario.commit(3, scenario.build_puts(&[(0, 10)])).await?;
+        }
+        let (namespace, group) = scenario.workload.name_group(2);
+        let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+        scenario.get_service(0)?.split_shard(&request).await?;
+        scenario.move_group(3, Tier::Archive).await?;
+        scenario.delete_group(3).await?;
+        // An upload of the lowest shard runs at all times.
+        scenario.cluster.archive.set_latency(700..1400);
+        let upload_groups = async |group: &str| -> Result<()> {
+            let (namespace, group) = (scenario.workload.name_group(0).0, group.to_owned());
+            let service = scenario.get_service(scenario.find_leader()?)?;
+            let commit = api::CommitRequest {
+                group: group.clone(),
+                ..crate::tenants::build_commit(&namespace)
+            };
+            let request = api::MoveRequest { namespace, group, tier: api::Tier::Archive.into() };
+            loop {
+                service.commit(DEFAULT_TENANT, &commit).await?;
+                service.move_group(DEFAULT_TENANT, &request).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = futures::future::try_join_all(["a", "b", "c"].map(upload_groups)) => result.map(drop),
+            result = erase_group(scenario, 3) => result,
+        }
+    })
+}
+
+/// An open snapshot keeps the files of an LSM tree, for whose deletion an erasure waits.
+#[test]
+fn drained_leader_closes_the_snapshots_that_it_has_served() -> Result<()> {
+    run_script(async |scenario| {
+        // A leader may hand over its role before it has sent the snapshot.
+        for _ in 0..8 {
+            let leader = scenario.find_leader()?;
+            crate::membership::replace_by_drain(scenario, leader).await?;
+            let replicas = scenario.get_service(leader)?.get_node()?.replicas.clone();
+            if replicas.count_snapshot_sessions() > 0 {
+                let is_closed = async || replicas.count_snapshot_sessions() == 0;
+                return wait_until("the snapshot is closed", 30, is_closed).await;
+            }
+        }
+        bail!("no drained node had an open snapshot")
+    })
+}
+
+#[test]
+fn slow_upload_does_not_keep_deleted_data_beyond_the_deadline() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.erasure.deadline = Duration::from_secs(60);
+    run_script_with_options(options, async |scenario| {
+        scenario.write_turn(0).await?;
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let mut upload =
+            service.begin_commit(DEFAULT_TENANT, &crate::tenants::build_commit("slow"))?;
+        upload.add_put_data(0, vec![1; 2 << 20].into()).await?;
+        sleep_seconds(1).await;
+        scenario.delete_group(0).await?;
+        wait_for_absence(scenario, 0, 60).await?;
+        let result = upload.finish().await;
+        ensure!(result.is_err(), "the upload has lost its segments, but result={result:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn lowered_deadline_is_met() -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
+        write_warm_groups(scenario).await?;
+        let values = [("erasure.deadline".into(), "90s".into())].into();
+        let request = api::UpdatePolicyRequest { values, ..Default::default() };
+        scenario.get_service(0)?.update_policy(&request).await?;
+        scenario.delete_group(0).await?;
+        wait_for_absence(scenario, 0, 90).await
+    })
+}
