@@ -75,7 +75,7 @@ pub(crate) enum Body {
     Probe,
     /// The recipient is no member any more.
     Removed(Tombstone),
-    /// The sender is no member any more, and ignores the older configuration of the recipient.
+    /// The sender ignores the recipient since this committed entry, which has removed or halted it.
     Veto(Tombstone),
     /// Only a build of cluster version 4 sends it, and it is ignored.
     ReadConfirmation {

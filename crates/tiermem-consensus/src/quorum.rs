@@ -9,7 +9,7 @@ use crate::Standing;
 /// The most voters of a group that may be empty or lost without a loss of acknowledged entries.
 pub const MAX_MISSING_VOTERS: usize = 2;
 
-/// The nodes that an operator declared lost, and whether the operator accepted data loss.
+/// The nodes that an operator declared lost, and whether data loss is accepted in the group.
 pub type LostNodes = BTreeMap<NodeId, bool>;
 
 /// Computes the highest value that a quorum has reached, or 0. The value is a log index, a read

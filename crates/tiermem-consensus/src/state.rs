@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{BootId, Member, Membership, NodeId};
+use tiermem_proto::{BootId, LogPosition, Member, Membership, NodeId};
 
 /// The position of a state machine in the log. The driver stores it with the state machine's rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,11 @@ impl AppliedState {
             membership.members.insert(node, Member { boot: Some(boot), index: 1 });
         }
         Self { index: 1, term: 1, membership: Arc::new(membership) }
+    }
+
+    /// The last applied entry.
+    pub fn get_position(&self) -> LogPosition {
+        LogPosition { term: self.term, index: self.index }
     }
 
     pub(crate) fn to_conf_state(&self) -> ConfState {
@@ -69,7 +74,7 @@ impl AppliedState {
 }
 
 /// A committed configuration entry in which a node is no member. The default one vetoes nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tombstone {
     /// The log index of the entry.
     pub index: u64,
@@ -78,7 +83,13 @@ pub struct Tombstone {
 }
 
 impl Tombstone {
-    pub(crate) fn from_membership(membership: &Membership) -> Self {
+    /// The entry.
+    pub fn get_position(self) -> LogPosition {
+        LogPosition { term: self.term, index: self.index }
+    }
+
+    /// The tombstone of a node that is not in `membership`.
+    pub fn from_membership(membership: &Membership) -> Self {
         Self { index: membership.configuration_index, term: membership.configuration_term }
     }
 }

@@ -81,6 +81,10 @@ pub enum Command {
     RepairRows(crate::RowRepair),
     /// Applies the command, unless the request has been applied.
     ApplyOnce(crate::OperatorRequest, Box<Command>),
+    /// Records the floors that supersede those of the map.
+    RaiseFloors(tiermem_proto::codec::Extension<tiermem_proto::CommitFloors>),
+    /// Continues from the newest map of any node, once after each accepted loss.
+    Resume(Box<ClusterMap>),
 }
 
 impl ClusterMap {
@@ -104,6 +108,8 @@ impl ClusterMap {
             Command::Register(info) => self.register(info)?,
             Command::MarkDown(node) if self.is_up(node) => self.set_state(node, NodeState::Down),
             Command::MarkDown(_) => {}
+            Command::RaiseFloors(floors) => self.extension.commit_floors.merge_floors(&floors),
+            Command::Resume(newest) => self.resume_from(*newest),
             Command::Access(command) => self.change_access(command)?,
             Command::TenantDeletion(step) => self.apply_deletion_step(step)?,
             Command::Policy(command) => self.extension.policy.apply(command),

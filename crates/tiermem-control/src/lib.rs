@@ -12,6 +12,7 @@ mod command;
 mod delta;
 mod format_3;
 mod history;
+mod losses;
 mod map;
 mod map_extension;
 mod ownership;
@@ -32,6 +33,7 @@ pub use clocks::ClockOffsets;
 pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
 pub use history::{HistoryPosition, Lineage, NodeHistory};
+pub use losses::{Declaration, RESUME_STEP, ReplicaReports, ReplicaSummary};
 pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };

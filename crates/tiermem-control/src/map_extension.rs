@@ -32,6 +32,12 @@ pub struct MapExtension {
     /// The repairs of shards that operators have authorized.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub row_repairs: std::collections::BTreeSet<crate::RowRepair>,
+    /// The floors of the groups whose members have changed, and those of the declarations.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub commit_floors: tiermem_proto::CommitFloors,
+    /// The term of the latest accepted loss after which the control group has resumed, or 0.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub resume_term: u64,
     /// The newest version that the control log has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,

@@ -21,8 +21,7 @@ pub const GENESIS_KEY: &[u8] = b"\0g";
 pub const REPLICA_PREFIX: &[u8] = b"\0r";
 /// With a shard ID: the progress of its pack scrub.
 pub const PACK_SCRUB_PREFIX: &[u8] = b"\0s";
-/// The lowest ID of the shards that are younger than this index.
-pub const YOUNGER_SHARD_KEY: &[u8] = b"\0y";
+// The key `\0y` is reserved: a build of cluster version 4 writes it.
 
 /// The key of the row of `shard` under `prefix`.
 pub fn encode_shard_key(prefix: &[u8], shard: ShardId) -> Vec<u8> {

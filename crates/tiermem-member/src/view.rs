@@ -7,8 +7,8 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, NodeState};
-use tiermem_proto::codec::version::check_readable;
-use tiermem_proto::{BootId, NodeId, codec};
+use tiermem_proto::codec::version::{ClusterVersion, check_readable};
+use tiermem_proto::{BootId, CommitFloor, CommitFloors, NodeId, ShardId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
 
@@ -28,13 +28,27 @@ pub struct ClusterRecord {
     pub map: Arc<ClusterMap>,
     /// Declarations reach a node directly, because the control group may be waiting for them.
     pub lost: Arc<LostNodes>,
+    extension: codec::Extension<RecordExtension>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct RecordExtension {
+    /// The newest floors in any map or declaration.
+    commit_floors: CommitFloors,
 }
 
 impl ClusterRecord {
     /// Creates the record of a new member.
     pub fn new(node_id: NodeId, map: ClusterMap) -> Self {
-        let mut record = Self { node_id, map: Arc::new(map), lost: Arc::default() };
-        record.add_lost_nodes([]);
+        let mut record = Self {
+            node_id,
+            map: Arc::new(map),
+            lost: Arc::default(),
+            extension: Default::default(),
+        };
+        let map = record.map.clone();
+        record.merge_declarations(&map);
         record
     }
 
@@ -46,7 +60,12 @@ impl ClusterRecord {
         }
         let (node_id, remainder) = codec::decode_prefix(&row)?;
         let (map, remainder) = ClusterMap::decode_format_3_prefix(remainder)?;
-        Ok(Some(Self { node_id, map: Arc::new(map), lost: codec::decode(remainder)? }))
+        Ok(Some(Self {
+            node_id,
+            map: Arc::new(map),
+            lost: codec::decode(remainder)?,
+            extension: Default::default(),
+        }))
     }
 
     /// The element of a `WriteBatch` that stores this record.
@@ -54,13 +73,17 @@ impl ClusterRecord {
         encode_row(CLUSTER_KEY, &(ROW_HEADER, self))
     }
 
-    /// Adds `declared` and the lost nodes of the map.
-    fn add_lost_nodes(&mut self, declared: impl IntoIterator<Item = (NodeId, bool)>) {
-        let recorded = self.map.nodes.iter().filter_map(|(id, node)| match node.state {
+    /// Adds the lost nodes and the floors of `map`.
+    fn merge_declarations(&mut self, map: &ClusterMap) {
+        self.extension.commit_floors.merge_floors(&map.extension.commit_floors);
+        self.add_lost_nodes(map.nodes.iter().filter_map(|(id, node)| match node.state {
             NodeState::Lost { accept_data_loss } => Some((*id, accept_data_loss)),
             _ => None,
-        });
-        for (node, accept_data_loss) in recorded.chain(declared) {
+        }));
+    }
+
+    fn add_lost_nodes(&mut self, declared: impl IntoIterator<Item = (NodeId, bool)>) {
+        for (node, accept_data_loss) in declared {
             *Arc::make_mut(&mut self.lost).entry(node).or_default() |= accept_data_loss;
         }
     }
@@ -106,10 +129,31 @@ impl ClusterView {
         self.record.read().lost.clone()
     }
 
+    /// The lost nodes and the floor with which the replicas of `shard` compute a quorum. From
+    /// cluster version 5 on, the floor decides whether data loss is accepted.
+    pub fn get_quorum_inputs(&self, shard: ShardId) -> (Arc<LostNodes>, CommitFloor) {
+        let record = self.record.read();
+        let (mut lost, floor) =
+            (record.lost.clone(), record.extension.commit_floors.get_floor(shard));
+        if record.map.extension.cluster_version >= ClusterVersion::V5
+            && lost.values().any(|is_accepted| *is_accepted != floor.is_resuming)
+        {
+            lost = Arc::new(lost.keys().map(|node| (*node, floor.is_resuming)).collect());
+        }
+        (lost, floor)
+    }
+
+    /// The floors of the declarations that the map lacks.
+    pub fn list_unrecorded_floors(&self) -> CommitFloors {
+        let record = self.record.read();
+        record.extension.commit_floors.select_newer(&record.map.extension.commit_floors)
+    }
+
     /// The map, with the declarations that the control group has not recorded yet.
     pub fn get_map_with_lost_nodes(&self) -> ClusterMap {
         let record = self.record.read();
         let mut map = ClusterMap::clone(&record.map);
+        map.extension.commit_floors = record.extension.commit_floors.clone();
         for (id, node) in &mut map.nodes {
             if let Some(&accept_data_loss) = record.lost.get(id) {
                 node.state = NodeState::Lost { accept_data_loss };
@@ -132,7 +176,8 @@ impl ClusterView {
             }
             map.merge_shards(&record.map);
             record.map = Arc::new(map);
-            record.add_lost_nodes([]);
+            let map = record.map.clone();
+            record.merge_declarations(&map);
             let mut rows = vec![record.to_row()];
             // After a crash, the directory must not appear to have been copied from the new history.
             if get_ownership(&record.map).lineage.position.generation != position.generation {
@@ -143,7 +188,7 @@ impl ClusterView {
     }
 
     /// Adds a shard that a committed split has created, which the control group may not know yet.
-    pub fn learn_shard(&self, id: tiermem_proto::ShardId, start_key: &Bytes) {
+    pub fn learn_shard(&self, id: ShardId, start_key: &Bytes) {
         let mut record = self.record.write();
         if !record.map.shards.contains_key(&id) {
             Arc::make_mut(&mut record.map).insert_shard(id, start_key);
@@ -151,7 +196,19 @@ impl ClusterView {
         }
     }
 
-    /// Durably records a declaration.
+    /// Durably records the shards, the lost nodes and the floors of `declared`, the result of
+    /// [`Self::get_map_with_lost_nodes`] on any node.
+    pub async fn merge_declarations(&self, declared: &ClusterMap) -> Result<()> {
+        {
+            let mut record = self.record.write();
+            Arc::make_mut(&mut record.map).merge_shards(declared);
+            record.merge_declarations(declared);
+            self.index.write(vec![record.to_row()]);
+        }
+        self.index.flush().await
+    }
+
+    /// Durably records a declaration of cluster version 4.
     pub async fn add_lost_nodes(&self, declared: LostNodes) -> Result<()> {
         {
             let mut record = self.record.write();

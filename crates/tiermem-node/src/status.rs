@@ -167,6 +167,8 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         return status;
     }
     status.active_voter_count = view.active_voter_count as u32;
+    // Former voters count as failures until the map has the floor that excludes them.
+    status.pending_repair_count = node.replicas.find_due_floor(shard).is_some().into();
     if shard.id == ShardId::CONTROL {
         return status;
     }
@@ -183,7 +185,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
     // A leader that has not started its engine yet does not know what awaits repair.
     let repair_count =
         node.migrator.get_leadership(shard).map_or(1, |engine| engine.count_pending_repairs());
-    status.pending_repair_count =
+    status.pending_repair_count +=
         unchecked_count as u64 + repair_count.max(record.damaged_file_count);
     status.group_count = record.group_count;
     status.fresh_bytes = record.usage.fresh_bytes;

@@ -3,6 +3,7 @@
 mod backup_ids;
 pub mod boundary;
 pub mod codec;
+mod commit_floor;
 pub mod digest;
 pub mod durable_fs;
 mod error;
@@ -24,6 +25,7 @@ pub mod api {
 
 pub use api::{ErrorKind, Kind, Tier};
 pub use backup_ids::BackupObjectKind;
+pub use commit_floor::{AcceptedLoss, CommitFloor, CommitFloors, LogPosition};
 pub use error::{Error, Result};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};

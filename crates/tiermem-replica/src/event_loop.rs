@@ -19,6 +19,7 @@ use crate::input::Input;
 use crate::layout::{self, KeyspaceId, ReplicaRow};
 use crate::log_writer::{LogBatch, run_index_flusher, run_log_writer};
 use crate::succession::Succession;
+use crate::successors::PendingSnapshot;
 use crate::{snapshot, split};
 
 const MAX_INPUTS_PER_ROUND: usize = 1024;
@@ -32,8 +33,7 @@ pub(crate) struct EventLoop {
     pub tombstones: BTreeMap<ShardId, Tombstone>,
     /// The term and vote of each empty replica that is not open. The log store has them too.
     closed_logs: BTreeMap<ShardId, StoredLog>,
-    /// The shards from this ID on were created after the index of this node.
-    pub first_younger_shard: ShardId,
+    pub pending_snapshots: BTreeMap<ShardId, PendingSnapshot>,
     last_keyspace: KeyspaceId,
     tick_count: u64,
     /// The version of the cluster map, and the tick in which it last changed.
@@ -42,7 +42,7 @@ pub(crate) struct EventLoop {
     changed: BTreeSet<ShardId>,
     /// When the requests of each replica that waits for a quorum are late.
     hedge_times: BTreeMap<ShardId, Instant>,
-    outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
+    pub outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
     succession: Succession,
     log_batch: LogBatch,
     log_writer: UnboundedSender<LogBatch>,
@@ -65,10 +65,7 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
         replicas: BTreeMap::new(),
         tombstones: BTreeMap::new(),
         closed_logs: BTreeMap::new(),
-        first_younger_shard: layout::load_first_younger_shard(
-            &*host.member.environment.index,
-            host.member.get_map().get_next_shard_id(),
-        )?,
+        pending_snapshots: BTreeMap::new(),
         last_keyspace: keyspaces.last().copied().unwrap_or_default(),
         tick_count: 0,
         map_change: (0, 0),
@@ -115,6 +112,7 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
     spawn_essential(host, run_index_flusher(host.clone()));
     spawn_essential(host, split::run_layer_merges(host.clone()));
     crate::row_repair::start(host);
+    host.member.tasks.spawn(crate::floors::run_floor_records(host.clone()));
     spawn_essential(host, event_loop.run(inputs));
     Ok(())
 }
@@ -139,7 +137,10 @@ impl EventLoop {
                 OptionFuture::from(self.hedge_times.values().min().copied().map(sleep_until));
             tokio::select! {
                 biased;
-                count = host.member.activity.wait_for_ticks(&mut ticker, self.is_idle()) => self.run_ticks(count),
+                count = host.member.activity.wait_for_ticks(&mut ticker, self.is_idle()) => {
+                    self.run_ticks(count);
+                    self.retry_pending_snapshots()?;
+                }
                 _ = receiver.recv_many(&mut inputs, MAX_INPUTS_PER_ROUND) => {}
                 () = std::future::ready(()), if !self.changed.is_empty() => {}
                 Some(()) = hedge_timer => {}
@@ -279,23 +280,18 @@ impl EventLoop {
                     }
                 }
             }
-            Input::Downloaded(id, keyspace, result) => {
-                // Output that was produced before the snapshot refers to the old rows.
-                self.process_replica(id)?;
-                let mut unused = keyspace.into();
-                if let Some(hosted) = self.get_replica(id) {
-                    hosted.is_downloading = false;
-                    match result {
-                        Ok(state) => {
-                            let result = hosted.install_snapshot(&host, keyspace.into(), state);
-                            unused = self.halt_on_violation(id, result)?.unwrap_or_default();
-                        }
-                        Err(error) => tracing::debug!(shard = %id, %error, "cannot get a snapshot"),
-                    }
-                }
-                self.discard_layers(&unused);
-                self.process_replica(id)?;
+            Input::Downloaded(id, source, keyspace, Ok(state)) => {
+                self.install_snapshot(id, PendingSnapshot { keyspace, state, source })?;
             }
+            Input::Downloaded(id, _, keyspace, Err(error)) => {
+                tracing::debug!(shard = %id, %error, "cannot get a snapshot");
+                if let Some(hosted) = self.replicas.get_mut(&id) {
+                    hosted.is_downloading = false;
+                }
+                self.discard_keyspace(keyspace);
+            }
+            Input::AnnounceHalt(id) => self.announce_halt(id),
+            Input::Summarize(reply) => drop(reply.send(self.summarize_replicas())),
             Input::Repaired(id, index, changes) => self.resume_replica(id, index, &changes),
             Input::MergeLayers(id, reply) => {
                 self.merge_layers(id)?;
@@ -320,7 +316,7 @@ impl EventLoop {
         Ok(())
     }
 
-    fn process_replica(&mut self, id: ShardId) -> Result<()> {
+    pub fn process_replica(&mut self, id: ShardId) -> Result<()> {
         self.collect_output(id)?.map_or(Ok(()), |output| self.complete_output(id, output))
     }
 
@@ -367,7 +363,9 @@ impl EventLoop {
         if hosted.replica.has_output() {
             self.changed.insert(id);
         }
-        if let Some(tombstone) = output.removal {
+        if let Some(tombstone) = output.removal
+            && self.prepare_removal(id)
+        {
             self.remove_replica(id, tombstone);
         } else if let Some(source) = output.snapshot_source.filter(|_| !self.is_awaiting_parent(id))
         {
@@ -380,10 +378,11 @@ impl EventLoop {
     pub fn start_download(&mut self, id: ShardId, source: NodeId) {
         let hosted = self.replicas.get_mut(&id).expect("the replica is hosted");
         if !std::mem::replace(&mut hosted.is_downloading, true) {
+            hosted.download_count += 1;
             let (host, keyspace) = (self.host.clone(), self.allocate_keyspace());
             self.host.member.tasks.spawn(async move {
                 let result = snapshot::download(&host, id, source, keyspace).await;
-                let _ = host.inbox.send(Input::Downloaded(id, keyspace, result));
+                let _ = host.inbox.send(Input::Downloaded(id, source, keyspace, result));
             });
         }
     }
@@ -405,12 +404,12 @@ impl EventLoop {
         }
     }
 
-    fn remove_replica(&mut self, id: ShardId, tombstone: Tombstone) {
+    pub fn remove_replica(&mut self, id: ShardId, tombstone: Tombstone) {
         let Some(mut hosted) = self.replicas.remove(&id) else { return };
         tracing::info!(shard = %id, tombstone.index, "removing the replica");
         hosted.stop_leading(&self.host);
         self.host.shards.write().remove(&id);
-        let tombstone = tombstone.max(hosted.row.tombstone);
+        let tombstone = std::cmp::max_by_key(tombstone, hosted.row.tombstone, |t| t.get_position());
         self.tombstones.insert(id, tombstone);
         let row = ReplicaRow { tombstone, ..ReplicaRow::default() };
         self.host.member.environment.index.write(vec![row.to_row(id)]);

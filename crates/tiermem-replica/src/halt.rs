@@ -2,7 +2,7 @@
 //!
 //! All replicas of a shard run the same code on the same entries, so a violation is likely to occur
 //! on all of them, and none may discard anything. A halted replica acts like one behind a network
-//! partition: it sends and accepts no message, and keeps its log and its last applied state. The
+//! partition: it accepts no message, sends only its commit index, and keeps its log and its rows. The
 //! next start applies the remaining entries again, and so does a repair of its rows.
 
 use tiermem_member::{VIOLATION_REMEDY, Warning};
@@ -32,7 +32,17 @@ impl EventLoop {
         let warning = Warning::new("replica_halted", &cause, VIOLATION_REMEDY);
         self.host.member.warnings.set(warning.with_subject(id).mark_unhealthy());
         hosted.halt(&self.host, cause);
+        self.announce_halt(id);
         Ok(None)
+    }
+
+    /// Tells the peers of the replica `id`, if it has halted, which entries are committed. Without a
+    /// quorum, they would otherwise never reach the failed entry, which a repair requires.
+    pub(crate) fn announce_halt(&mut self, id: ShardId) {
+        let halted = self.replicas.get(&id).filter(|hosted| hosted.is_halted());
+        for (to, envelope) in halted.iter().flat_map(|h| h.replica.create_commit_notices()) {
+            self.outgoing.entry(to).or_default().push((id, envelope));
+        }
     }
 
     /// Resumes the halted replica `id` with the `changes` of a repair before the log entry `index`.

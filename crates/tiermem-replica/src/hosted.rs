@@ -38,6 +38,9 @@ pub(crate) struct HostedReplica {
     observer: Arc<dyn ReplicaObserver>,
     pub row: ReplicaRow,
     pub is_downloading: bool,
+    pub download_count: usize,
+    /// The resume commands that this leader has yet to propose.
+    resume_commands: Vec<Bytes>,
     /// The term in which the waiters were added.
     led_term: Option<u64>,
     pub tick_count: u64,
@@ -67,7 +70,7 @@ impl HostedReplica {
         let options =
             ReplicaOptions { node: host.member.id, boot: host.member.boot, seed, tombstone };
         let mut replica = Replica::new(options, row.applied.clone(), log.hard_state, log.entries);
-        replica.set_lost_nodes(host.member.cluster.get_lost_nodes());
+        update_quorum_inputs(host, id, &mut replica);
         let shard = Arc::new(Shard {
             id,
             range: RwLock::default(),
@@ -89,6 +92,8 @@ impl HostedReplica {
             shard,
             row,
             is_downloading: false,
+            download_count: 0,
+            resume_commands: Vec::new(),
             led_term: None,
             tick_count: 0,
             inherits_leadership: false,
@@ -117,9 +122,14 @@ impl HostedReplica {
             && map.shards.get(&self.shard.id).is_some_and(|s| !s.replicas.contains(&host.member.id))
     }
 
-    /// Publishes the range of the stored rows, and adds the shards that it proves to the map.
+    /// Publishes the range of the stored rows, and adds the shards that it proves to the map. For the
+    /// control group, it adopts the stored map.
     pub fn load_range(&self, host: &ReplicaHost) -> Result<()> {
         if !self.has_data() {
+            let rows = self.row.layers.open(host.member.environment.index.snapshot());
+            if let Some(map) = rows.get(MAP_KEY)? {
+                host.member.cluster.adopt_map(codec::decode(&map)?);
+            }
             return Ok(());
         }
         let range =
@@ -154,7 +164,7 @@ impl HostedReplica {
 
     pub fn tick(&mut self, host: &ReplicaHost, map: &ClusterMap) {
         self.tick_count += 1;
-        self.replica.set_lost_nodes(host.member.cluster.get_lost_nodes());
+        update_quorum_inputs(host, self.shard.id, &mut self.replica);
         let desired_voters = map.shards.get(&self.shard.id).map_or(&[][..], |s| &s.replicas);
         if host.member.is_stopping.load(Ordering::Relaxed) {
             self.replica.resign(desired_voters);
@@ -224,7 +234,13 @@ impl HostedReplica {
     pub fn submit_proposals(&mut self, host: &ReplicaHost) {
         self.observe_term(host);
         let (commands, replies): (Vec<_>, Vec<_>) = self.queued_proposals.drain(..).unzip();
-        let first_index = self.replica.propose(commands);
+        let resume_count = self.resume_commands.len() as u64;
+        let first_index =
+            (self.replica.propose(self.resume_commands.iter().cloned().chain(commands)))
+                .map(|index| index + resume_count);
+        if first_index.is_some() {
+            self.resume_commands.clear();
+        }
         let other_leader = self.replica.leader().filter(|leader| *leader != host.member.id);
         for (offset, reply) in (0..).zip(replies) {
             match first_index {
@@ -240,6 +256,8 @@ impl HostedReplica {
         if led_term != self.led_term {
             tracing::debug!(shard = %self.shard.id, ?led_term, "leadership changed");
             self.led_term = led_term;
+            self.resume_commands =
+                led_term.map(|_| host.list_resume_commands(self.shard.id)).unwrap_or_default();
             if led_term.is_some() {
                 // A suspension ends the terms of this node, also if it has stopped both clocks.
                 host.member.clock.invalidate_samples();
@@ -439,6 +457,12 @@ impl Drop for HostedReplica {
         self.shard.view.write().leader = None;
         self.end_leadership();
     }
+}
+
+fn update_quorum_inputs(host: &ReplicaHost, id: ShardId, replica: &mut Replica) {
+    let (lost, floor) = host.member.cluster.get_quorum_inputs(id);
+    replica.set_lost_nodes(lost);
+    replica.set_commit_floor(floor);
 }
 
 fn create_view(replica: &Replica, row: &ReplicaRow, is_leading: bool) -> ShardView {

@@ -1,7 +1,10 @@
 //! The inputs of the event loop.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use tiermem_consensus::{AppliedState, Envelope};
+use tiermem_control::ReplicaSummary;
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
 use tokio::sync::OwnedSemaphorePermit;
@@ -22,9 +25,13 @@ pub(crate) enum Input {
     Persisted(Vec<(ShardId, (u64, u64))>),
     /// The index files hold these applied indexes.
     Flushed(Vec<(ShardId, u64)>),
-    Downloaded(ShardId, KeyspaceId, Result<AppliedState, Error>),
+    /// The download from this node has ended.
+    Downloaded(ShardId, NodeId, KeyspaceId, Result<AppliedState, Error>),
     /// The changes repair a halted replica, and apply its commands through this log index.
     Repaired(ShardId, u64, Box<tiermem_storage::index::Changes>),
+    /// Repeats the last messages of a halted replica.
+    AnnounceHalt(ShardId),
+    Summarize(tokio::sync::oneshot::Sender<BTreeMap<ShardId, ReplicaSummary>>),
     /// One step of the merge of the rows that a replica has inherited in a split.
     MergeLayers(ShardId, tokio::sync::oneshot::Sender<()>),
 }

@@ -13,9 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::{AppliedState, Tombstone};
 use tiermem_control::ClusterMap;
-use tiermem_member::node_rows::{
-    REPLICA_PREFIX, YOUNGER_SHARD_KEY, encode_row, encode_shard_key, load_row,
-};
+use tiermem_member::node_rows::{REPLICA_PREFIX, encode_row, encode_shard_key};
 use tiermem_proto::{BootId, NodeId, ShardId, codec};
 use tiermem_storage::index::{
     Direction, Index, IndexRead, Keyspace, MemoryIndex, Transaction, WriteBatch, compute_prefix_end,
@@ -98,15 +96,6 @@ pub fn load_replica_snapshots(
         applied: row.applied,
     };
     Ok(rows.map(|(shard, row)| (shard, open(row))).collect())
-}
-
-/// Returns `next_shard` as it was in the first call on this index.
-pub(crate) fn load_first_younger_shard(index: &dyn Index, next_shard: ShardId) -> Result<ShardId> {
-    if let Some(shard) = load_row(&*index.snapshot(), YOUNGER_SHARD_KEY)? {
-        return Ok(shard);
-    }
-    index.write(vec![encode_row(YOUNGER_SHARD_KEY, &next_shard)]);
-    Ok(next_shard)
 }
 
 /// Lists the keyspaces that have rows.

@@ -6,6 +6,7 @@
 mod control;
 mod discard_permit;
 mod event_loop;
+mod floors;
 mod halt;
 mod hedge_delay;
 mod host;
@@ -26,6 +27,7 @@ mod shard;
 mod snapshot;
 mod split;
 mod succession;
+mod successors;
 mod waiters;
 
 pub use control::{broadcast_map, require_control_majority, submit, submit_and_broadcast};

@@ -106,7 +106,7 @@ pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
     let (index, scheduler) =
         (host.member.environment.index.clone(), host.segments.scheduler().clone());
     host.member.environment.tasks.spawn(async move { index.run_pacer(&scheduler).await });
-    let mut flushed_indexes = Vec::new();
+    let (mut flushed_indexes, mut flushed_map_version) = (Vec::new(), 0);
     loop {
         let is_large = host.member.environment.index.disk_bytes() >= LARGE_INDEX_BYTES;
         for _ in 0..if is_large { LARGE_INDEX_INTERVAL_COUNT } else { 1 } {
@@ -119,9 +119,11 @@ pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
         let applied_indexes: Vec<(ShardId, u64)> = (host.list_shards().iter())
             .map(|shard| (shard.id, shard.get_view().applied.index))
             .collect();
-        if applied_indexes != flushed_indexes {
+        // A node without replicas needs the floors of its map after a restart too.
+        let map_version = host.member.get_map().version;
+        if applied_indexes != flushed_indexes || map_version != flushed_map_version {
             retry_while_full(|| host.member.environment.index.flush_in_background()).await?;
-            flushed_indexes = applied_indexes;
+            (flushed_indexes, flushed_map_version) = (applied_indexes, map_version);
         }
         let _ = host.inbox.send(Input::Flushed(flushed_indexes.clone()));
     }

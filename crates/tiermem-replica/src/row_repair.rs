@@ -3,7 +3,7 @@
 //! Invariant: every replica repairs its rows directly before the same log entry, and stores the result
 //! only if that entry then succeeds. So the replicas stay equal, and a failed repair changes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::CommittedCommand;
 use tiermem_control::RowRepair;
 use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
-use tiermem_proto::{Error, GroupKey, ShardId, codec};
+use tiermem_proto::{Error, GroupKey, NodeId, ShardId, codec};
 use tiermem_shard::{list_damaged_groups, rebuild_derived_rows};
 use tiermem_storage::index::{Changes, IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError, catch_violation};
@@ -50,15 +50,31 @@ struct HaltReport {
     applied_index: u64,
     failed_index: Option<u64>,
     attempts: BTreeMap<RowRepair, Option<String>>,
+    extension: codec::Extension<HaltExtension>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct HaltExtension {
+    /// The voters as of the failed entry. A halted shard cannot follow the map.
+    voters: BTreeSet<NodeId>,
 }
 
 pub(crate) fn start(host: &Arc<ReplicaHost>) {
     host.member.calls.register(host, |host, DescribeHalt(id)| async move {
         let shard = host.get_shard(id).ok_or_else(|| Error::not_leader(None))?;
-        let failed_index =
-            list_commands_through_failure(&shard).last().map(|command| command.index);
+        let _ = host.inbox.send(Input::AnnounceHalt(id));
+        let failed = list_commands_through_failure(&shard).pop();
+        let failed_index = failed.as_ref().map(|command| command.index);
+        let voters = failed.map(|command| command.membership.voters.clone()).unwrap_or_default();
+        let extension = HaltExtension { voters }.into();
         let attempts = shard.halt.lock().attempts.clone();
-        Ok(HaltReport { applied_index: shard.get_view().applied.index, failed_index, attempts })
+        Ok(HaltReport {
+            applied_index: shard.get_view().applied.index,
+            failed_index,
+            attempts,
+            extension,
+        })
     });
     host.member.tasks.spawn_background(run_repairs(host.clone()));
 }
@@ -74,17 +90,18 @@ impl ReplicaHost {
             return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
         };
         let lost = self.member.cluster.get_lost_nodes();
-        let members =
-            Vec::from_iter(assignment.replicas.iter().filter(|id| !lost.contains_key(id)));
-        let calls =
-            members.iter().map(|id| self.member.call(**id, DescribeHalt(shard), CALL_TIMEOUT));
+        let nodes = map.nodes.keys().filter(|id| !lost.contains_key(id));
+        let calls = nodes.map(|id| self.member.call(*id, DescribeHalt(shard), CALL_TIMEOUT));
         let reports = Vec::from_iter(join_all(Vec::from_iter(calls)).await.into_iter().flatten());
         let index = match request.log_index {
             0 => reports.iter().filter_map(|report| report.failed_index).max().unwrap_or(0),
             index => index,
         };
-        let halted_count =
-            reports.iter().filter(|report| report.failed_index == Some(index)).count();
+        let halted = || reports.iter().filter(|report| report.failed_index == Some(index));
+        let halted_count = halted().count();
+        let voters = halted().map(|report| report.extension.voters.clone()).find(|v| !v.is_empty());
+        let mut members = voters.unwrap_or_else(|| assignment.replicas.iter().copied().collect());
+        members.retain(|id| !lost.contains_key(id));
         let repair = RowRepair { shard, index, accept_data_loss: request.accept_data_loss };
         if request.log_index == 0 && !map.extension.row_repairs.contains(&repair) {
             if 2 * halted_count <= members.len() || reports.iter().any(|r| r.applied_index >= index)

@@ -168,7 +168,8 @@ fn read_step(
     Ok((rows, size))
 }
 
-/// Copies one applied state of `shard` from `source` into `keyspace`.
+/// Copies one applied state of `shard` from `source` into `keyspace`. It copies no row of a state in
+/// which this node is no member.
 pub(crate) async fn download(
     host: &Arc<ReplicaHost>,
     shard: ShardId,
@@ -182,6 +183,9 @@ pub(crate) async fn download(
         let request = FetchSnapshot { shard, session, cursor };
         let SnapshotChunk { state, rows } =
             host.member.call(source, request, CHUNK_TIMEOUT).await?;
+        if !state.membership.members.contains_key(&host.member.id) {
+            return Ok(state);
+        }
         // A delayed first request can open the session again, on a newer state.
         if *first_index.get_or_insert(state.index) != state.index {
             return Err(Error::unavailable(format!("the snapshot of shard {shard} has changed")));

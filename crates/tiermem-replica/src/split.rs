@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_consensus::{AppliedState, Tombstone};
-use tiermem_proto::{NodeId, ShardId};
+use tiermem_proto::ShardId;
 use tiermem_shard::{Command, Half};
 use tiermem_storage::index::{Transaction, WriteBatch};
 use tiermem_storage::{Result, catch_violation};
@@ -27,8 +27,6 @@ use crate::layout::ReplicaRow;
 const MERGED_ROW_COUNT: usize = 256;
 const MERGE_DELAY: Duration = Duration::from_millis(1);
 const IDLE_DELAY: Duration = Duration::from_millis(500);
-/// An empty replica waits for this many ticks for its parent to apply the split.
-const PARENT_WAIT_TICKS: u64 = 20;
 
 /// A committed split. The index has the writes of all earlier entries.
 pub(crate) struct CommittedSplit {
@@ -100,41 +98,12 @@ impl EventLoop {
         hosted.row.applied.index == 0 && hosted.replica.install_snapshot(applied.clone())
     }
 
-    fn was_removed(&self, id: ShardId) -> bool {
-        self.tombstones.get(&id).is_some_and(|tombstone| *tombstone != Tombstone::default())
-    }
-
-    /// Whether a download for `id` would be wasted, because a local parent is about to create it.
-    pub(crate) fn is_awaiting_parent(&self, id: ShardId) -> bool {
-        let (hosted, map) = (&self.replicas[&id], self.host.member.get_map());
-        let mut requests = map.split_requests.values();
-        let start_key = (requests.find(|request| request.child == id).map(|request| &request.key))
-            .or(map.shards.get(&id).map(|shard| &shard.range.start));
-        hosted.row.applied.index == 0
-            && hosted.tick_count < PARENT_WAIT_TICKS
-            && id != ShardId::CONTROL
-            && start_key.is_some_and(|key| {
-                let mut others = self.replicas.values().filter(|other| other.has_data());
-                others.any(|other| other.shard.owns(key))
-            })
-    }
-
-    /// Lets an empty replica download the state of a `sender` that has offered no snapshot.
-    ///
-    /// A node whose parent skipped the split through a snapshot has an empty child, although it has
-    /// lost nothing. With three empty replicas, the child has no quorum to offer them snapshots. A
-    /// disk that is older than the shard and has no trace of it has never had its state, so it
-    /// catches up like one that applies the split late. A newer disk may replace a lost one, and
-    /// stays empty, so that the quorum rule counts the loss.
-    pub(crate) fn download_skipped_child(&mut self, id: ShardId, sender: NodeId) {
-        let Some(hosted) = self.replicas.get(&id) else { return };
-        if hosted.row.applied.index == 0
-            && hosted.tick_count >= PARENT_WAIT_TICKS
-            && id >= self.first_younger_shard
-            && !self.was_removed(id)
-        {
-            self.start_download(id, sender);
-        }
+    pub(crate) fn was_removed(&self, id: ShardId) -> bool {
+        let (_, floor) = self.host.member.cluster.get_quorum_inputs(id);
+        self.tombstones.get(&id).is_some_and(|tombstone| {
+            *tombstone != Tombstone::default()
+                && floor.find_loss(tombstone.get_position()).is_none()
+        })
     }
 
     pub(crate) fn merge_layers(&mut self, id: ShardId) -> Result<()> {

@@ -170,6 +170,11 @@ pub enum Command {
         /// The first version of the cluster map in which the tenant is sealed.
         map_version: u64,
     },
+    /// Skips the versions and epochs that lost entries may have used, once for each accepted loss.
+    Resume {
+        /// The term of the accepted loss.
+        term: u64,
+    },
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

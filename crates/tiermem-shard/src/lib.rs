@@ -204,6 +204,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,
         Command::Backup(step) => return writer.apply_backup_step(step),
         Command::Split { .. } => {}
+        Command::Resume { term } => writer.skip_lost_versions(term),
         Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,
     }

@@ -259,6 +259,23 @@ pub fn list_files(
     scan_files(index, &range, Some).take(limit).collect()
 }
 
+/// The nodes with copies of live payloads, and whether any segment with such a copy is damaged.
+pub fn list_holders(
+    index: &dyn IndexRead,
+) -> Result<std::collections::BTreeMap<tiermem_proto::NodeId, bool>> {
+    let mut holders = std::collections::BTreeMap::new();
+    for row in scan_files(index, &RowRange::of_table(Table::Files), Some) {
+        match row? {
+            (FileId::Pack(_), _) => break,
+            (FileId::Segment(segment), file) if file.live_bytes > 0 => {
+                *holders.entry(segment.node).or_default() |= file.is_damaged;
+            }
+            _ => {}
+        }
+    }
+    Ok(holders)
+}
+
 /// Reads up to `limit` rows of packs above `after`, in the order of `PackId`.
 pub fn list_packs(
     index: &dyn IndexRead,

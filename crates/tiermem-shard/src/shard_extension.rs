@@ -19,6 +19,9 @@ pub struct ShardExtension {
     /// The newest version that the log of this shard has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,
+    /// The term of the latest accepted loss after which the shard has resumed, or 0.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub resume_term: u64,
     /// The total size of the inline payloads.
     #[serde(rename = "i", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub inline_bytes: u64,

@@ -120,6 +120,15 @@ impl<'a> Writer<'a> {
         self.shard.counter
     }
 
+    /// Applies `Command::Resume`. Otherwise a condition on a lost version could hold for other content.
+    pub fn skip_lost_versions(&mut self, term: u64) {
+        const MAX_LOST_VERSION_COUNT: u64 = 1 << 32;
+        if term > self.extension.resume_term {
+            self.extension.resume_term = term;
+            self.shard.counter += MAX_LOST_VERSION_COUNT;
+        }
+    }
+
     /// Reads a group, unless it or its namespace was deleted.
     pub fn get_group(&self, group: &GroupKey) -> Result<Option<GroupRecord>> {
         let Some(record) = rows::get_group_row(&self.rows, group)? else { return Ok(None) };

@@ -2,6 +2,7 @@
 
 use stateright::{Model, Path};
 use tiermem_verify::model::cutover::{self, CutoverModel};
+use tiermem_verify::model::membership::{self, MembershipModel};
 use tiermem_verify::model::one_round::{self, OneRoundModel, Protocol};
 use tiermem_verify::model::restart::{self, RestartModel};
 use tiermem_verify::model::{Report, SearchOrder, check_model};
@@ -48,6 +49,25 @@ fn assert_safe(reports: &[Report]) {
         assert!(report.counterexamples.is_empty(), "{report:#?}");
     }
     assert!(reports.iter().any(|report| report.unreached_properties.is_empty()), "{reports:#?}");
+}
+
+fn check_membership(removed_rule: Option<membership::Rule>) -> Report {
+    let bounds = membership::Bounds { replacements: 3, no_split: false };
+    let model = MembershipModel::new(bounds, removed_rule).unwrap();
+    check_model(model, SearchOrder::BreadthFirst, THREAD_COUNT)
+}
+
+#[test]
+fn successive_replacements_and_a_split_are_safe() {
+    assert_safe(&[check_membership(None)]);
+}
+
+#[test]
+fn each_removed_membership_rule_has_a_counterexample() {
+    use membership::Rule::{ChildBeforeSnapshot, DeclarationFloor, LocalParent, MapFloor};
+    for rule in [DeclarationFloor, MapFloor, ChildBeforeSnapshot, LocalParent] {
+        assert!(!check_membership(Some(rule)).counterexamples.is_empty(), "rule: {rule:?}");
+    }
 }
 
 #[test]

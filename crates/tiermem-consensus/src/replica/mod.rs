@@ -1,5 +1,6 @@
 //! The replica: its inputs from the driver, and its queries.
 
+mod floor;
 mod flow;
 mod idle;
 mod output;
@@ -22,7 +23,7 @@ use raft::{RawNode, StateRole};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub use reads::{MAX_WAIT_TICKS, ReadId};
 use tiermem_proto::fault::{Bug, is_planted};
-use tiermem_proto::{BootId, NodeId, codec};
+use tiermem_proto::{BootId, CommitFloor, NodeId, codec};
 
 use crate::configuration::{self, Step};
 use crate::memory_log::MemoryLog;
@@ -76,6 +77,7 @@ pub struct Replica {
     raw: RawNode<MemoryLog>,
     applied: AppliedState,
     lost: Arc<LostNodes>,
+    floor: CommitFloor,
     peers: BTreeMap<NodeId, Peer>,
     /// The term and role to which the reports in `peers` belong.
     observed_role: (u64, StateRole),
@@ -132,6 +134,7 @@ impl Replica {
             raw,
             applied,
             lost: Arc::default(),
+            floor: CommitFloor::default(),
             peers: BTreeMap::new(),
             tick_count: 0,
             timeouts: Default::default(),
@@ -332,6 +335,7 @@ impl Replica {
         if self.is_leader()
             || state.index <= self.raw.raft.raft_log.committed
             || state.membership.configuration_index < self.options.tombstone.index
+            || self.is_dropped(state.get_position())
         {
             return false;
         }

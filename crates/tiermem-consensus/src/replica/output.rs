@@ -187,6 +187,13 @@ impl Replica {
         Ok(())
     }
 
+    /// Messages that tell the other members of the last applied entry, and have no other effect.
+    pub fn create_commit_notices(&self) -> Vec<(NodeId, Envelope)> {
+        let entry = Tombstone { index: self.applied.index, term: self.applied.term };
+        let peers = self.applied.membership.members.keys().filter(|id| **id != self.options.node);
+        peers.map(|peer| self.seal(*peer, Body::Veto(entry))).collect()
+    }
+
     pub(super) fn send_raft_message(&mut self, message: Message) {
         let message = self.seal_raft_message(message);
         self.output.messages.push(message);

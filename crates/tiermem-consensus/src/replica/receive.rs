@@ -34,7 +34,11 @@ impl Replica {
         let is_for_this_instance = to_instance == self.instance;
         let tombstone = self.options.tombstone;
         match body {
-            Body::Removed(removal) if is_for_this_instance && removal > own_configuration => {
+            Body::Removed(removal)
+                if is_for_this_instance
+                    && removal.get_position() > own_configuration.get_position()
+                    && self.floor.find_loss(removal.get_position()).is_none() =>
+            {
                 self.output.removal = Some(removal);
             }
             Body::Removed(_) => {}
@@ -52,6 +56,7 @@ impl Replica {
                 self.propose_rejoin(from, boot, observed_index);
             }
             Body::Raft(message) if message.kind.is_response() && !is_for_this_instance => {}
+            Body::Raft(message) if self.is_below_floor(&message) => {}
             Body::Raft(mut message) => {
                 if message.kind == MessageKind::Heartbeat {
                     // The leader bounds this index by what it believes the recipient to hold.
@@ -163,6 +168,9 @@ impl Replica {
 
     /// Computes the value that a quorum has reached, given the value of this replica.
     pub(super) fn compute_quorum(&self, own_value: u64, get_report: fn(&Peer) -> Report) -> u64 {
+        if self.get_last_position() < self.floor.position {
+            return 0;
+        }
         let own_report = (self.standing(), own_value);
         compute_quorum_value(&self.applied.membership, &self.lost, |node| {
             match node == self.options.node {

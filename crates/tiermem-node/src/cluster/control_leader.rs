@@ -150,6 +150,11 @@ impl ControlLeader {
         // The nodes need some heartbeats to find a new leader.
         let is_established = self.now - self.election_time > 2 * self.compute_max_silence();
         let mut commands = Vec::new();
+        // No map may have a lost node without the floors of its declaration.
+        let floors = node.member.cluster.list_unrecorded_floors();
+        if !floors.0.is_empty() {
+            commands.push(Command::RaiseFloors(floors.into()));
+        }
         for (&id, record) in &map.nodes {
             let contact_time = self.contact_times.entry(id).or_insert(self.now);
             if let Some(&accept_data_loss) = lost.get(&id) {

@@ -120,10 +120,7 @@ pub(super) async fn send_heartbeat(
     if reply.decided_history == Some(get_ownership(&node.member.get_map()).lineage.position) {
         node.member.cluster.history.confirm_fingerprint(&*node.member.environment.index);
     }
-    let known = node.member.cluster.get_lost_nodes();
-    if reply.lost.iter().any(|(id, accepted)| known.get(id) < Some(accepted)) {
-        node.member.cluster.add_lost_nodes(reply.lost).await?;
-    }
+    super::declarations::adopt_lost_nodes(node, to, reply.lost).await?;
     if reply.control_leader == Some(to) {
         node.member.cluster.addresses.record_leader_contact(to);
     }

@@ -5,6 +5,7 @@ mod admin;
 mod admission;
 mod changes;
 mod control_leader;
+mod declarations;
 mod endpoints;
 mod heartbeat;
 mod policy;
@@ -21,12 +22,13 @@ use tiermem_member::NodeOptions;
 use crate::node::Node;
 
 pub(crate) use address_exchange::create_sender_error;
-pub(crate) use admin::{declare_lost, drain, set_time_scale};
+pub(crate) use admin::{drain, set_time_scale};
 pub(crate) use admission::{
     ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders,
 };
 pub use changes::convert_to_unknown_outcome;
 pub(crate) use control_leader::FailureDetector;
+pub(crate) use declarations::declare_lost;
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
 pub(crate) use policy::PolicyVotes;
@@ -35,7 +37,7 @@ pub use stored_files::can_catch_up;
 
 /// Serves the membership calls of other nodes, and starts the tasks that follow the control group.
 pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {
-    admin::register_calls(node);
+    declarations::register_calls(node);
     policy::register_calls(node);
     refresh::register_calls(node);
     tenant_deletion::register_calls(node);

@@ -94,8 +94,9 @@ fn is_drained(map: &ClusterMap, id: NodeId) -> bool {
         })
 }
 
-/// Returns the newest version that any of `nodes` supports, if all of them support it.
-fn select_version(nodes: &[api::NodeVersions]) -> Result<ClusterVersion> {
+/// Returns the newest version that any of `nodes` supports, if all that are not drained support it.
+fn select_version(mut nodes: Vec<api::NodeVersions>, map: &ClusterMap) -> Result<ClusterVersion> {
+    nodes.retain(|node| !map.find_node(&node.name).is_some_and(|id| is_drained(map, id)));
     let version = ClusterVersion(nodes.iter().map(|node| node.max_version).max().unwrap_or(0));
     let describe_obstacle = |node: &api::NodeVersions| {
         let supported = VersionRange::new(node.min_version, node.max_version);
@@ -150,9 +151,38 @@ impl NodeService {
 
     /// Serves `Admin.FinalizeUpgrade`.
     pub async fn finalize_upgrade(&self) -> Result<api::FinalizeUpgradeResponse> {
-        let version = select_version(&self.get_versions().await?.nodes)?;
+        let version = select_version(self.get_versions().await?.nodes, &self.get_map()?)?;
         let command = tiermem_control::Command::ActivateVersion(version);
         let map = submit_and_broadcast(&self.get_node()?.replicas, command).await?;
         Ok(api::FinalizeUpgradeResponse { active_version: map.extension.cluster_version.0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_control::{Founder, NodeInfo, ShardChange};
+
+    use super::*;
+
+    #[test]
+    fn old_build_prevents_the_activation_until_its_node_is_drained() {
+        let names = Vec::from_iter((1..=6).map(|number| format!("node-{number}")));
+        let founders = Vec::from_iter(names.iter().cloned().map(|name| Founder {
+            info: NodeInfo { name, ..NodeInfo::default() },
+            boot: Default::default(),
+        }));
+        let mut map = ClusterMap::create(Default::default(), &founders, 1, 0, 1.0).unwrap();
+        let nodes = Vec::from_iter(names.into_iter().map(|name| api::NodeVersions {
+            max_version: if name == "node-1" { 4 } else { 5 },
+            name,
+            reachable: true,
+            ..Default::default()
+        }));
+        map.apply(tiermem_control::Command::Drain(NodeId(1))).unwrap();
+        assert!(select_version(nodes.clone(), &map).is_err());
+        let changes = map.shards.keys().map(|id| (*id, ShardChange::FinishMoves)).collect();
+        map.apply(tiermem_control::Command::ChangeShards { map_version: map.version, changes })
+            .unwrap();
+        assert_eq!(select_version(nodes, &map).unwrap(), ClusterVersion::V5);
     }
 }

@@ -7,6 +7,7 @@
 
 mod calls;
 mod key;
+mod lost_splits;
 mod pins;
 mod prefetch;
 mod spread;
@@ -58,6 +59,7 @@ async fn run_requests(node: Arc<Node>) {
             }
         });
         futures::future::join_all(runs).await;
+        lost_splits::repeat_lost_splits(&node, &map).await;
     }
 }
 
@@ -68,7 +70,7 @@ async fn execute_request(node: &Arc<Node>, shard: &Shard, request: &SplitRequest
     let snapshot = shard.take_snapshot();
     let can_split = tiermem_shard::can_split(&snapshot.rows, &snapshot.applied.membership, &key);
     drop(snapshot);
-    if node.member.check_index(can_split)? {
+    if node.member.check_index(can_split)? && !lost_splits::is_resuming(node, shard.id) {
         reach_failpoint(node.member.id, "Split.before_proposal").await;
         shard.propose(&Command::Split { child, key: key.clone() }).await?;
         reach_failpoint(node.member.id, "Split.after_apply").await;

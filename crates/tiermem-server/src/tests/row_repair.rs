@@ -77,3 +77,24 @@ async fn damaged_group_is_deleted_only_with_accept_data_loss() {
     client.repair_shard(shard_id, true).await.unwrap();
     verify_recovery(&client).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_that_halts_with_three_running_voters_is_repaired_after_the_map_has_moved_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = start_cluster(root.path()).await;
+    let stopped = futures::future::join_all(nodes.drain(3..).map(TestNode::stop)).await;
+    let shard_id = halt_shard(&nodes, &client, NAMESPACE_TABLE).await;
+    for number in 0..3 {
+        let archive_address = nodes[0].options.archive_addresses[0];
+        let node = TestNode::create(root.path(), format!("spare-{number}"), archive_address).await;
+        let seed_endpoints = vec![nodes[0].get_endpoint()];
+        let options = ServerOptions { seed_endpoints, ..node.stop().await };
+        nodes.push(TestNode::start(options).await.unwrap());
+    }
+    wait_for_status(&client, |status| status.nodes.len() == 8).await;
+    client.drain(api::DrainRequest { name: nodes[0].options.name.clone() }).await.unwrap();
+    client.repair_shard(shard_id, false).await.unwrap();
+    let _nodes =
+        futures::future::try_join_all(stopped.into_iter().map(TestNode::start)).await.unwrap();
+    verify_recovery(&client).await;
+}

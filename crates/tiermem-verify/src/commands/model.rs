@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use tiermem_verify::model::cutover::{self, CutoverModel};
+use tiermem_verify::model::membership::{self, MembershipModel};
 use tiermem_verify::model::one_round::{self, OneRoundModel};
 use tiermem_verify::model::restart::{self, RestartModel};
 use tiermem_verify::model::{Report, SearchOrder, check_model};
@@ -32,6 +33,14 @@ enum ModelCommand {
         #[arg(long, value_name = "RULE", help_heading = "Variants")]
         without: Option<restart::Rule>,
     },
+    /// Checks that former voters form no quorum after replacements and a split.
+    Membership {
+        #[command(flatten, next_help_heading = "Bounds")]
+        bounds: membership::Bounds,
+        /// Removes a rule, to show the counterexample that it prevents.
+        #[arg(long, value_name = "RULE", help_heading = "Variants")]
+        without: Option<membership::Rule>,
+    },
     /// Checks concurrent migration attempts and the deletion of packs and segments.
     Cutover {
         #[command(flatten, next_help_heading = "Bounds")]
@@ -57,7 +66,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let parse_defaults = |name| clap::Parser::parse_from(["model", name]);
     let commands = match arguments.model {
         Some(command) => vec![command],
-        None => ["restart", "cutover", "one-round"].map(parse_defaults).to_vec(),
+        None => ["restart", "membership", "cutover", "one-round"].map(parse_defaults).to_vec(),
     };
     let (order, thread_count) = (arguments.order, arguments.threads.get());
     for command in commands {
@@ -66,6 +75,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let report = match command {
             ModelCommand::Restart { bounds, without } => {
                 check_model(RestartModel::new(bounds, without)?, order, thread_count)
+            }
+            ModelCommand::Membership { bounds, without } => {
+                check_model(MembershipModel::new(bounds, without)?, order, thread_count)
             }
             ModelCommand::Cutover { bounds, without } => {
                 check_model(CutoverModel { bounds, removed_rule: without }, order, thread_count)

@@ -1,12 +1,14 @@
-//! Exhaustive checks of three bounded models, with `stateright`.
+//! Exhaustive checks of four bounded models, with `stateright`.
 //!
 //! - [`restart`]: elections, commits and reads under restarts with a current, older or empty disk.
+//! - [`membership`]: the same faults across successive replacements and a split.
 //! - [`cutover`]: migration attempts and the deletion of files, on the production state machine.
 //! - [`one_round`]: two designs of a commit whose payload travels with its entry.
 //!
 //! Each model has variants without one rule. Their counterexamples show that the check can fail.
 
 pub mod cutover;
+pub mod membership;
 pub mod one_round;
 pub mod restart;
 

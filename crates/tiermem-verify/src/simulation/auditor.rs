@@ -23,9 +23,9 @@ const REQUIRED_COPY_COUNT: usize = 3;
 #[derive(Clone, Default)]
 pub(super) struct Auditor {
     /// The live payloads at the highest applied index of each shard.
-    newest: BTreeMap<ShardId, (u64, Vec<(GroupKey, PayloadRecord)>)>,
-    /// The term of each applied index that has been seen.
-    terms: BTreeMap<(ShardId, u64), u64>,
+    newest: BTreeMap<ShardId, (tiermem_proto::LogPosition, Vec<(GroupKey, PayloadRecord)>)>,
+    /// The term of each applied index that has been seen, by the accepted losses before it.
+    terms: BTreeMap<(ShardId, u64, u64), u64>,
     /// The copies whose bytes have been verified since the last deletion or disk fault.
     verified: BTreeSet<Location>,
     /// A fault may have removed or damaged the copies of these boots and files.
@@ -82,20 +82,22 @@ impl Auditor {
             for (shard, ShardSnapshot { rows, applied }) in
                 load_replica_snapshots(index.snapshot())?
             {
-                let term = *self.terms.entry((shard, applied.index)).or_insert(applied.term);
+                let loss_count = applied.term / tiermem_control::RESUME_STEP;
+                let term =
+                    *self.terms.entry((shard, loss_count, applied.index)).or_insert(applied.term);
                 ensure!(
                     term == applied.term,
                     "shard {shard} applied index {} in the terms {term} and {}",
                     applied.index,
                     applied.term
                 );
-                let newest_index = self.newest.get(&shard).map_or(0, |(index, _)| *index);
-                if shard != ShardId::CONTROL && applied.index > newest_index {
+                let newest_position = self.newest.get(&shard).map(|(position, _)| *position);
+                if shard != ShardId::CONTROL && Some(applied.get_position()) > newest_position {
                     let payloads = list_live_payloads(&rows)?;
                     check_inline_payloads(&rows, &payloads)?;
                     let payloads = payloads.into_iter();
                     let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
-                    self.newest.insert(shard, (applied.index, payloads));
+                    self.newest.insert(shard, (applied.get_position(), payloads));
                     advanced.insert(shard);
                     let mut groups = query::list_group_records(&rows, None, usize::MAX)?;
                     groups.retain(|(_, row)| row.usage.cold_bytes > 0 && !row.lacks_local_copies());

@@ -1,6 +1,8 @@
 //! Recovery from the loss of power, disks and machines.
 
 mod availability;
+mod declarations;
+mod skipped_splits;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::{ErrorKind, Tier, api};

@@ -1,0 +1,53 @@
+//! The effects of the [`CommitFloor`] of the group.
+
+use tiermem_proto::{CommitFloor, LogPosition};
+
+use super::Replica;
+use crate::Tombstone;
+use crate::message::{MessageKind, RaftMessage};
+
+impl Replica {
+    /// Replaces the floor. The driver passes one that is no older than its lost nodes.
+    pub fn set_commit_floor(&mut self, floor: CommitFloor) {
+        if self.term() < floor.get_resume_term() {
+            // No new entry may have the position of one that the lost voters committed.
+            self.raw.raft.become_follower(floor.get_resume_term(), raft::INVALID_ID);
+            self.observe_role();
+        }
+        if floor.find_loss(self.options.tombstone.get_position()).is_some() {
+            self.options.tombstone = Tombstone::default();
+        }
+        self.floor = floor;
+        if self.is_dropped(self.applied.get_position()) && self.is_dropped(self.get_last_position())
+        {
+            self.output.removal = Some(Tombstone::default());
+        }
+    }
+
+    /// Whether the survivors of an accepted loss, without this node, may have replaced the
+    /// committed entry at `position`.
+    pub(super) fn is_dropped(&self, position: LogPosition) -> bool {
+        self.floor
+            .find_loss(position)
+            .is_some_and(|loss| !loss.survivors.contains(&self.options.node))
+    }
+
+    /// The last entry of the log.
+    pub fn get_last_position(&self) -> LogPosition {
+        let log = &self.raw.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Whether `message` comes from a candidate or a leader that lacks the entry of the floor.
+    /// raft-rs itself refuses a lower term, and tells the sender.
+    pub(super) fn is_below_floor(&self, message: &RaftMessage) -> bool {
+        let floor = self.floor.position;
+        message.term >= self.term()
+            && match message.kind {
+                MessageKind::PreVote | MessageKind::Vote => {
+                    LogPosition { term: message.log_term, index: message.index } < floor
+                }
+                kind => !kind.is_response() && message.term < floor.term,
+            }
+    }
+}

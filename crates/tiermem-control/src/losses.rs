@@ -1,0 +1,247 @@
+//! Decides what a declaration of lost nodes means for each Raft group.
+//!
+//! The map has only the desired replicas, and a group without a quorum cannot follow it. The
+//! decision therefore rests on what the reachable nodes report about their replicas.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{
+    AcceptedLoss, CommitFloor, CommitFloors, Error, KeyRange, LogPosition, Membership, NodeId,
+    ShardId, VOTER_COUNT,
+};
+
+use crate::{ClusterMap, NodeState, ShardAssignment};
+
+const MAX_MISSING_COUNT: usize = VOTER_COUNT / 2;
+/// After an accepted loss, terms and map versions continue this far above all known ones, and so
+/// above those of the lost and unreachable nodes.
+pub const RESUME_STEP: u64 = 1 << 20;
+
+/// What a node has of one Raft group.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    /// The last applied entry; the default for an empty or removed replica.
+    pub applied: LogPosition,
+    /// The last entry of the log.
+    pub last_entry: LogPosition,
+    /// The entry that removed an earlier replica.
+    pub tombstone: LogPosition,
+    /// The current term.
+    pub term: u64,
+    /// The members as of `applied`.
+    pub membership: Arc<Membership>,
+    /// The keys of a data shard as of `applied`.
+    pub range: Option<KeyRange>,
+    /// The nodes with copies of live payloads, and whether any of their copies is damaged.
+    pub holders: BTreeMap<NodeId, bool>,
+}
+
+/// The replicas of each node that has answered.
+pub type ReplicaReports = BTreeMap<NodeId, BTreeMap<ShardId, ReplicaSummary>>;
+
+/// A request to declare nodes lost, with all that the reachable nodes know.
+pub struct Declaration<'a> {
+    /// The newest map, with the newest floors.
+    pub map: &'a ClusterMap,
+    /// The nodes that the request names.
+    pub named: &'a BTreeSet<NodeId>,
+    /// The nodes of earlier and of concurrent requests.
+    pub lost: &'a BTreeSet<NodeId>,
+    /// Whether acknowledged writes may be dropped.
+    pub accept_data_loss: bool,
+    /// They show which entries are committed.
+    pub first_reports: &'a ReplicaReports,
+    /// They were requested after `first_reports`, so they show who has those entries.
+    pub reports: &'a ReplicaReports,
+}
+
+/// The state of one group after the declaration.
+struct Assessment<'a> {
+    /// The newest entry that is known to be committed.
+    committed: LogPosition,
+    /// The reachable voter that has applied the most.
+    newest: Option<&'a ReplicaSummary>,
+    /// Whether a reachable voter has `committed`.
+    is_current: bool,
+    /// Whether the request names a node that is or may be a voter.
+    is_affected: bool,
+    missing_count: usize,
+    /// The nodes that do not answer and may have a newer configuration than `newest`.
+    unreachable: BTreeSet<NodeId>,
+}
+
+impl Declaration<'_> {
+    /// Returns the floors that accompany the declaration, or why it is refused.
+    pub fn plan_floors(&self) -> Result<CommitFloors, Error> {
+        let shards = self.map.shards.iter().map(|(id, shard)| (*id, &shard.range.start, shard));
+        let children = (self.map.split_requests.iter())
+            .map(|(parent, request)| (request.child, &request.key, &self.map.shards[parent]));
+        let mut floors = CommitFloors::default();
+        for (id, start_key, assignment) in children.chain(shards) {
+            let assessment = self.assess_group(id, start_key, assignment);
+            floors.0.insert(id, self.plan_floor(id, &assessment)?);
+            self.check_holders(id, &assessment)?;
+        }
+        Ok(floors)
+    }
+
+    fn is_lost(&self, node: &NodeId) -> bool {
+        self.named.contains(node) || self.lost.contains(node)
+    }
+
+    fn assess_group(
+        &self,
+        id: ShardId,
+        start_key: &[u8],
+        assignment: &ShardAssignment,
+    ) -> Assessment<'_> {
+        let floor = self.map.extension.commit_floors.get_floor(id);
+        let committed = (self.first_reports.values().filter_map(|replicas| replicas.get(&id)))
+            .flat_map(|replica| [replica.applied, replica.tombstone])
+            .filter(|position| floor.find_loss(*position).is_none())
+            .fold(floor.position, LogPosition::max);
+        let mut replicas = BTreeMap::new();
+        for (node, summaries) in self.reports {
+            let own = summaries.get(&id).filter(|replica| replica.applied.index > 0);
+            // A parent that has not applied the split has the state of its child.
+            let parent = summaries.values().find(|replica| {
+                id != ShardId::CONTROL
+                    && replica.range.as_ref().is_some_and(|range| range.contains(start_key))
+            });
+            let is_kept = |replica: &&ReplicaSummary| {
+                floor.find_loss(replica.applied).is_none_or(|loss| loss.survivors.contains(node))
+            };
+            replicas.extend(own.or(parent).filter(is_kept).map(|replica| (*node, replica)));
+        }
+        let voters = || replicas.iter().filter(|(node, r)| r.membership.is_voter(**node));
+        let newest = voters().map(|(_, replica)| *replica).max_by_key(|replica| replica.applied);
+        let current = newest.filter(|_| voters().any(|(_, r)| r.last_entry >= committed));
+        let is_empty =
+            |node: &NodeId| self.reports.contains_key(node) && !replicas.contains_key(node);
+        let (is_affected, missing_count, unreachable);
+        if let Some(ReplicaSummary { membership, .. }) = current {
+            let count_missing = |half: &BTreeSet<NodeId>| {
+                half.iter().filter(|node| self.is_lost(node) || is_empty(node)).count()
+            };
+            is_affected = self.named.iter().any(|node| membership.is_voter(*node));
+            missing_count =
+                count_missing(&membership.voters).max(count_missing(&membership.outgoing_voters));
+            unreachable = BTreeSet::new();
+        } else {
+            let mut candidates = assignment.get_copyset();
+            candidates.extend(assignment.moves.iter().map(|change| change.source));
+            let is_target = |node| assignment.moves.iter().any(|change| change.target == node);
+            let is_missing =
+                |node: &&NodeId| self.is_lost(node) || is_empty(node) && !is_target(**node);
+            is_affected = !candidates.is_disjoint(self.named);
+            missing_count = candidates.iter().filter(is_missing).count();
+            candidates.retain(|node| !self.is_lost(node) && !self.reports.contains_key(node));
+            unreachable = candidates;
+        }
+        let is_current = current.is_some();
+        Assessment { committed, newest, is_current, is_affected, missing_count, unreachable }
+    }
+
+    fn plan_floor(&self, id: ShardId, assessment: &Assessment<'_>) -> Result<CommitFloor, Error> {
+        let &Assessment { committed, newest, is_current, is_affected, missing_count, .. } =
+            assessment;
+        let mut floor = self.map.extension.commit_floors.get_floor(id);
+        floor.position = committed;
+        let is_repeated = floor.is_resuming && is_current && self.named.is_subset(self.lost);
+        let cause = match () {
+            () if !is_affected || is_repeated => return Ok(floor),
+            () if missing_count > MAX_MISSING_COUNT => {
+                format!("{missing_count} voters of shard {id} would be lost or empty")
+            }
+            () if !is_current && assessment.unreachable.is_empty() => {
+                format!("no other voter of shard {id} has its log entry {}", committed.index)
+            }
+            () => return Ok(floor),
+        };
+        self.require_acceptance(&cause)?;
+        self.require_answers(id, &assessment.unreachable)?;
+        if let Some(ReplicaSummary { applied, membership, .. }) = newest {
+            let is_ahead = |node: &NodeId| {
+                let replica = self.reports.get(node).and_then(|replicas| replicas.get(&id));
+                replica.is_some_and(|replica| replica.applied > *applied)
+            };
+            let voters = membership.voters.union(&membership.outgoing_voters).copied();
+            let survivors = voters.filter(|node| !self.is_lost(node) && !is_ahead(node)).collect();
+            let term = self.compute_resume_term();
+            floor.losses.push(AcceptedLoss { position: *applied, term, survivors });
+            (floor.position, floor.is_resuming) = (*applied, true);
+        }
+        Ok(floor)
+    }
+
+    fn compute_resume_term(&self) -> u64 {
+        let terms = self.reports.values().flat_map(BTreeMap::values).map(|replica| replica.term);
+        let floors = self.map.extension.commit_floors.0.values();
+        let floor_terms = floors.map(|floor| floor.position.term.max(floor.get_resume_term()));
+        terms.chain(floor_terms).max().unwrap_or(0) + RESUME_STEP
+    }
+
+    /// A node may have been replaced as a voter long before its copies are.
+    fn check_holders(&self, id: ShardId, assessment: &Assessment<'_>) -> Result<(), Error> {
+        let holders = assessment.newest.iter().flat_map(|replica| &replica.holders);
+        let missing = holders.filter(|(node, is_damaged)| **is_damaged || self.is_lost(node));
+        let missing: BTreeSet<NodeId> = missing.map(|(node, _)| *node).collect();
+        if missing.len() <= MAX_MISSING_COUNT || missing.is_disjoint(self.named) {
+            return Ok(());
+        }
+        self.require_acceptance(&format!(
+            "shard {id} has not repaired its copies on {} lost or damaged nodes",
+            missing.len()
+        ))
+    }
+
+    fn require_acceptance(&self, cause: &str) -> Result<(), Error> {
+        if self.accept_data_loss {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "{cause}, so acknowledged writes may be lost; start one of the nodes, or repeat with \
+             --accept-data-loss to continue"
+        )))
+    }
+
+    /// The group `id` may have moved to nodes behind a partition, and would then get two quorums.
+    fn require_answers(&self, id: ShardId, unreachable: &BTreeSet<NodeId>) -> Result<(), Error> {
+        let required = self.map.nodes.iter().filter(|(node, record)| {
+            (record.state == NodeState::Up || unreachable.contains(node))
+                && !self.is_lost(node)
+                && !self.reports.contains_key(node)
+        });
+        let names = Vec::from_iter(required.map(|(_, record)| &record.info.name));
+        // A build of cluster version 4 sends no report.
+        if names.is_empty() || self.map.extension.cluster_version < ClusterVersion::V5 {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "the nodes {names:?} do not answer, and may have a newer state of shard {id}; start \
+             them, or declare them lost in the same command"
+        )))
+    }
+}
+
+impl ClusterMap {
+    /// Continues from `newest` after an accepted loss in the control group. The other nodes have
+    /// acted on that map, so its shard IDs, node IDs and revocations must remain.
+    pub(crate) fn resume_from(&mut self, mut newest: Self) {
+        let term = newest.extension.commit_floors.get_floor(ShardId::CONTROL).get_resume_term();
+        if term <= self.extension.resume_term {
+            return;
+        }
+        if newest.version >= self.version {
+            std::mem::swap(self, &mut newest);
+        }
+        self.merge_shards(&newest);
+        self.extension.commit_floors.merge_floors(&newest.extension.commit_floors);
+        self.extension.resume_term = term;
+        self.version += RESUME_STEP;
+        self.record_first_version();
+    }
+}

@@ -1,0 +1,234 @@
+//! `node declare-lost`, which needs no quorum of the control group.
+//!
+//! Invariant: at cluster version 5, a node learns of a lost node only together with commit floors
+//! that are no older than the declaration.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tiermem_consensus::quorum::LostNodes;
+use tiermem_control::{ClusterMap, Declaration, NodeState, ReplicaReports, ReplicaSummary};
+use tiermem_member::Member;
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+use tokio::time::Instant;
+
+use super::heartbeat::send_heartbeat;
+use crate::node::Node;
+
+/// Exceeds the duration of a request, whose node may fail before it has ended it.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Tells a node of lost nodes at cluster version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct DeclareLost(LostNodes);
+
+impl PeerCall for DeclareLost {
+    const NAME: &str = "DeclareLost";
+    type Reply = ();
+}
+
+/// Gives a node the declarations that the control group may not have recorded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct MergeDeclarations {
+    /// The newest map of the sender.
+    map: Arc<ClusterMap>,
+    /// That map with all lost nodes and floors.
+    declared: Arc<ClusterMap>,
+}
+
+impl MergeDeclarations {
+    async fn apply_to(self, member: &Member) -> Result<()> {
+        member.cluster.adopt_map(Arc::unwrap_or_clone(self.map));
+        Ok(member.cluster.merge_declarations(&self.declared).await?)
+    }
+}
+
+impl PeerCall for MergeDeclarations {
+    const NAME: &str = "MergeDeclarations";
+    type Reply = ();
+}
+
+/// Asks a node for its declarations.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GetDeclarations;
+
+impl PeerCall for GetDeclarations {
+    const NAME: &str = "GetDeclarations";
+    type Reply = MergeDeclarations;
+}
+
+/// Replaces the nodes that the request `request_id` is about to declare lost, and asks for a report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct PrepareDeclaration {
+    request_id: u64,
+    nodes: BTreeSet<NodeId>,
+}
+
+impl PeerCall for PrepareDeclaration {
+    const NAME: &str = "PrepareDeclaration";
+    type Reply = PreparationReport;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct PreparationReport {
+    map_version: u64,
+    lost: LostNodes,
+    /// The nodes of the other running requests.
+    pending: BTreeSet<NodeId>,
+    replicas: BTreeMap<ShardId, ReplicaSummary>,
+}
+
+pub(super) fn register_calls(node: &Arc<Node>) {
+    let (member, calls) = (&node.member, &node.member.calls);
+    calls.register(member, |member, DeclareLost(lost)| async move {
+        Ok(member.cluster.add_lost_nodes(lost).await?)
+    });
+    calls.register(member, |member, call: MergeDeclarations| async move {
+        call.apply_to(&member).await
+    });
+    calls.register(member, |member, GetDeclarations| async move {
+        let declared = Arc::new(member.cluster.get_map_with_lost_nodes());
+        Ok(MergeDeclarations { map: member.get_map(), declared })
+    });
+    let requests = Mutex::new(BTreeMap::<u64, (BTreeSet<NodeId>, Instant)>::new());
+    calls.register(node, move |node, PrepareDeclaration { request_id, nodes }| {
+        let mut requests = requests.lock();
+        requests.retain(|id, (_, time)| *id != request_id && time.elapsed() < PENDING_TIMEOUT);
+        let pending = requests.values().flat_map(|(nodes, _)| nodes).copied().collect();
+        requests.insert(request_id, (nodes, Instant::now()));
+        async move {
+            Ok(PreparationReport {
+                map_version: node.member.get_map().version,
+                lost: LostNodes::clone(&node.member.cluster.get_lost_nodes()),
+                pending,
+                replicas: node.replicas.summarize_replicas().await?,
+            })
+        }
+    });
+}
+
+/// Adopts the declarations of `peer`, if its `lost` nodes show that this node lacks any.
+pub(super) async fn adopt_lost_nodes(node: &Node, peer: NodeId, lost: LostNodes) -> Result<()> {
+    let known = node.member.cluster.get_lost_nodes();
+    if lost.iter().all(|(id, accepted)| known.get(id) >= Some(accepted)) {
+        Ok(())
+    } else if node.member.get_map().extension.cluster_version < ClusterVersion::V5 {
+        Ok(node.member.cluster.add_lost_nodes(lost).await?)
+    } else {
+        fetch_declarations(node, peer).await
+    }
+}
+
+async fn fetch_declarations(node: &Node, peer: NodeId) -> Result<()> {
+    node.member.call(peer, GetDeclarations, CALL_TIMEOUT).await?.apply_to(&node.member).await
+}
+
+/// Returns the replies of those `peers` that answer `call`.
+async fn call_peers<C: PeerCall>(
+    node: &Node,
+    peers: impl IntoIterator<Item = &NodeId>,
+    call: &C,
+) -> Vec<(NodeId, C::Reply)> {
+    let mut calls = Vec::new();
+    for &peer in peers {
+        let reply = node.member.call(peer, call.clone(), CALL_TIMEOUT);
+        calls.push(async move { Some((peer, reply.await.ok()?)) });
+    }
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+/// Tells all reachable nodes directly. The control leader records it once there is one.
+pub(crate) async fn declare_lost(
+    node: &Arc<Node>,
+    names: &[String],
+    accept_data_loss: bool,
+) -> Result<()> {
+    let map = node.member.get_map();
+    let ids = names.iter().map(|name| map.resolve_node(name)).collect::<Result<Vec<_>>>()?;
+    let replies = join_all(ids.iter().map(|id| send_heartbeat(node, *id, Vec::new()))).await;
+    if let Some((name, _)) = names.iter().zip(replies).find(|(_, reply)| reply.is_ok()) {
+        return Err(Error::invalid_argument(format!("node {name:?} is running; stop it first")));
+    }
+    let request = PrepareDeclaration {
+        request_id: node.member.draw_random(),
+        nodes: BTreeSet::from_iter(ids),
+    };
+    let mut reports = ReplicaReports::new();
+    let result = execute_declaration(node, &request, accept_data_loss, &mut reports).await;
+    if result.is_err() {
+        let withdrawal = PrepareDeclaration { nodes: BTreeSet::new(), ..request };
+        call_peers(node, reports.keys(), &withdrawal).await;
+    }
+    result
+}
+
+/// Asks all nodes, also those that only a newer map has, and adopts what they know of the cluster.
+/// Returns the nodes of concurrent requests.
+async fn collect_first_reports(
+    node: &Node,
+    request: &PrepareDeclaration,
+    reports: &mut ReplicaReports,
+) -> Result<BTreeSet<NodeId>> {
+    let (mut asked, mut pending) = (request.nodes.clone(), BTreeSet::new());
+    loop {
+        asked.extend(node.member.cluster.get_lost_nodes().keys());
+        let mut peers = Vec::from_iter(node.member.get_map().nodes.keys().copied());
+        peers.retain(|peer| asked.insert(*peer));
+        if peers.is_empty() {
+            return Ok(pending);
+        }
+        let replies = call_peers(node, &peers, request).await;
+        reports.extend(replies.iter().map(|(peer, report)| (*peer, report.replicas.clone())));
+        for (peer, report) in replies {
+            if report.map_version > node.member.get_map().version {
+                fetch_declarations(node, peer).await?;
+            }
+            adopt_lost_nodes(node, peer, report.lost).await?;
+            pending.extend(report.pending);
+            for (id, replica) in report.replicas {
+                if let Some(range) = replica.range {
+                    node.member.cluster.learn_shard(id, &range.start);
+                }
+            }
+        }
+    }
+}
+
+async fn execute_declaration(
+    node: &Node,
+    request: &PrepareDeclaration,
+    accept_data_loss: bool,
+    first_reports: &mut ReplicaReports,
+) -> Result<()> {
+    let (cluster, named) = (&node.member.cluster, &request.nodes);
+    let mut lost = collect_first_reports(node, request, first_reports).await?;
+    let replies = call_peers(node, first_reports.keys(), request).await;
+    let reports = &replies.into_iter().map(|(peer, report)| (peer, report.replicas)).collect();
+    let mut declared = LostNodes::clone(&cluster.get_lost_nodes());
+    lost.extend(declared.keys());
+    let mut map = cluster.get_map_with_lost_nodes();
+    let floors =
+        Declaration { map: &map, named, lost: &lost, accept_data_loss, first_reports, reports }
+            .plan_floors()?;
+    if map.extension.cluster_version < ClusterVersion::V5 {
+        declared.extend(named.iter().map(|id| (*id, accept_data_loss)));
+        cluster.add_lost_nodes(declared.clone()).await?;
+        let survivors = Vec::from_iter(map.nodes.keys().filter(|id| !declared.contains_key(id)));
+        call_peers(node, survivors, &DeclareLost(declared)).await;
+        return Ok(());
+    }
+    map.extension.commit_floors.merge_floors(&floors);
+    for (_, record) in map.nodes.iter_mut().filter(|(id, _)| named.contains(id)) {
+        record.state = NodeState::Lost { accept_data_loss };
+    }
+    cluster.merge_declarations(&map).await?;
+    let call = MergeDeclarations { map: cluster.get_map(), declared: Arc::new(map) };
+    call_peers(node, first_reports.keys(), &call).await;
+    Ok(())
+}

@@ -1,0 +1,32 @@
+//! Repeats the splits that the map has, but whose entries an accepted loss has dropped.
+
+use tiermem_control::ClusterMap;
+use tiermem_proto::ShardId;
+use tiermem_shard::Command;
+
+use crate::node::Node;
+
+/// Whether `shard` lacks three voters since an accepted loss. A new child would have no quorum.
+pub(super) fn is_resuming(node: &Node, shard: ShardId) -> bool {
+    node.member.cluster.get_quorum_inputs(shard).1.is_resuming
+}
+
+/// Makes each led shard give up the keys of the last other shard within its range.
+pub(super) async fn repeat_lost_splits(node: &Node, map: &ClusterMap) {
+    let get_loss = |id| node.member.cluster.get_quorum_inputs(id).1.losses.pop();
+    for shard in node.replicas.list_shards().into_iter().filter(|shard| shard.is_leading()) {
+        let Some(loss) = get_loss(shard.id) else { continue };
+        let range = shard.get_range();
+        let starts = map.data_shards().map(|(id, other)| (other.range.start.clone(), id));
+        let Some((key, child)) = starts.filter(|(key, _)| range.can_split_at(key)).max() else {
+            continue;
+        };
+        // A child with replicas of its own must not get a second first state. A split that names
+        // the parent as its child creates none.
+        let is_lost = get_loss(child).is_some_and(|other| other == loss);
+        let child = if is_lost { child } else { shard.id };
+        if let Err(error) = shard.propose(&Command::Split { child, key }).await {
+            tracing::debug!(shard = %shard.id, %error, "cannot repeat a split");
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Records the commit floors of the groups that this node leads, and resumes a group after an
+//! accepted loss.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_control::{Command, ReplicaSummary};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{CommitFloor, CommitFloors, Error, LogPosition, Result, ShardId, codec};
+use tiermem_shard::query;
+use tokio::sync::oneshot;
+
+use crate::event_loop::EventLoop;
+use crate::input::Input;
+use crate::{ReplicaHost, Shard};
+
+const RECORD_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) async fn run_floor_records(host: Arc<ReplicaHost>) {
+    loop {
+        host.member.activity.sleep_until_tick(RECORD_INTERVAL).await;
+        let shards = host.list_shards().into_iter();
+        let floors = shards.filter_map(|shard| Some((shard.id, host.find_due_floor(&shard)?)));
+        let floors = CommitFloors(floors.collect());
+        if !floors.0.is_empty()
+            && let Err(error) = crate::submit(&host, Command::RaiseFloors(floors.into())).await
+        {
+            tracing::debug!(%error, "cannot record the commit floors");
+        }
+    }
+}
+
+impl ReplicaHost {
+    /// The floor that this node has yet to record as the leader of `shard`, because the members have
+    /// changed, or three voters are active again after an accepted loss.
+    pub fn find_due_floor(&self, shard: &Shard) -> Option<CommitFloor> {
+        let view = shard.get_view();
+        let membership = &view.applied.membership;
+        if (view.leader, view.term) != (Some(self.member.id), view.applied.term)
+            || !membership.outgoing_voters.is_empty()
+            || self.member.get_map().extension.cluster_version < ClusterVersion::V5
+        {
+            return None;
+        }
+        let (_, floor) = self.member.cluster.get_quorum_inputs(shard.id);
+        if floor.is_resuming && view.active_voter_count > MAX_MISSING_VOTERS {
+            let position = view.applied.get_position();
+            return Some(CommitFloor { position, is_resuming: false, ..floor.clone() })
+                .filter(|due| position.term > floor.get_resume_term() && due.supersedes(&floor));
+        }
+        let position = LogPosition {
+            term: membership.configuration_term,
+            index: membership.configuration_index,
+        };
+        (position.index > 1 && position > floor.position && floor.find_loss(position).is_none())
+            .then_some(CommitFloor { position, ..floor })
+    }
+
+    /// Describes all replicas and tombstones of this node.
+    pub async fn summarize_replicas(&self) -> Result<BTreeMap<ShardId, ReplicaSummary>> {
+        let (reply, receiver) = oneshot::channel();
+        let _ = self.inbox.send(Input::Summarize(reply));
+        let mut summaries =
+            receiver.await.map_err(|_| Error::unavailable("the node is stopping"))?;
+        for shard in self.list_data_shards() {
+            let holders = query::list_holders(&shard.take_snapshot().rows);
+            summaries.entry(shard.id).or_default().holders = self.member.check_index(holders)?;
+            tokio::task::yield_now().await;
+        }
+        Ok(summaries)
+    }
+
+    /// The commands that precede all other proposals of a new leader of `shard`. They are idempotent.
+    pub(crate) fn list_resume_commands(&self, shard: ShardId) -> Vec<Bytes> {
+        let term = self.member.cluster.get_quorum_inputs(shard).1.get_resume_term();
+        let commands = match shard {
+            _ if term == 0 => vec![],
+            ShardId::CONTROL if term <= self.member.get_map().extension.resume_term => vec![],
+            ShardId::CONTROL => {
+                let map = self.member.cluster.get_map_with_lost_nodes();
+                vec![codec::encode(&Command::Resume(Box::new(map)))]
+            }
+            _ => vec![
+                codec::encode(&tiermem_shard::Command::ActivateVersion(ClusterVersion::V5)),
+                codec::encode(&tiermem_shard::Command::Resume { term }),
+            ],
+        };
+        commands.into_iter().map(Bytes::from).collect()
+    }
+}
+
+impl EventLoop {
+    pub(crate) fn summarize_replicas(&self) -> BTreeMap<ShardId, ReplicaSummary> {
+        let mut summaries = BTreeMap::<ShardId, ReplicaSummary>::new();
+        for (id, hosted) in &self.replicas {
+            let summary = ReplicaSummary {
+                applied: hosted.replica.applied().get_position(),
+                last_entry: hosted.replica.get_last_position(),
+                term: hosted.replica.term(),
+                membership: hosted.replica.applied().membership.clone(),
+                range: hosted.shard.range.read().clone(),
+                ..ReplicaSummary::default()
+            };
+            summaries.insert(*id, summary);
+        }
+        for (id, tombstone) in &self.tombstones {
+            summaries.entry(*id).or_default().tombstone = tombstone.get_position();
+        }
+        summaries
+    }
+}

@@ -1,0 +1,197 @@
+//! What `declare-lost` refuses, and which replicas may form a quorum without the missing voters.
+
+use anyhow::{Context, Result, ensure};
+use tiermem_proto::api;
+use tiermem_verify::simulation::ClusterOptions;
+
+use super::{declare_lost, ensure_unavailable, wait_for_replacement};
+use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds, wait_until};
+
+/// Runs `script` on `node_count` nodes without the balancer. It gets the voters of the data shard.
+fn run_with_spares(
+    node_count: usize,
+    script: impl AsyncFnOnce(&Scenario, Vec<usize>) -> Result<()>,
+) -> Result<()> {
+    let mut options = ClusterOptions { node_count, ..ClusterOptions::new(0) };
+    options.config.cluster.max_moves_per_node = 0;
+    run_script_with_options(options, async |scenario| {
+        script(scenario, list_voters(scenario, DATA_SHARD)?).await
+    })
+}
+
+/// The voters of `shard_id`. The founders of the control group come last.
+fn list_voters(scenario: &Scenario, shard_id: u32) -> Result<Vec<usize>> {
+    let leader = scenario.cluster.find_leader(shard_id).context("the shard has no leader")?;
+    let status = scenario.get_replica_status(leader, shard_id).context("the leader has stopped")?;
+    Ok(status.voter_ids.iter().rev().map(|id| *id as usize - 1).collect())
+}
+
+async fn ensure_refused(scenario: &Scenario, via: usize, machines: &[usize]) -> Result<()> {
+    let result = declare_lost(scenario, via, machines, false).await;
+    let error =
+        result.err().with_context(|| format!("machines {machines:?} were declared lost"))?;
+    ensure!(error.to_string().contains("--accept-data-loss"), "error: {error}");
+    Ok(())
+}
+
+#[test]
+fn former_voters_and_a_rolled_back_disk_form_no_quorum() -> Result<()> {
+    for is_declared in [true, false] {
+        run_with_spares(12, async |scenario, voters| {
+            let cluster = &scenario.cluster;
+            scenario.write_turn(0).await?;
+            sleep_seconds(6).await;
+            let image = cluster.capture_image(voters[4]);
+            cluster.power_off(voters[1]);
+            for machine in &voters {
+                cluster.power_off(*machine);
+                wait_for_replacement(scenario, *machine).await?;
+            }
+            for machine in &voters[2..4] {
+                match is_declared {
+                    true => cluster.destroy(*machine),
+                    false => cluster.wipe(*machine),
+                }
+                cluster.power_on(*machine);
+            }
+            if is_declared {
+                declare_lost(scenario, scenario.find_leader()?, &voters[2..4], false).await?;
+            }
+            sleep_seconds(20).await;
+            scenario.write_turn(0).await?;
+            cluster.restore_image(voters[4], &image);
+            // As after the rollback of a block device, the directory is not recognized as a copy.
+            cluster.get_machine(voters[4]).reset_directory_identity();
+            cluster.partition(&list_voters(scenario, DATA_SHARD)?);
+            let stale = [voters[0], voters[1], voters[4]];
+            stale.iter().for_each(|machine| cluster.power_on(*machine));
+            ensure_unavailable(scenario, &stale, 20).await
+        })
+        .with_context(|| format!("is_declared={is_declared}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn accepted_loss_does_not_apply_to_former_voters() -> Result<()> {
+    run_with_spares(12, async |scenario, voters| {
+        let (cluster, (former, lost)) = (&scenario.cluster, voters.split_at(2));
+        cluster.partition(former);
+        for machine in former {
+            wait_for_replacement(scenario, *machine).await?;
+        }
+        lost.iter().for_each(|machine| cluster.destroy(*machine));
+        let via = (0..12).find(|index| !voters.contains(index)).context("all nodes are voters")?;
+        declare_lost(scenario, via, lost, true).await?;
+        for machine in lost {
+            wait_for_replacement(scenario, *machine).await?;
+        }
+        scenario.write_turn(0).await?;
+        cluster.partition(&list_voters(scenario, DATA_SHARD)?);
+        ensure_unavailable(scenario, former, 30).await
+    })
+}
+
+#[test]
+fn third_voter_is_not_declared_lost_after_the_map_has_replaced_it() -> Result<()> {
+    run_with_spares(10, async |scenario, voters| {
+        scenario.write_turn(0).await?;
+        voters[..2].iter().for_each(|machine| scenario.cluster.destroy(*machine));
+        scenario.cluster.power_off(voters[2]);
+        sleep_seconds(15).await;
+        ensure_refused(scenario, voters[4], &voters[..3]).await?;
+        declare_lost(scenario, voters[4], &voters[..1], false).await?;
+        declare_lost(scenario, voters[3], &voters[1..2], false).await?;
+        ensure_refused(scenario, voters[4], &voters[2..3]).await
+    })
+}
+
+#[test]
+fn last_holder_of_a_payload_is_not_declared_lost_after_its_replacement_as_a_voter() -> Result<()> {
+    run_with_spares(10, async |scenario, _| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(0).await?;
+        let holders = Vec::from_iter(scenario.list_holders(0));
+        cluster.list_machines().iter().for_each(|m| m.get_storage().disk.set_out_of_space(true));
+        for holder in &holders {
+            cluster.power_off(*holder);
+            let is_replaced =
+                async || list_voters(scenario, DATA_SHARD).is_ok_and(|v| !v.contains(holder));
+            wait_until("the voter is replaced", 60, is_replaced).await?;
+        }
+        ensure_refused(scenario, scenario.find_leader()?, &holders).await
+    })
+}
+
+#[test]
+fn concurrent_declarations_count_each_other() -> Result<()> {
+    run_with_spares(10, async |scenario, voters| {
+        voters[..3].iter().for_each(|machine| scenario.cluster.power_off(*machine));
+        let declare = async |via, machines: &[usize]| {
+            let is_declared = declare_lost(scenario, via, machines, false).await.is_ok();
+            machines.iter().filter(|_| is_declared).for_each(|m| scenario.cluster.destroy(*m));
+            is_declared
+        };
+        let results =
+            tokio::join!(declare(voters[3], &voters[..2]), declare(voters[4], &voters[2..3]));
+        ensure!(results != (true, true), "three voters were declared lost");
+        Ok(())
+    })
+}
+
+#[test]
+fn voter_is_not_declared_lost_beside_two_empty_ones() -> Result<()> {
+    run_with_spares(5, async |scenario, _| {
+        scenario.write_turn(0).await?;
+        (0..2).for_each(|machine| scenario.cluster.wipe(machine));
+        scenario.cluster.power_off(4);
+        (0..2).for_each(|machine| scenario.cluster.power_on(machine));
+        sleep_seconds(5).await;
+        ensure_refused(scenario, 3, &[4]).await
+    })
+}
+
+#[test]
+fn accepted_loss_overrules_the_tombstone_of_a_lost_entry() -> Result<()> {
+    run_with_spares(10, async |scenario, voters| {
+        let (cluster, drained, survivors) = (&scenario.cluster, voters[0], &voters[3..]);
+        survivors.iter().for_each(|machine| cluster.power_off(*machine));
+        let service = scenario.get_service(drained)?;
+        service.drain(&cluster.get_machine(drained).name()).await?;
+        wait_until("the replica is removed", 10, async || service.count_replicas() == 0).await?;
+        let mut lost = list_voters(scenario, DATA_SHARD)?;
+        lost.retain(|machine| !survivors.contains(machine));
+        ensure!(lost.len() == 3, "lost={lost:?}");
+        lost.iter().for_each(|machine| cluster.destroy(*machine));
+        cluster.heal();
+        sleep_seconds(3).await;
+        ensure_refused(scenario, drained, &lost).await?;
+        declare_lost(scenario, drained, &lost, true).await
+    })
+}
+
+#[test]
+fn control_group_keeps_the_newest_map_after_an_accepted_loss() -> Result<()> {
+    run_with_spares(10, async |scenario, voters| {
+        let (cluster, service) = (&scenario.cluster, scenario.get_service(voters[0])?);
+        let split_before = async |namespace: &str| {
+            let request =
+                api::SplitShardRequest { namespace: namespace.into(), ..Default::default() };
+            anyhow::Ok(service.split_shard(&request).await?.shard_id)
+        };
+        let mut control_voters = Vec::from_iter(0..5);
+        control_voters.sort_by_key(|machine| voters.contains(machine));
+        let (lost, survivors) = control_voters.split_at(3);
+        survivors.iter().for_each(|machine| cluster.power_off(*machine));
+        let first_id = split_before("first").await?;
+        lost.iter().for_each(|machine| cluster.destroy(*machine));
+        cluster.heal();
+        sleep_seconds(3).await;
+        declare_lost(scenario, survivors[0], lost, true).await?;
+        scenario.wait_until_healthy().await?;
+        scenario.write_turns().await?;
+        let second_id = split_before("second").await?;
+        ensure!((first_id, second_id) == (2, 3), "the IDs are {first_id} and {second_id}");
+        Ok(())
+    })
+}
