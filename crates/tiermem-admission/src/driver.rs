@@ -235,9 +235,18 @@ impl Permit {
 
     /// Runs `work`, and releases the permit early if it stalls. One unavailable shard or peer would
     /// otherwise block the work for all others.
-    pub async fn run_work<T>(self, work: impl Future<Output = T>) -> T {
+    pub fn run_work<T>(self, work: impl Future<Output = T>) -> impl Future<Output = T> {
+        self.run_work_with_limit(MAX_HOLD_DURATION, work)
+    }
+
+    /// As [`Self::run_work`], for work that counts as stalled after `max_duration`.
+    pub async fn run_work_with_limit<T>(
+        self,
+        max_duration: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
         let mut work = std::pin::pin!(work);
-        if let Ok(output) = tokio::time::timeout(MAX_HOLD_DURATION, &mut work).await {
+        if let Ok(output) = tokio::time::timeout(max_duration, &mut work).await {
             return output;
         }
         drop(self);

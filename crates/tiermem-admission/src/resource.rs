@@ -34,6 +34,8 @@ pub enum Resource {
     Calls,
     /// The bytes that large reads and commits cannot run without.
     CallMemory,
+    /// The proposed commits whose range deletions visit many rows. Replicas apply those without a pause.
+    DeletionScans,
     /// The bytes with which streams read ahead or write behind. A stream also runs without them.
     StreamBuffers,
     /// The bytes that reads of clients have requested from the archive.
@@ -63,12 +65,13 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Backups,
         Self::RequestMemory,
         Self::Forwards,
         Self::Calls,
         Self::CallMemory,
+        Self::DeletionScans,
         Self::StreamBuffers,
         Self::ArchiveReads,
         Self::Bulk,
@@ -90,6 +93,7 @@ impl Resource {
             Self::Forwards => "forwards",
             Self::Calls => "calls",
             Self::CallMemory => "call_memory",
+            Self::DeletionScans => "deletion_scans",
             Self::StreamBuffers => "stream_buffers",
             Self::ArchiveReads => "archive_reads",
             Self::Bulk => "bulk",
@@ -143,6 +147,7 @@ impl Resource {
             // A stream takes one step in each round of the queue, and a client gives up on a stream
             // that stalls for 10 s by default.
             Self::Bulk => Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * MIB) },
+            Self::DeletionScans => Limits { max_delay: Duration::from_secs(3), ..Limits::new(1) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

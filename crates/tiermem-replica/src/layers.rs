@@ -14,7 +14,10 @@ use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 use tiermem_storage::Result;
-use tiermem_storage::index::{Changes, Direction, Index, IndexRead, Keyspace, Rows, WriteBatch};
+use tiermem_storage::index::{
+    Changes, Direction, Index, IndexRead, Keyspace, Rows, RowsWithTombstones, WriteBatch,
+    remove_tombstones,
+};
 
 use crate::layout::{KEYSPACE_END, KeyspaceId};
 
@@ -126,19 +129,29 @@ struct Row {
     is_in_top: bool,
 }
 
+type RowResult<Value> = Result<(Bytes, Value)>;
+
+/// Pairs the rows with equal keys.
+fn pair_rows<Value>(
+    top: impl Iterator<Item = RowResult<Value>>,
+    base: impl Iterator<Item = RowResult<Value>>,
+    direction: Direction,
+) -> impl Iterator<Item = EitherOrBoth<RowResult<Value>>> {
+    top.merge_join_by(base, move |top, base| match (top, base, direction) {
+        (Ok((top, _)), Ok((base, _)), Direction::Forward) => top.cmp(base),
+        (Ok((top, _)), Ok((base, _)), Direction::Reverse) => base.cmp(top),
+        (Err(_), ..) => Ordering::Less,
+        (_, Err(_), _) => Ordering::Greater,
+    })
+}
+
 /// Yields each key once, from `top` if both have it. Tombstones are included.
 fn join_rows<'a>(
     top: Rows<'a>,
     base: Rows<'a>,
     direction: Direction,
 ) -> impl Iterator<Item = Result<Row>> + 'a {
-    let joined = top.merge_join_by(base, move |top, base| match (top, base, direction) {
-        (Ok((top, _)), Ok((base, _)), Direction::Forward) => top.cmp(base),
-        (Ok((top, _)), Ok((base, _)), Direction::Reverse) => base.cmp(top),
-        (Err(_), ..) => Ordering::Less,
-        (_, Err(_), _) => Ordering::Greater,
-    });
-    joined.map(|row: EitherOrBoth<_, _>| {
+    pair_rows(top, base, direction).map(|row| {
         let is_in_top = row.has_left();
         row.into_left().map(|(key, value)| Row { key, value, is_in_top })
     })
@@ -159,9 +172,24 @@ impl IndexRead for Overlay {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
-        let base = self.base.scan(start.max(&self.cursor), end, direction);
-        let rows = join_rows(self.top.scan(start, end, direction), base, direction);
-        Box::new(rows.filter_ok(|row| row.value != TOMBSTONE).map_ok(|row| (row.key, row.value)))
+        remove_tombstones(self.scan_with_tombstones(start, end, direction))
+    }
+
+    fn scan_with_tombstones(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+    ) -> RowsWithTombstones<'_> {
+        let base = self.base.scan_with_tombstones(start.max(&self.cursor), end, direction);
+        let pairs =
+            pair_rows(self.top.scan_with_tombstones(start, end, direction), base, direction);
+        let rows = pairs.map(|pair| match pair {
+            // Only `TOMBSTONE` hides a row of the base.
+            EitherOrBoth::Both(Ok((_, None)), base) => base,
+            pair => pair.into_left(),
+        });
+        Box::new(rows.map_ok(|(key, value)| (key, value.filter(|value| *value != TOMBSTONE))))
     }
 }
 

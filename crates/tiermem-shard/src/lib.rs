@@ -36,6 +36,7 @@ pub mod parts;
 mod payload_targets;
 pub mod query;
 mod range_deletion;
+mod range_scan;
 mod read;
 mod record;
 mod request;

@@ -6,6 +6,7 @@ use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Rows};
 
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
+pub use crate::range_scan::needs_long_scan;
 pub use crate::read::{ReadPlan, ReadPlanner, Slice, plan_read};
 use crate::request_results::RequestBucket;
 use crate::rows::{self, Collector, NamespaceRow, get_row, get_shard_row};

@@ -4,10 +4,12 @@ use std::ops::Range;
 
 use tiermem_proto::api::trace_read::Start;
 use tiermem_proto::{Error, GroupKey, Kind, api, codec, limits};
-use tiermem_storage::index::{IndexRead, Rows};
+use tiermem_storage::index::{Direction, IndexRead};
 use tiermem_storage::{Result, StorageError};
 
+use crate::keys::RowRange;
 use crate::query::get_group;
+use crate::range_scan::{RangeScanner, STEP_SKIPPED_ROW_COUNT};
 use crate::rows::{self, ChunkRow, ObjectRow, TraceRow, get_row, sum_sizes};
 use crate::{GroupRecord, PayloadRecord, Slot, keys};
 
@@ -17,8 +19,10 @@ const MAX_POINT_READ_DISTANCE: u64 = 64;
 const STEP_OBJECT_COUNT: usize = 256;
 /// The chunks of a trace that are planned at a time.
 const STEP_CHUNK_COUNT: usize = 256;
-/// [`ReadPlanner::advance`] returns once the plan has grown by this much.
+/// [`ReadPlanner::advance`] returns once the cost has grown by this much.
 const STEP_BYTES: u64 = 64 << 10;
+/// The cost of a tombstone or a hidden object.
+const SKIPPED_ROW_BYTES: u64 = STEP_BYTES / STEP_SKIPPED_ROW_COUNT as u64;
 /// What an entry of a metadata map takes beside its text: its slot and two allocations.
 const METADATA_ENTRY_BYTES: usize = 128;
 /// The first node of a metadata map.
@@ -87,6 +91,8 @@ impl<'a> ReadPlanner<'a> {
                 slices: Vec::new(),
                 selection_index: 0,
                 is_resuming: false,
+                remaining_rows: None,
+                scanner: RangeScanner::default(),
                 plan_bytes: 0,
             }
         });
@@ -98,6 +104,11 @@ impl<'a> ReadPlanner<'a> {
         self.planner.as_ref().map_or(0, |planner| planner.plan_bytes)
     }
 
+    /// The work so far, as the size of a plan that takes as long and skips no row.
+    pub fn get_cost(&self) -> u64 {
+        self.planner.as_ref().map_or(0, Planner::get_cost)
+    }
+
     /// Performs one step, and returns the result after the last one. The inner error refuses a plan
     /// above [`limits::MAX_READ_PLAN_BYTES`], or a trace read of an object of another kind.
     pub fn advance(&mut self) -> Result<Option<Result<ReadPlan, Error>>> {
@@ -107,13 +118,13 @@ impl<'a> ReadPlanner<'a> {
             let response = api::ReadResponse { ranges, ..Default::default() };
             return Ok(Some(Ok(ReadPlan { group: None, response, slices: Vec::new() })));
         };
-        let (selection_count, start_bytes) =
-            (objects.len() + ranges.len() + traces.len(), planner.plan_bytes);
+        let (selection_count, start_cost) =
+            (objects.len() + ranges.len() + traces.len(), planner.get_cost());
         while planner.selection_index < selection_count {
             if let Err(error) = planner.continue_selection(self.request)? {
                 return Ok(Some(Err(error)));
             }
-            if planner.plan_bytes - start_bytes >= STEP_BYTES {
+            if planner.get_cost() - start_cost >= STEP_BYTES {
                 planner.resolve_parts()?;
                 let quantity = format_args!(
                     "the read selects too much at once; use fewer selections or a lower limit. \
@@ -145,10 +156,17 @@ struct Planner<'a> {
     selection_index: usize,
     /// Whether `response` ends with a partial result of that selection.
     is_resuming: bool,
+    /// The rest of that selection, if it is a range.
+    remaining_rows: Option<RowRange>,
+    scanner: RangeScanner,
     plan_bytes: u64,
 }
 
 impl Planner<'_> {
+    fn get_cost(&self) -> u64 {
+        self.plan_bytes + self.scanner.skipped_row_count as u64 * SKIPPED_ROW_BYTES
+    }
+
     /// Plans the next object, or the next part of a range or a trace.
     fn continue_selection(&mut self, request: &api::ReadRequest) -> Result<Result<(), Error>> {
         // A selection without a result counts too, which bounds the lookups of a step.
@@ -188,14 +206,37 @@ impl Planner<'_> {
     /// Returns whether the page of `limit` objects is complete.
     fn continue_range(&mut self, read: &api::RangeRead, limit: usize) -> Result<bool> {
         let mut page = self.response.ranges.pop_if(|_| self.is_resuming).unwrap_or_default();
-        let cursor = if self.is_resuming { &page.next_cursor } else { &read.cursor };
-        let part =
-            self.plan_range(read, cursor, STEP_OBJECT_COUNT.min(limit - page.objects.len()))?;
-        page.objects.extend(part.objects);
-        page.next_cursor = part.next_cursor;
-        let is_complete = page.next_cursor.is_empty() || page.objects.len() == limit;
+        let range = self.remaining_rows.take().unwrap_or_else(|| self.select_rows(read));
+        let direction = if read.reverse { Direction::Reverse } else { Direction::Forward };
+        // One further object shows that there is a next page.
+        let count = STEP_OBJECT_COUNT.min(limit + 1 - page.objects.len());
+        let part = self.scanner.scan_part(self.index, &self.record, range, direction, count)?;
+        self.remaining_rows = part.remainder;
+        let prefix_length = keys::encode_object(self.group, self.record.created_version, "").len();
+        let bytes = if read.metadata_only { 0..0 } else { 0..u64::MAX };
+        for (key, object) in part.objects {
+            if page.objects.len() == limit {
+                page.next_cursor = page.objects[limit - 1].name.clone();
+                self.remaining_rows = None;
+                break;
+            }
+            let name = keys::decode_object_name(&key, prefix_length)?;
+            page.objects.push(self.plan_object(name, object, bytes.clone())?);
+        }
         self.response.ranges.push(page);
-        Ok(is_complete)
+        Ok(self.remaining_rows.is_none())
+    }
+
+    fn select_rows(&self, read: &api::RangeRead) -> RowRange {
+        let bounds = read.range.as_ref().map(|range| [&*range.prefix, &range.start, &range.end]);
+        let created_version = self.record.created_version;
+        let range = keys::select_objects(self.group, created_version, bounds.unwrap_or_default());
+        let cursor = keys::encode_object(self.group, created_version, &read.cursor);
+        match (read.reverse, read.cursor.is_empty()) {
+            (_, true) => range,
+            (false, false) => range.starting_after(Some(cursor)),
+            (true, false) => range.ending_before(cursor),
+        }
     }
 
     /// Reads the rows of the selected payloads.
@@ -265,48 +306,6 @@ impl Planner<'_> {
         let map_bytes = if entry_bytes > 0 { METADATA_MAP_BYTES + entry_bytes } else { 0 };
         self.plan_bytes += (size_of::<api::Object>() + object.name.len() + map_bytes) as u64;
         Ok(object)
-    }
-
-    fn plan_range(
-        &mut self,
-        read: &api::RangeRead,
-        cursor_name: &str,
-        limit: usize,
-    ) -> Result<api::RangeResult> {
-        let bounds = read.range.as_ref().map(|range| [&*range.prefix, &range.start, &range.end]);
-        let range = keys::select_objects(
-            self.group,
-            self.record.created_version,
-            bounds.unwrap_or_default(),
-        );
-        let cursor = keys::encode_object(self.group, self.record.created_version, cursor_name);
-        let prefix_length = cursor.len() - cursor_name.len();
-        let range = match (read.reverse, cursor_name.is_empty()) {
-            (_, true) => range,
-            (false, false) => range.starting_after(Some(cursor)),
-            (true, false) => range.ending_before(cursor),
-        };
-        let (index, parts) = (self.index, self.record.list_visible_ranges(range).into_iter());
-        let rows: Rows<'_> = match read.reverse {
-            false => Box::new(parts.flat_map(|part| part.scan(index))),
-            true => Box::new(parts.rev().flat_map(|part| part.scan_reverse(index))),
-        };
-        let bytes = if read.metadata_only { 0..0 } else { 0..u64::MAX };
-        let mut result = api::RangeResult::default();
-        for row in rows {
-            let (key, value) = row?;
-            let object = codec::decode(&value)?;
-            if self.record.is_object_hidden(&key, &object) {
-                continue;
-            }
-            if result.objects.len() == limit {
-                result.next_cursor = result.objects[limit - 1].name.clone();
-                break;
-            }
-            let name = keys::decode_object_name(&key, prefix_length)?;
-            result.objects.push(self.plan_object(name, object, bytes.clone())?);
-        }
-        Ok(result)
     }
 
     /// Returns whether all selected records have been planned.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count};
 use tiermem_proto::api::commit_request::Imported;
 use tiermem_proto::api::condition::Expected;
@@ -29,6 +30,8 @@ use super::upload::Value;
 use crate::node::Node;
 
 const MAX_COPY_ROUNDS: usize = 3;
+/// A range deletion that takes longer waits for a quorum, and not for its scan.
+const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
 /// The result of a request is stored until its issue time has passed, so a time in the wrong unit
 /// would keep it for ever. The limit is far above any clock skew.
 const MAX_ISSUE_TIME_LEAD: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -127,6 +130,21 @@ pub(super) async fn propose_write(
     }
 }
 
+/// Proposes one such `command` at a time, so that other entries are applied between them.
+async fn propose_long_scan(
+    node: &Arc<Node>,
+    shard: &Shard,
+    group: &GroupKey,
+    request: api::RequestId,
+    command: &Command,
+) -> Result<WriteOutcome> {
+    let flow = FlowId::of_tenant(&group.decode_names()[0]);
+    let permit = node.store.admission.admit(Resource::DeletionScans, flow, 1).await?;
+    permit
+        .run_work_with_limit(MAX_SCAN_DURATION, propose_write(node, shard, request, command))
+        .await
+}
+
 /// A commit whose payloads have their copies, or are inline.
 pub(super) struct PreparedCommit {
     pub group: GroupKey,
@@ -156,6 +174,7 @@ impl PreparedCommit {
         });
         let time = import_time.unwrap_or(now);
         let deletes_group = header.delete_group;
+        let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
         let conditions = convert_conditions(&header);
         let has_tags = header.puts.iter().any(|put| put.name.starts_with(TAG_PREFIX));
         let payloads = values.iter().flat_map(|value| &value.payloads);
@@ -174,10 +193,18 @@ impl PreparedCommit {
         commit.extension.has_tags = has_tags;
         commit.extension.inline_data = inline_data;
         commit.extension.guard = scope.create_guard(digest);
+        let needs_long_scan = has_ranges
+            && node
+                .member
+                .check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
         let mut command = Command::Commit(commit);
         let mut pin = None;
         for _ in 0..MAX_COPY_ROUNDS {
-            match propose_write(node, shard, request, &command).await? {
+            let outcome = match needs_long_scan {
+                true => Box::pin(propose_long_scan(node, shard, &group, request, &command)).await,
+                false => propose_write(node, shard, request, &command).await,
+            };
+            match outcome? {
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
                     reach_failpoint(node.member.id, "Commit.after_apply").await;
                     if deletes_group && let Some(copies) = node.store.dram.take_group(&group) {

@@ -211,9 +211,9 @@ impl Reader {
             if let Some(plan) = node.member.check_index(result)? {
                 return Ok(Some(self.inject_faults(plan?).await));
             }
-            let plan_bytes = planner.get_plan_bytes();
-            if plan_bytes <= SMALL_CALL_BYTES {
-                permits.charge_call(plan_bytes * PLAN_COST_FACTOR);
+            let (plan_bytes, cost) = (planner.get_plan_bytes(), planner.get_cost());
+            if cost <= SMALL_CALL_BYTES {
+                permits.charge_call(cost * PLAN_COST_FACTOR);
             } else if large_data == LargeData::Omitted {
                 return Ok(None);
             } else {

@@ -196,3 +196,20 @@ async fn connection_that_does_not_read_its_refusals_is_closed() {
     let call_count = timeout(TIMEOUT, send_calls).await.unwrap();
     assert!(call_count > 1000, "call_count: {call_count}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn long_range_deletions_run_one_at_a_time() {
+    let fixture = Fixture::start(1).await;
+    let mut stub = MemoryClient::new(fixture.nodes[0].connect().await);
+    let create_deletion = |range_count| {
+        let create_range =
+            |index| api::NameRange { prefix: format!("{index}/"), ..Default::default() };
+        let delete_ranges = (0..range_count).map(create_range).collect();
+        api::CommitRequest { delete_ranges, ..create_commit("agent", Bytes::new()) }
+    };
+    let permit = fixture.nodes[0].saturate_resource(Resource::DeletionScans);
+    stub.commit(create_deletion(10)).await.unwrap();
+    assert_overloaded(&stub.commit(create_deletion(1000)).await.unwrap_err(), "deletion_scans");
+    drop(permit);
+    stub.commit(create_deletion(1000)).await.unwrap();
+}

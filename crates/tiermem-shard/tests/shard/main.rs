@@ -18,5 +18,6 @@ mod recording_index;
 mod splits;
 mod tags;
 mod tenants;
+mod tombstones;
 mod trims;
 mod versions;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Direction, IndexRead, Rows};
+use super::{Direction, IndexRead, Rows, RowsWithTombstones, remove_tombstones};
 use crate::Result;
 
 /// The rows of a snapshot that have one key prefix, with the prefix removed.
@@ -43,7 +43,17 @@ impl IndexRead for Keyspace {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
-        let rows = self.snapshot.scan(&self.qualify(start), &self.qualify(end), direction);
+        remove_tombstones(self.scan_with_tombstones(start, end, direction))
+    }
+
+    fn scan_with_tombstones(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+    ) -> RowsWithTombstones<'_> {
+        let rows =
+            self.snapshot.scan_with_tombstones(&self.qualify(start), &self.qualify(end), direction);
         Box::new(rows.map(|row| row.map(|(key, value)| (key.slice(self.prefix.len()..), value))))
     }
 }

@@ -36,6 +36,14 @@ pub type WriteBatch = Vec<(Bytes, Option<Bytes>)>;
 /// The rows of a scan.
 pub type Rows<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes)>> + 'a>;
 
+/// The rows that a scan visits. A tombstone has no value.
+pub type RowsWithTombstones<'a> = Box<dyn Iterator<Item = Result<(Bytes, Option<Bytes>)>> + 'a>;
+
+/// Keeps the rows that have a value, and the errors.
+pub fn remove_tombstones(rows: RowsWithTombstones<'_>) -> Rows<'_> {
+    Box::new(rows.filter_map(|row| row.map(|(key, value)| Some((key, value?))).transpose()))
+}
+
 /// The order of a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -56,6 +64,19 @@ pub trait IndexRead: Send + Sync {
 
     /// Lazily reads the rows with keys in `[start, end)`. There are none if `start >= end`.
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_>;
+
+    /// As [`Self::scan`], with the tombstones that no compaction has removed yet. Each item therefore
+    /// takes a bounded time.
+    fn scan_with_tombstones(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+    ) -> RowsWithTombstones<'_> {
+        Box::new(
+            self.scan(start, end, direction).map(|row| row.map(|(key, value)| (key, Some(value)))),
+        )
+    }
 }
 
 /// The index of a node. After a crash it holds a prefix of the written batches, which includes

@@ -14,7 +14,7 @@ use super::dirty_keys::{DirtyKeys, merge_keys};
 use super::lsm_files::ErrorReporter;
 use super::row_table::{ReadPoint, RowTable};
 use super::scan::{ScanRange, Source, merge_sources};
-use super::{Direction, IndexRead, Rows};
+use super::{Direction, IndexRead, Rows, RowsWithTombstones, remove_tombstones};
 use crate::Result;
 
 /// The tables of one version of the tree. Their files stay readable until it is dropped.
@@ -109,6 +109,15 @@ impl IndexRead for Snapshot {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction) -> Rows<'_> {
+        remove_tombstones(self.scan_with_tombstones(start, end, direction))
+    }
+
+    fn scan_with_tombstones(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+    ) -> RowsWithTombstones<'_> {
         // The smallest key is one zero byte.
         let start = if start.is_empty() { &[0] } else { start };
         if start >= end {
@@ -119,10 +128,10 @@ impl IndexRead for Snapshot {
         let sources: Vec<_> = std::iter::once(self.scan_unflushed(&range))
             .chain(tables.runs.iter().map(|run| range.scan_run(run)))
             .collect();
-        Box::new(merge_sources(sources, direction).filter_map(|item| match item {
-            Ok(item) if item.is_tombstone() => None,
-            Ok(item) => Some(Ok((item.key.user_key.into(), item.value.into()))),
-            Err(error) => Some(Err(errors.report(error))),
+        Box::new(merge_sources(sources, direction).map(|item| match item {
+            Ok(item) if item.is_tombstone() => Ok((item.key.user_key.into(), None)),
+            Ok(item) => Ok((item.key.user_key.into(), Some(item.value.into()))),
+            Err(error) => Err(errors.report(error)),
         }))
     }
 }
