@@ -14,7 +14,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use indicatif::ProgressBar;
-use tiermem_client::api::{ExportGroupRequest, GetOverridesRequest, Overrides, export_part::Part};
+use tiermem_client::api::{
+    ExportGroupRequest, GetOverridesRequest, ListGroupsRequest, Overrides, export_part::Part,
+};
 use tiermem_client::{Client, ErrorKind};
 
 use super::data_file::{self, DataReader, DataWriter, GroupValidator, Position};
@@ -56,10 +58,11 @@ impl ExportArguments {
     /// Starts or resumes the export.
     pub async fn run(self) -> Result<()> {
         let (start_time, client) = (Instant::now(), self.connection.create_client()?);
+        let source_id = fetch_source_id(&client, self.namespace.as_deref()).await?;
         let (overrides, mut groups) = self.list_groups(&client).await?;
         let directory = &self.output_directory;
         let _lock = lock_directory(directory)?;
-        let mut manifest = self.open_manifest(&client)?;
+        let mut manifest = self.open_manifest(&client, source_id)?;
         let (mut ends, kept_groups) = scan_files(directory).await?;
         groups.retain(|group| !kept_groups.contains(group));
         let kept_count = kept_groups.len();
@@ -89,6 +92,12 @@ impl ExportArguments {
         let ends = ends.with_context(|| {
             format!("the export to {directory:?} is incomplete; repeat the command to resume it")
         })?;
+        check_source(
+            directory,
+            &manifest,
+            &fetch_source_id(&exporter.client, self.namespace.as_deref()).await?,
+        )?;
+        manifest.source_id.clear();
         let file_bytes = ends.iter().map(|end| end.size).sum();
         manifest.overrides =
             overrides.into_iter().map(|(name, value)| (name, value.into())).collect();
@@ -136,7 +145,7 @@ impl ExportArguments {
     }
 
     /// Loads the manifest of an interrupted export, or creates one in an empty directory.
-    fn open_manifest(&self, client: &Client) -> Result<Manifest> {
+    fn open_manifest(&self, client: &Client, source_id: String) -> Result<Manifest> {
         let (directory, tenant) = (&self.output_directory, client.get_tenant());
         if !directory.join(manifest::FILE_NAME).exists() {
             for entry in fs::read_dir(directory)? {
@@ -152,6 +161,7 @@ impl ExportArguments {
                 namespace: self.namespace.clone(),
                 overrides: BTreeMap::new(),
                 files: None,
+                source_id,
             };
             return manifest.store(directory).map(|()| manifest);
         }
@@ -169,8 +179,26 @@ impl ExportArguments {
                 .map_or("all namespaces".into(), |name| format!("namespace {name:?}")),
             manifest.tenant,
         );
+        check_source(directory, &manifest, &source_id)?;
         Ok(manifest)
     }
+}
+
+/// Identifies the cluster and the incarnation of the tenant. The listed namespace need not exist.
+async fn fetch_source_id(client: &Client, namespace: Option<&str>) -> Result<String> {
+    let namespace = namespace.unwrap_or("export").to_owned();
+    let request = ListGroupsRequest { namespace, limit: 1, ..Default::default() };
+    Ok(client.list_groups_page(request).await?.source_id)
+}
+
+fn check_source(directory: &Path, manifest: &Manifest, source_id: &str) -> Result<()> {
+    ensure!(
+        manifest.source_id == source_id,
+        "the export in {directory:?} began in another cluster, before a restore or an upgrade, or \
+         with a deleted tenant {:?}; choose another directory",
+        manifest.tenant
+    );
+    Ok(())
 }
 
 /// Creates `directory` if necessary, and excludes other exports until the result is dropped.

@@ -61,6 +61,7 @@ fn fuzz_export_manifest() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join(FILE_NAME);
     let manifest = Manifest {
+        source_id: String::new(),
         id: "id".into(),
         tenant: "tenant".into(),
         namespace: None,

@@ -182,15 +182,17 @@ impl Importer {
         self.progress.suspend(|| print_diagnostic(format_args!("warning: {message}")));
     }
 
+    /// `group` has the version of the last imported page, so another client's commit refuses the change.
     async fn set_overrides(
         &self,
         namespace: &str,
-        group: Option<&str>,
+        group: Option<(&str, u64)>,
         Overrides { target, ttl_us }: Overrides,
     ) -> Result<()> {
         let request = SetOverridesRequest {
             namespace: namespace.to_owned(),
-            group: group.map(str::to_owned),
+            group: group.map(|(name, _)| name.to_owned()),
+            if_version: group.map(|(_, version)| version),
             target: Some(target.unwrap_or_default()),
             ttl_us: Some(ttl_us.unwrap_or_default()),
             ..Default::default()
@@ -331,13 +333,21 @@ impl Importer {
                 version = result?;
             }
             for entry in page.entries.iter().filter(|entry| entry.target.is_some()) {
-                let result = group.set_object_target(&entry.name, entry.target).await;
+                let request = SetOverridesRequest {
+                    namespace: group.namespace().to_owned(),
+                    group: Some(group.name().to_owned()),
+                    object: Some(entry.name.clone()),
+                    target: entry.target,
+                    if_version: Some(version),
+                    ..Default::default()
+                };
+                let result = self.client.set_overrides(request).await.map(drop);
                 has_all_targets &= self.check_target(group, result.map_err(Into::into))?;
             }
         }
         if let Some(overrides) = overrides {
             let set_overrides =
-                |value| self.set_overrides(group.namespace(), Some(group.name()), value);
+                |value| self.set_overrides(group.namespace(), Some((group.name(), version)), value);
             if !self.check_target(group, set_overrides(overrides).await)? {
                 has_all_targets = false;
                 set_overrides(Overrides { target: None, ..overrides }).await?;

@@ -35,6 +35,9 @@ pub struct Manifest {
     pub overrides: BTreeMap<String, StoredOverrides>,
     /// The end of each data file; `None` while the export is incomplete.
     pub files: Option<Vec<Position>>,
+    /// The `NamePage::source_id` of the source, while the export is incomplete.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub source_id: String,
 }
 
 /// [`Overrides`] in JSON.

@@ -342,3 +342,48 @@ async fn damaged_export_is_refused_before_any_write() {
     expect_failure(fixture.run("import", &["--namespace=copy"]).await, &["cannot open", data]);
     assert!(list_groups(client, "copy").await.is_empty());
 }
+
+#[tokio::test]
+async fn interrupted_export_does_not_resume_for_the_next_tenant() {
+    let fixture = Fixture::start().await;
+    let (client, options) = (&fixture.cluster.client, ["--tenant=a"]);
+    let tenant = PutTenantRequest { name: "a".into(), create: true, ..Default::default() };
+    client.put_tenant(tenant.clone()).await.unwrap();
+    let group = client.with_tenant("a").unwrap().group("n", "g");
+    group.commit().put("state", generate_data(0, 1 << 20)).await.unwrap();
+    // The limit on the file size lets the export write its manifest, but not its data.
+    let export = fixture.create_command("export", &options);
+    let mut limited = tokio::process::Command::new("sh");
+    limited.args(["-c", "trap '' XFSZ; ulimit -f 16; exec \"$@\"", "sh"]);
+    limited.arg(export.as_std().get_program()).args(export.as_std().get_args());
+    limited.env("TIERMEM_ENDPOINTS", &fixture.command_line.endpoints);
+    expect_failure(limited.output().await.unwrap(), &["is incomplete"]);
+
+    client.delete_tenant_recursively("a").await.unwrap();
+    client.put_tenant(tenant).await.unwrap();
+    expect_failure(fixture.run("export", &options).await, &["deleted tenant"]);
+}
+
+#[tokio::test]
+async fn import_sets_no_ttl_on_a_group_that_another_client_has_modified() {
+    let fixture = Fixture::start().await;
+    let group = fixture.cluster.client.group("n", "g");
+    for name in (0..200).map(|index| index.to_string()) {
+        group.commit().put(&name, "value").await.unwrap();
+        group.set_object_target(&name, Some(Target::from_pin(Tier::Nvme))).await.unwrap();
+    }
+    group.set_ttl(Some(DAY)).await.unwrap();
+    fixture.get_summary("export", &[]).await;
+    group.delete().await.unwrap();
+    let modify = async {
+        while group.stat().await.unwrap().version == 0 {}
+        group.commit().put("state", "value").await.unwrap();
+        group.set_ttl(Some(2 * DAY)).await.unwrap();
+    };
+    // The import fails, unless it ends before the commit. In both cases the later TTL must stay.
+    tokio::join!(fixture.run("import", &[]), modify);
+    let request =
+        GetOverridesRequest { namespace: "n".into(), group: Some("g".into()), object: None };
+    let ttl_us = fixture.cluster.client.get_overrides(request).await.unwrap().ttl_us;
+    assert_eq!(ttl_us.map(Duration::from_micros), Some(2 * DAY));
+}
