@@ -73,6 +73,11 @@ impl UpArguments {
     }
 }
 
+async fn is_declared_lost(cluster: &LocalCluster, name: &str) -> bool {
+    let nodes = cluster.get_status().await.unwrap_or_default().nodes;
+    nodes.iter().any(|node| node.name == name && node.state == "lost")
+}
+
 /// Returns only if the cluster fails to start.
 async fn supervise_cluster(cluster: &mut LocalCluster) -> Result<()> {
     let mut child_exits = signal(SignalKind::child()).context("cannot handle SIGCHLD")?;
@@ -81,6 +86,9 @@ async fn supervise_cluster(cluster: &mut LocalCluster) -> Result<()> {
         match error {
             LaunchError::Timeout { detail, .. } => {
                 print_diagnostic(format_args!("waiting for a healthy cluster: {detail}"));
+            }
+            LaunchError::Exited { name, .. } if is_declared_lost(cluster, &name).await => {
+                print_diagnostic(format_args!("{name} was declared lost, and stays stopped"));
             }
             error => return Err(error.into()),
         }

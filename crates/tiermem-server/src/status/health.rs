@@ -125,11 +125,14 @@ pub(super) fn assess_health(
 /// Reports the unreachable nodes that have been replaced in all shards, so that no shard names them.
 fn list_down_nodes(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Vec<HealthCondition> {
     let is_replaced = |node: &&NodeStatus| {
-        matches!(&*node.state, "down" | "draining")
-            && !node.reachable
+        (node.state == "down" || node.state == "draining" && !node.reachable)
             && !shards.values().any(|replicas| replicas.contains(&node.node_id))
     };
-    let describe_node = |NodeStatus { name, .. }: &NodeStatus| {
+    let describe_node = |NodeStatus { name, reachable, .. }: &NodeStatus| {
+        if *reachable {
+            let cause = format!("node {name} runs, but its peers get no heartbeat from it");
+            return Warning::new("node_down", cause, "reconnect its peer port").into();
+        }
         let (_, cause, remedy) = Problem::UnreachableVoter(name.clone()).describe();
         Warning::new("node_down", cause, remedy).into()
     };
@@ -256,4 +259,17 @@ fn format_condition(HealthCondition { cause, remedy, node_names, .. }: &HealthCo
         [name, others @ ..] => format!("node {name} (also {}): ", format_names("node", others)),
     };
     format!("{subject}{cause}{}{remedy}", if remedy.is_empty() { "" } else { "; " })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn down_node_is_reported_although_its_api_port_answers() {
+        for (state, expected_count) in [("down", 1), ("draining", 0)] {
+            let node = NodeStatus { state: state.into(), reachable: true, ..Default::default() };
+            assert_eq!(list_down_nodes(&[node], &BTreeMap::new()).len(), expected_count);
+        }
+    }
 }
