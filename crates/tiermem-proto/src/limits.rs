@@ -147,8 +147,12 @@ pub fn resolve_page_length(limit: u32) -> Result<usize> {
 
 /// Whether a commit only deletes. No quota refuses such a commit.
 pub fn is_deletion(request: &CommitRequest) -> bool {
-    let deletes = request.delete_group || count_deletions(request) > 0;
-    deletes && request.puts.is_empty() && request.appends.is_empty()
+    has_deletions(request) && request.puts.is_empty() && request.appends.is_empty()
+}
+
+/// Whether a commit deletes or trims anything.
+pub fn has_deletions(request: &CommitRequest) -> bool {
+    request.delete_group || count_deletions(request) > 0
 }
 
 fn count_deletions(request: &CommitRequest) -> usize {

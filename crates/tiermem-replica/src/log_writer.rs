@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_consensus::LogUpdate;
+use tiermem_member::Warning;
 use tiermem_proto::ShardId;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_storage::log::LogWrite;
@@ -21,6 +22,9 @@ const LARGE_INDEX_INTERVAL_COUNT: u32 = 3;
 const LARGE_INDEX_BYTES: u64 = 16 << 20;
 /// Entries stay in memory until a flush, so the next interval ends with one above this size.
 const MAX_UNFLUSHED_LOG_BYTES: u64 = 48 << 20;
+/// A log write that takes longer keeps the node out of all quorums.
+const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+const STALL_CODE: &str = "log_stalled";
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Log writes of any replicas, in order.
@@ -70,6 +74,23 @@ async fn retry_while_full<F: Future<Output = Result<()>>>(operation: impl Fn() -
     }
 }
 
+/// Awaits `write`, and reports a problem while it is overdue. The node still answers heartbeats, so
+/// its leaders count it as active.
+async fn report_stall(host: &ReplicaHost, write: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut write = std::pin::pin!(write);
+    if let Ok(result) = tokio::time::timeout(STALL_THRESHOLD, &mut write).await {
+        return result;
+    }
+    let cause = format!(
+        "a write to the Raft log has not ended within {STALL_THRESHOLD:?}, so this node acknowledges no commit"
+    );
+    let remedy = "free space on its file system or replace the disk, before any other node stops";
+    host.member.warnings.set(Warning::new(STALL_CODE, cause, remedy).mark_unhealthy());
+    let result = write.await;
+    host.member.warnings.clear(STALL_CODE);
+    result
+}
+
 /// Writes all batches that have queued up with one fsync.
 pub(crate) async fn run_log_writer(
     host: Arc<ReplicaHost>,
@@ -82,7 +103,7 @@ pub(crate) async fn run_log_writer(
             batch.needs_index_flush |= next.needs_index_flush;
         }
         if batch.needs_index_flush {
-            retry_while_full(|| host.member.environment.index.flush()).await?;
+            report_stall(&host, retry_while_full(|| host.member.environment.index.flush())).await?;
         }
         let sync = !batch.tokens.is_empty();
         reach_failpoint(host.member.id, "Log.before_write").await;
@@ -93,7 +114,7 @@ pub(crate) async fn run_log_writer(
             host.segments.set_log_full(matches!(result, Err(StorageError::Full(_))));
             result
         };
-        retry_while_full(write_batch).await?;
+        report_stall(&host, retry_while_full(write_batch)).await?;
         host.unflushed_log_bytes.fetch_add(batch.measure_entries(), Ordering::Relaxed);
         reach_failpoint(host.member.id, "Log.after_write").await;
         let _ = host.inbox.send(Input::Persisted(batch.tokens));

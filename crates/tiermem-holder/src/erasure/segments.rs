@@ -65,7 +65,9 @@ pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deleti
             remaining.len()
         ));
         for (segment, request_time) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
-            if request_time.is_none_or(|time| time.elapsed() >= RETRY_INTERVAL) {
+            if request_time.is_none_or(|time| time.elapsed() >= RETRY_INTERVAL)
+                && store.segments.admit_evacuation(*segment, None)
+            {
                 evacuate_segment(store, *segment).await?;
                 *request_time = Some(Instant::now());
             }

@@ -292,6 +292,15 @@ impl CommitUpload {
         if self.permit.is_bulk_work() && self.batch.size > 0 {
             self.start_batch().await?;
         }
+        // A deletion may leave a marker without a value, unless the device itself is full.
+        let is_exempt = limits::is_deletion(&self.header)
+            || (limits::has_deletions(&self.header)
+                && !self.node.store.segments.is_limited_by_device());
+        let row_bytes = prost::Message::encoded_len(&self.header) as u64;
+        if !is_exempt && row_bytes > self.values.iter().map(|value| value.size).sum() {
+            let release_call = || self.permit.release_call();
+            self.node.store.wait_for_row_space(&self.shard, row_bytes, release_call).await?;
+        }
         let last = std::mem::take(&mut self.batch);
         if self.in_flight.is_empty() {
             self.inline_reservation =

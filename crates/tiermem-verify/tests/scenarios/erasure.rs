@@ -52,7 +52,7 @@ async fn poll_erasure(scenario: &Scenario) -> Vec<String> {
     service.erase(1).await.map_or_else(|error| vec![error.message], |response| response.pending)
 }
 
-async fn wait_for_erasure(scenario: &Scenario) -> Result<()> {
+pub async fn wait_for_erasure(scenario: &Scenario) -> Result<()> {
     let result =
         wait_until("it is erased", 120, async || poll_erasure(scenario).await.is_empty()).await;
     let pending = poll_erasure(scenario).await;

@@ -8,6 +8,7 @@ use tiermem_proto::{ErrorKind, api};
 use tiermem_verify::simulation::ClusterOptions;
 use tiermem_verify::workload::Store;
 
+use crate::erasure::wait_for_erasure;
 use crate::fixture::{Scenario, run_script_with_options, sleep_seconds, wait_until};
 use crate::placement::build_put;
 
@@ -37,18 +38,30 @@ async fn fill_tier(scenario: &Scenario) -> usize {
     object_count
 }
 
+/// Fills the tier, and then deletes one of each `step` objects.
+async fn create_sparse_garbage(scenario: &Scenario, step: usize) -> Result<()> {
+    let object_count = fill_tier(scenario).await;
+    sleep_seconds(10).await;
+    let deletions = (0..GROUP_COUNT).map(|group| {
+        let indexes = (group..object_count).step_by(GROUP_COUNT).filter(|index| index % step == 0);
+        let (deletes, puts) = (indexes.map(|index| index.to_string()).collect(), Vec::new());
+        scenario.client.commit(api::CommitRequest { deletes, puts, ..build_indexed_put(group) })
+    });
+    Ok(futures::future::try_join_all(deletions).await.map(drop)?)
+}
+
+#[test]
+fn erasure_ends_on_a_full_tier() -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
+        create_sparse_garbage(scenario, 19).await?;
+        wait_for_erasure(scenario).await
+    })
+}
+
 #[test]
 fn commits_resume_after_a_fifth_of_a_full_tier_is_deleted() -> Result<()> {
     run_script_with_options(create_options(), async |scenario| {
-        let object_count = fill_tier(scenario).await;
-        sleep_seconds(10).await;
-        let deletions = (0..GROUP_COUNT).map(|group| {
-            let indexes = (group..object_count).step_by(GROUP_COUNT).filter(|index| index % 5 == 0);
-            let deletes = indexes.map(|index| index.to_string()).collect();
-            let puts = Vec::new();
-            scenario.client.commit(api::CommitRequest { deletes, puts, ..build_indexed_put(group) })
-        });
-        futures::future::try_join_all(deletions).await?;
+        create_sparse_garbage(scenario, 5).await?;
         let is_accepted =
             async || scenario.client.commit(build_put("new", "value", 4 << 20)).await.is_ok();
         sleep_seconds(60).await;
@@ -57,7 +70,6 @@ fn commits_resume_after_a_fifth_of_a_full_tier_is_deleted() -> Result<()> {
 }
 
 #[test]
-#[ignore = "SPACE-2"]
 fn full_tier_refuses_a_commit_of_only_names() -> Result<()> {
     let mut options = create_options();
     options.config.nvme.capacity = ByteSize::mib(16);
