@@ -93,11 +93,11 @@ fn eviction_within_the_recall_window_is_reported_by_each_leader() -> Result<()> 
 #[test]
 fn voter_that_cannot_write_its_log_is_a_problem() -> Result<()> {
     run_script(async |scenario| {
-        let log = scenario.cluster.get_machine(scenario.list_followers()?[0]).get_storage().log;
-        log.set_full(true);
+        let storage = scenario.cluster.get_machine(scenario.list_followers()?[0]).get_storage();
+        storage.set_full(true);
         scenario.write_turns().await?;
         ensure!(scenario.wait_for_condition("log_stalled").await?.is_problem);
-        log.set_full(false);
+        storage.set_full(false);
         scenario.wait_for_no_conditions().await
     })
 }
