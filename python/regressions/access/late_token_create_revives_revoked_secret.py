@@ -1,0 +1,103 @@
+"""Before `upgrade finalize`, an abandoned attempt of `token create` makes the secret of a revoked token valid again.
+
+Promise: S3 (a revoked token is refused).
+Trigger: all nodes of a cluster of TIERMEM_RELEASED_BINARY are upgraded to TIERMEM_BINARY. The link from the operator to one
+node gains 15 s of latency when `token create` sends its request. The command retries at another node and succeeds. The
+operator revokes the token before the first attempt arrives. `--control` runs `upgrade finalize` first.
+Expected: the revoked secret reads nothing, also with the next token ID.
+"""
+
+import contextlib
+import os
+import queue
+import socket
+import threading
+import time
+
+import _cluster
+from _cluster import BINARY, run_main, start_cluster, wait_until
+
+TENANT, DELAY_S = "customer-acme", 15
+LABEL, TLS_APPLICATION_DATA = "x" * 250, b"\x17"
+
+
+def start_delay_proxy(endpoint, delay_s):
+    """Delays the traffic to `endpoint` by `delay_s` from the first TLS record that is large enough for LABEL. Returns its address."""
+    listener, (host, port) = socket.create_server(("127.0.0.1", 0)), endpoint.rsplit(":", 1)
+    delay_event = threading.Event()
+
+    def receive_chunks(source, chunks, is_request):
+        data = b"x"
+        while data:
+            try:
+                data = source.recv(65536)
+            except OSError:
+                data = b""
+            if is_request and data[:1] == TLS_APPLICATION_DATA and len(data) > len(LABEL) + 100:
+                delay_event.set()
+            chunks.put(
+                (time.monotonic() + (delay_s if is_request and delay_event.is_set() else 0), data)
+            )
+
+    def send_chunks(chunks, target):
+        data = b"x"
+        while data:
+            due_time, data = chunks.get()
+            time.sleep(max(0, due_time - time.monotonic()))
+            with contextlib.suppress(OSError):
+                target.sendall(data) if data else target.shutdown(socket.SHUT_WR)
+
+    def accept_connections():
+        while True:
+            client, server = listener.accept()[0], socket.create_connection((host, int(port)))
+            for source, target in [(client, server), (server, client)]:
+                chunks = queue.Queue()
+                threading.Thread(
+                    target=receive_chunks, args=(source, chunks, source is client), daemon=True
+                ).start()
+                threading.Thread(target=send_chunks, args=(chunks, target), daemon=True).start()
+
+    threading.Thread(target=accept_connections, daemon=True).start()
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def show_bug(is_control):
+    _cluster.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+    with start_cluster(has_credentials=True) as cluster:
+
+        def run_checked(*arguments, **variables):
+            result = cluster.run_command(*arguments, **variables)
+            assert result.returncode == 0, (arguments, result.stderr)
+            return result.stdout.strip()
+
+        _cluster.BINARY = BINARY
+        for index, node in enumerate(cluster.nodes):
+            cluster.kill_node(index)
+            node["command"][0] = BINARY
+            cluster.start_node(index)
+            wait_until(cluster.is_healthy, 60, "the cluster is healthy")
+        if is_control:
+            run_checked("upgrade", "finalize")
+        run_checked("tenant", "create", TENANT)
+        run_checked("put", "bela/trip/state", "--value", "Lisbon", "--tenant", TENANT)
+        proxy_address = start_delay_proxy(cluster.endpoints[4], DELAY_S)
+        start_time = time.monotonic()
+        token = run_checked(
+            "token", "create", TENANT, "--label", LABEL, "--endpoints", proxy_address
+        )
+        prefix, tenant, token_id, secret = token.split(".")
+        run_checked("token", "revoke", token_id)
+        assert cluster.run_command("get", "bela/trip/state", TIERMEM_TOKEN=token).returncode != 0
+        assert 1 < time.monotonic() - start_time < DELAY_S, (
+            "the first attempt was not abandoned within the delay"
+        )
+        time.sleep(DELAY_S + 3)
+        next_token = f"{prefix}.{tenant}.{int(token_id) + 1}.{secret}"
+        result = cluster.run_command("get", "bela/trip/state", TIERMEM_TOKEN=next_token)
+        print(
+            f"expected: a refusal\nactual: {result.stdout or result.stderr.strip()}\n{run_checked('token', 'list')}"
+        )
+        return result.returncode == 0
+
+
+run_main(show_bug)

@@ -1,0 +1,54 @@
+"""Promise X2: `restore` rebuilds a cluster from the bucket alone.
+
+Trigger: the archive has space for the claim of a restore, but not for a second copy of the rows.
+
+Expected: `restore` exits within 40 s, with 0 or with an error that names the full archive.
+With --control, the archive has free space.
+"""
+
+import os
+import re
+import subprocess
+
+from _deployment import ARCHIVE_PORT, run_scenario, start_deployment
+
+import tiermem
+
+FREE_BYTES = 100_000
+
+
+def check_restore(is_control: bool) -> bool:
+    with start_deployment() as deployment:
+        source = deployment.create_cluster()
+        client = tiermem.Client(source.endpoints)
+        for index in range(30):
+            client.group("app", f"group-{index}").commit(
+                puts={os.urandom(50).hex(): b"value" for _ in range(200)}
+            )
+        source.run_command("backup")
+        source.kill_all_nodes()
+        listing = deployment.request_object("GET", "?list-type=2").decode()
+        capacity = sum(map(int, re.findall(r"<Size>(\d+)</Size>", listing))) + (
+            1 << 30 if is_control else FREE_BYTES
+        )
+        deployment.processes[0].kill()
+        deployment.processes[0].wait()
+        (deployment.directory / "config.toml").write_text(
+            f'archive.emulator.capacity = "{capacity} B"'
+        )
+        deployment.start_archive(ARCHIVE_PORT)
+
+        restored = deployment.start_empty_nodes()
+        try:
+            result = restored.try_command("restore", timeout_s=40)
+        except subprocess.TimeoutExpired as error:
+            print(
+                f"expected: restore exits\nactual:   it still runs after 40 s: {error.stderr.decode()}"
+            )
+            print(restored.try_command("status").stdout)
+            return True
+        print(f"restore exits with {result.returncode}: {result.stderr}")
+        return result.returncode != 0 and "full" not in result.stderr
+
+
+run_scenario(check_restore)
