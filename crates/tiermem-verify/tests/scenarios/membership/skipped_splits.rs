@@ -34,6 +34,8 @@ fn parent_installs_a_snapshot_only_after_the_node_has_the_child() -> Result<()> 
             scenario.get_replica_status(4, shard_id).map_or(0, |status| status.applied_index)
         };
         scenario.write_turns().await?;
+        // The node applies all entries of its log, so that only a snapshot can advance it later.
+        sleep_seconds(5).await;
         scenario.cluster.partition(&[4]);
         split_shard(scenario).await?;
         for group in 0..30 {

@@ -1,0 +1,11 @@
+# QUORUM-21: `upgrade finalize` is refused because of a drained node
+
+A model tester found it. A drained node that still ran the old build prevented the activation, against the manual.
+
+**Cause.** A drained node was exempt only if it did not answer.
+
+**Fix.** It is exempt once its moves have finished.
+
+**Test.** `old_build_prevents_the_activation_until_its_node_is_drained`.
+
+**Cost.** None known.
