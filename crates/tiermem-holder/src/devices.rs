@@ -63,7 +63,24 @@ pub(crate) async fn run_device_checks(store: Arc<PayloadStore>) {
             }
         }
     };
-    tokio::join!(biased; run_checks, run_probes);
+    tokio::join!(biased; run_checks, run_probes, check_service_count(&store));
+}
+
+/// Stops a node that has started with fewer archive services than the cluster uses.
+async fn check_service_count(store: &PayloadStore) {
+    let count @ 1.. = store.member.environment.archive_service_count else { return };
+    let expected_count = loop {
+        match store.packs.read_service_count().await {
+            Ok(expected_count) => break expected_count,
+            Err(_) => tokio::time::sleep(IDLE_PROBE_INTERVAL).await,
+        }
+    };
+    if count < expected_count {
+        store.member.tasks.fail(StorageError::Fatal(format!(
+            "--archive names {count} of the {expected_count} archive services that have the packs of \
+             this cluster; list all of them"
+        )));
+    }
 }
 
 fn check_archive(health: &ArchiveHealth, warnings: &Warnings) {

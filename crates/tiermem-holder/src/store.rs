@@ -63,9 +63,13 @@ impl PayloadStore {
     ) -> Arc<Self> {
         let member = replicas.member.clone();
         let (archive, admission) = (member.environment.archive.clone(), Admission::default());
+        let owner = member.clone();
+        let get_published_claim =
+            move || owner.get_map().extension.ownership.as_ref()?.published_claim;
         Arc::new(Self {
             packs: PackStore::with_admission(archive, member.cluster.cluster_id, admission.clone())
-                .with_scheduler(segments.scheduler().clone()),
+                .with_scheduler(segments.scheduler().clone())
+                .with_identity(member.environment.archive_service_count, get_published_claim),
             member,
             replicas,
             dram,

@@ -31,6 +31,8 @@ pub struct Environment {
     pub index: Arc<dyn Index>,
     pub log: Arc<dyn LogStore>,
     pub archive: Arc<dyn ObjectStore>,
+    /// The number of bundled services that `--archive` names.
+    pub archive_service_count: usize,
     /// The directory with the index and the log that an earlier boot has set aside.
     pub quarantine_path: Option<std::path::PathBuf>,
     /// Whether the node started with segments, or with metadata that it set aside as a member.

@@ -151,6 +151,9 @@ impl Engine {
                 let action = attempt.plan_step(&view.rows, &view.get_context());
                 (self.member.check_index(action)?, view.topology)
             };
+            if matches!(action, Action::Relocate(_) | Action::Finish) {
+                copier.finish_uploads().await?;
+            }
             match action {
                 Action::Copy(tasks) => {
                     let tasks = self.locate_tasks(tasks).await?;

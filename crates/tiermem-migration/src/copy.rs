@@ -18,13 +18,14 @@ use tiermem_proto::{
 };
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::Payload;
-use tiermem_storage::pack::PackBuilder;
+use tiermem_storage::pack::{ArchiveOperation, PackBuilder};
 use tiermem_storage::scheduler::{CHUNK_BYTES, Priority};
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_transport::split_by_size;
 use tokio::time::Instant;
 
 use crate::engine::{Engine, TICK};
+use crate::upload::PendingUpload;
 
 /// The payload bytes of one peer call, which shares its connection with foreground calls.
 const TRANSFER_BYTES: u64 = 1 << 20;
@@ -104,14 +105,33 @@ pub(crate) struct Copier<'a> {
     /// Keeps the holders from fencing the new segments before an entry refers to them.
     pin: OnceLock<Pin>,
     first_error: OnceLock<Error>,
+    pending_uploads: Mutex<Vec<PendingUpload>>,
     /// Payloads that a read may have left in DRAM only for this promotion.
     transient_copies: Mutex<Vec<(GroupKey, PayloadId)>>,
 }
 
 impl<'a> Copier<'a> {
     pub fn new(engine: &'a Engine, epoch: Epoch, purpose: Purpose) -> Self {
-        let (pack_count, pin, first_error, transient_copies) = Default::default();
-        Self { engine, epoch, purpose, pack_count, pin, first_error, transient_copies }
+        let (pack_count, pin, first_error, pending_uploads, transient_copies) = Default::default();
+        Self {
+            engine,
+            epoch,
+            purpose,
+            pack_count,
+            pin,
+            first_error,
+            pending_uploads,
+            transient_copies,
+        }
+    }
+
+    /// Must succeed before an entry refers to the copies that have been reported.
+    pub async fn finish_uploads(&self) -> Result<()> {
+        let uploads = std::mem::take(&mut *self.pending_uploads.lock());
+        join_all(uploads.into_iter().map(|upload| self.engine.finish_upload(upload)))
+            .await
+            .into_iter()
+            .collect()
     }
 
     /// Ends the attempt, and returns the first failure of a copy.
@@ -185,6 +205,12 @@ impl<'a> Copier<'a> {
     /// Copies at most one pack of payloads.
     async fn copy_chunk(&self, mut tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
         let (migrator, priority) = (&self.engine.migrator, self.select_priority(&tasks, topology));
+        // The timeouts of the archive must not delay the payloads that have lost their redundancy.
+        if self.purpose == Purpose::Repair
+            && migrator.store.packs.get_health().get_failure(ArchiveOperation::Read).is_some()
+        {
+            tasks.retain(|task| !task.verifies_pack);
+        }
         self.verify_packs(&mut tasks, priority).await;
         let mut items: Vec<Item> =
             tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();
@@ -263,9 +289,20 @@ impl<'a> Copier<'a> {
         let ordinal = first_ordinal + self.pack_count.fetch_add(1, Ordering::Relaxed);
         let pack =
             PackId { shard: shard.id, epoch: self.epoch, boot: migrator.member.boot, ordinal };
-        let result = self.engine.upload_pack(pack, builder).await;
-        upload_backoff.record_upload(result.is_ok());
-        let size = result.map_err(|error| self.record_error(error)).ok()?;
+        let result = self.engine.start_upload(pack, builder).await;
+        let result = result.inspect_err(|_| upload_backoff.record_upload(false));
+        let upload = result.map_err(|error| self.record_error(error)).ok()?;
+        let size = upload.sent.size;
+        match self.purpose {
+            // A client waits, so the packs of all rounds are read back together.
+            Purpose::Move => self.pending_uploads.lock().push(upload),
+            _ => self
+                .engine
+                .finish_upload(upload)
+                .await
+                .map_err(|error| self.record_error(error))
+                .ok()?,
+        }
         for (index, offset) in offsets {
             items[index].added.push(Location { file: FileId::Pack(pack), offset });
         }

@@ -14,7 +14,7 @@ use tiermem_proto::api::ScrubCounters;
 use tiermem_proto::{FileId, PackId, Result, ShardId};
 use tiermem_shard::{Command, FileRecord, query};
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::format_pack_path;
+use tiermem_storage::pack::{ArchiveOperation, format_pack_path};
 use tiermem_storage::scheduler::Priority;
 use tiermem_transport::split_by_size;
 
@@ -27,6 +27,8 @@ const READ_BYTES: u64 = 4 << 20;
 const DIRECTORY_BYTES: u64 = 256 << 10;
 const LISTED_PACKS_PER_REQUEST: usize = 1000;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const MAX_FAILURE_COUNT: usize = 3;
+const VERIFICATION_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_REPORTED_PACK_COUNT: usize = 4;
 
 /// The pass that this node has last run over a shard. It is not replicated: another leader reads
@@ -170,7 +172,7 @@ impl Engine {
 
     /// Reads `pack`, and marks it if it is damaged. It fails if the archive does not answer.
     async fn scrub_pack(&self, pack: PackId, length: u64) -> Result<()> {
-        match self.verify_pack(pack, length).await {
+        match self.verify_pack_with_retries(pack, length).await {
             Ok(()) => self.update_pack_counters(|counters| counters.verified_bytes += length),
             Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) => {
                 // A pack is deleted after its last reference, which a deposed leader may still see.
@@ -190,6 +192,25 @@ impl Engine {
             Err(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    /// A pack that keeps failing while the archive answers other requests counts as damaged.
+    async fn verify_pack_with_retries(
+        &self,
+        pack: PackId,
+        length: u64,
+    ) -> Result<(), StorageError> {
+        let mut failure_count = 0;
+        loop {
+            let result = self.verify_pack(pack, length).await;
+            let Err(StorageError::Unavailable(cause)) = result else { return result };
+            self.store.packs.check_identity(ArchiveOperation::Read).await?;
+            failure_count += 1;
+            if failure_count == MAX_FAILURE_COUNT {
+                return Err(StorageError::Corrupt(cause));
+            }
+            tokio::time::sleep(VERIFICATION_RETRY_DELAY).await;
+        }
     }
 
     async fn verify_pack(&self, pack: PackId, length: u64) -> Result<(), StorageError> {

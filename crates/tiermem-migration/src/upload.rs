@@ -11,15 +11,27 @@ use tiermem_proto::{Error, PackId, Result};
 use tiermem_shard::uploads::inventory::PackContents;
 use tiermem_shard::uploads::{UploadStep, list_abandoned_uploads};
 use tiermem_shard::{Command, Outcome};
-use tiermem_storage::pack::{OpenRequests, PackBuilder};
+use tiermem_storage::pack::{OpenRequests, PackBuilder, SentPack};
 
 use crate::engine::Engine;
 use crate::ownership::authorize_upload;
 use crate::packs::REQUEST_CONCURRENCY;
 
+/// An upload whose PUT has succeeded. No entry may refer to it before [`Engine::finish_upload`].
+pub(crate) struct PendingUpload {
+    pack: PackId,
+    pub sent: SentPack,
+    contents: PackContents,
+    open_requests: OpenRequests,
+}
+
 impl Engine {
-    /// Uploads `pack` for its open attempt, and returns its size.
-    pub(crate) async fn upload_pack(&self, pack: PackId, builder: PackBuilder) -> Result<u64> {
+    /// Sends `pack` for its open attempt.
+    pub(crate) async fn start_upload(
+        &self,
+        pack: PackId,
+        builder: PackBuilder,
+    ) -> Result<PendingUpload> {
         authorize_upload(&self.migrator.ownership).await?;
         // During an outage this fails, so that the retries do not leave one tombstone each.
         self.fence_abandoned_uploads().await?;
@@ -30,15 +42,23 @@ impl Engine {
         reach_failpoint(self.member.id, "Upload.before_put").await;
         let contents = PackContents::from_groups(builder.list_groups());
         let open_requests = OpenRequests::default();
-        let result = self.store.packs.upload_counted(pack, builder, &open_requests).await;
+        let result = self.store.packs.send_pack(pack, builder, &open_requests).await;
         if open_requests.is_empty() {
-            let step = match result {
-                Ok(size) => UploadStep::Complete { pack, size, contents },
-                Err(_) => UploadStep::End(pack),
-            };
-            self.propose_upload_step(step).await?;
+            self.propose_upload_step(UploadStep::End(pack)).await?;
         }
-        Ok(result?)
+        Ok(PendingUpload { pack, sent: result?, contents, open_requests })
+    }
+
+    /// Reads the pack of `upload` back, and records its end.
+    pub(crate) async fn finish_upload(&self, upload: PendingUpload) -> Result<()> {
+        let PendingUpload { pack, sent, contents, open_requests } = upload;
+        let result = self.store.packs.verify_upload(sent, &open_requests).await;
+        self.upload_backoff.record_upload(result.is_ok());
+        let size = result?;
+        if open_requests.is_empty() {
+            self.propose_upload_step(UploadStep::Complete { pack, size, contents }).await?;
+        }
+        Ok(())
     }
 
     /// Ensures that the uploads of closed attempts add no further pack to the archive.

@@ -32,6 +32,7 @@ pub(crate) struct Host {
     pub directory_identity: DirectoryIdentity,
     pub peer_listener: Arc<TcpListener>,
     pub archive: Arc<dyn ObjectStore>,
+    pub archive_service_count: usize,
     pub security: Security,
     pub workers: Workers,
 }
@@ -182,6 +183,7 @@ impl Host {
             index: metadata.index.clone(),
             log: metadata.log.clone(),
             archive: self.archive.clone(),
+            archive_service_count: self.archive_service_count,
             directory_identity: self.directory_identity.clone(),
             has_earlier_files: self.directory.has_member_files(),
             quarantine_path: Some(self.directory.get_quarantine_path()),

@@ -84,6 +84,7 @@ impl NodeServer {
             directory_identity,
             peer_listener,
             archive,
+            archive_service_count: options.list_archive_services().len(),
             security,
             workers,
         };

@@ -113,7 +113,7 @@ impl ServerOptions {
             }
             (None, _) => pack::connect(url, archive.endpoint.as_deref()),
         };
-        let store = match &self.archive_addresses[..] {
+        let store = match &self.list_archive_services()[..] {
             [] => connect(None),
             addresses => {
                 let stores = addresses.iter().map(Some).map(connect);
@@ -121,6 +121,12 @@ impl ServerOptions {
             }
         };
         store.map_err(|error| ServerError::InvalidOptions(error.to_string()))
+    }
+
+    /// The `archive_addresses` without repetitions, which would count as further services.
+    pub(crate) fn list_archive_services(&self) -> Vec<SocketAddr> {
+        let mut seen = std::collections::BTreeSet::new();
+        self.archive_addresses.iter().copied().filter(|address| seen.insert(*address)).collect()
     }
 
     /// The address of the peer port. The options must be valid.

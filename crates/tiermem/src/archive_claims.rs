@@ -23,7 +23,7 @@ pub enum ClaimCommand {
         connection: Connection,
     },
     /// After a move or a restore, declare that the original and all other copies never run again.
-    /// The packs that only they need are deleted
+    /// The packs that only they need are deleted. It also accepts an archive that has lost its contents
     TakeOwnership {
         #[command(flatten)]
         connection: Connection,

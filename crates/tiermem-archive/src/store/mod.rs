@@ -300,6 +300,10 @@ impl Store {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(StoreError::NoSuchKey(key.into()))
             }
+            // The next start ignores a truncated file too.
+            Ok(file) if file.metadata()?.len() < record.size => {
+                Err(StoreError::NoSuchKey(key.into()))
+            }
             file => Ok((file?, record)),
         }
     }

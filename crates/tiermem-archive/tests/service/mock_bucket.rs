@@ -4,11 +4,13 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::http::request::Parts;
 use hyper::{Request, Response, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use s3s::Body;
 use tokio::net::TcpListener;
 
 /// Returns the status and the S3 error code with which a request is refused.
@@ -23,7 +25,11 @@ pub struct Bucket {
     pub versions: Vec<(usize, Option<usize>)>,
     pub requests: Vec<Parts>,
     pub select_refusal: Option<SelectRefusal>,
+    /// The reply to a PUT, and that to a HEAD of its key, takes this long.
+    pub put_delay: std::time::Duration,
     key: String,
+    /// The path and the body of the latest PUT.
+    upload: (String, Bytes),
 }
 
 impl Bucket {
@@ -35,6 +41,7 @@ impl Bucket {
         {
             return response
                 .status(status)
+                .header("location", "/maintenance")
                 .body(format!("<Error><Code>{code}</Code></Error>"))
                 .unwrap();
         }
@@ -92,6 +99,17 @@ impl Bucket {
     }
 }
 
+/// The reply to a ranged GET of all of `data`.
+pub fn create_object_response(data: Bytes) -> Response<Body> {
+    let range = format!("bytes 0-{}/{}", data.len() - 1, data.len());
+    let response = Response::builder().status(206).header("etag", "\"0\"");
+    response
+        .header("content-length", data.len())
+        .header("content-range", range)
+        .body(data.into())
+        .unwrap()
+}
+
 /// Starts a service that ends with the runtime, and returns its endpoint and its state.
 pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -101,8 +119,20 @@ pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
     let service = service_fn(move |request: Request<Incoming>| {
         let (bucket, (head, body)) = (served_bucket.clone(), request.into_parts());
         async move {
-            let body_size = body.collect().await.unwrap().to_bytes().len();
-            Ok::<_, Infallible>(bucket.lock().handle_request(&head, body_size))
+            let body = body.collect().await.unwrap().to_bytes();
+            if head.method == "PUT" {
+                bucket.lock().upload = (head.uri.path().into(), body.clone());
+            }
+            let (path, data) = bucket.lock().upload.clone();
+            let delay = bucket.lock().put_delay
+                * u32::from(path == head.uri.path() && head.method != "GET");
+            tokio::time::sleep(delay).await;
+            Ok::<_, Infallible>(match (head.method.as_str(), head.uri.path()) {
+                ("GET", "/maintenance") => create_object_response("maintenance".into()),
+                ("GET", requested) if requested == path => create_object_response(data),
+                ("HEAD", _) => Response::builder().status(404).body(Body::empty()).unwrap(),
+                _ => bucket.lock().handle_request(&head, body.len()).map(Body::from),
+            })
         }
     });
     tokio::spawn(async move {

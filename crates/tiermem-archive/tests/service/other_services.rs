@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tiermem_proto::{BootId, Epoch, PackId, ShardId};
+use tiermem_proto::{BootId, Epoch, GroupKey, PackId, PayloadId, ShardId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::pack::{OpenRequests, PackBuilder, PackStore, connect_with_variables};
 
@@ -175,4 +175,32 @@ async fn deletion_fails_while_a_version_cannot_be_deleted() {
         packs.delete(PACK).await.unwrap();
         assert_eq!(bucket.lock().list_sizes(), []);
     }
+}
+
+#[tokio::test]
+async fn redirected_put_or_delete_is_not_a_success() {
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().select_refusal = Some(Box::new(|_| Some((303, "SeeOther"))));
+    let packs = connect_packs(&endpoint, "").unwrap();
+    let upload = async { packs.upload(PACK, PackBuilder::default()).await.map(drop) };
+    let results = tokio::join!(upload, packs.delete(PACK), packs.replace_with_tombstone(PACK));
+    for result in <[_; 3]>::from(results) {
+        assert!(
+            result.as_ref().is_err_and(|error| error.to_string().contains("303")),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn slow_upload_completes_on_a_service_that_locks_its_key() {
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().put_delay = std::time::Duration::from_secs(6);
+    let (mut builder, data) = (PackBuilder::default(), bytes::Bytes::from(vec![7; 1 << 20]));
+    for sequence in 0..16 {
+        let (id, checksum) = (PayloadId { boot: BOOT, sequence }, codec::compute_checksum(&data));
+        let payload = tiermem_storage::Payload { id, checksum, data: data.clone() };
+        builder.add(&GroupKey::new("tenant", "namespace", "group"), payload).unwrap();
+    }
+    connect_packs(&endpoint, "").unwrap().upload(PACK, builder).await.unwrap();
 }

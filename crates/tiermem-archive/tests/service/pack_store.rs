@@ -386,3 +386,23 @@ async fn unrelated_keys_hide_no_cluster() {
     let packs = PackStore::new(store.unwrap(), cluster_id);
     assert_eq!(packs.list_cluster_ids().await.unwrap(), [cluster_id]);
 }
+
+#[tokio::test]
+async fn tombstone_is_an_absent_pack_and_no_failure_of_the_archive() {
+    let ((_service, packs), pack) = (start_service().await, TestPack::new(0, 1, 100));
+    packs.replace_with_tombstone(pack.id).await.unwrap();
+    let result = packs.read_directory(pack.id).await;
+    assert!(matches!(result, Err(StorageError::NotFound(_))), "{result:?}");
+    assert!(!packs.get_health().has_failure());
+}
+
+#[tokio::test]
+async fn file_that_is_truncated_while_the_service_runs_is_a_lost_pack() {
+    let ((service, packs), pack) = (start_service().await, TestPack::new(0, 1, 100_000));
+    pack.upload(&packs).await.unwrap();
+    for file in std::fs::read_dir(service.directory.path().join("data/buckets/tiermem")).unwrap() {
+        std::fs::write(file.unwrap().path(), "truncated").unwrap();
+    }
+    let result = pack.verify(&packs).await;
+    assert!(matches!(result, Err(StorageError::NotFound(_))), "{result:?}");
+}

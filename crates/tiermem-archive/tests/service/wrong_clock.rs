@@ -22,6 +22,7 @@ impl s3s::S3 for EmptyService {}
 struct ServiceState {
     time: SystemTime,
     statuses: Vec<u16>,
+    previous_body: bytes::Bytes,
 }
 
 async fn has_valid_signature(request: Request<Body>) -> bool {
@@ -49,9 +50,14 @@ async fn answer_request(
     let (head, body) = request.into_parts();
     let is_current =
         (earliest..latest).contains(&head.headers["x-amz-date"].to_str().unwrap().to_owned());
-    let request = Request::from_parts(head, body.collect().await.unwrap().to_bytes().into());
+    let (is_get, body) = (head.method == "GET", body.collect().await.unwrap().to_bytes());
+    let previous_body = std::mem::replace(&mut state.lock().previous_body, body.clone());
+    let request = Request::from_parts(head, body.into());
     let status = if is_current && has_valid_signature(request).await { 200 } else { 403 };
     state.lock().statuses.push(status);
+    if is_get && status == 200 {
+        return Ok(crate::mock_bucket::create_object_response(previous_body));
+    }
     let date = format_time(time, TimestampFormat::HttpDate);
     Response::builder()
         .status(status)
@@ -63,7 +69,11 @@ async fn answer_request(
 #[tokio::test]
 async fn requests_are_signed_with_the_time_of_the_service() {
     let (now, skew) = (SystemTime::now(), Duration::from_secs(90 * 86_400));
-    let state = Arc::new(Mutex::new(ServiceState { time: now, statuses: Vec::new() }));
+    let state = Arc::new(Mutex::new(ServiceState {
+        time: now,
+        statuses: Vec::new(),
+        previous_body: "".into(),
+    }));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let service_state = state.clone();
@@ -84,7 +94,7 @@ async fn requests_are_signed_with_the_time_of_the_service() {
         ("corrected", now, &[403, 200, 200, 200]),
     ];
     for (case_name, time, expected_statuses) in cases {
-        *state.lock() = ServiceState { time, statuses: Vec::new() };
+        *state.lock() = ServiceState { time, statuses: Vec::new(), previous_body: "".into() };
         packs.upload(PACK, PackBuilder::default()).await.expect(case_name);
         packs.delete(PACK).await.expect(case_name);
         assert_eq!(state.lock().statuses, expected_statuses, "case: {case_name}");

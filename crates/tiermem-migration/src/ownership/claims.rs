@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::{ArchiveOwnership, ClusterMap, OwnershipCommand};
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::{Claim, format_claim_id};
+use tiermem_storage::pack::{ArchiveOperation, Claim, format_claim_id};
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -102,6 +102,27 @@ fn may_include_owner(claims: &[Option<Claim>]) -> bool {
     claims.iter().any(|claim| claim.as_ref().is_none_or(|claim| !claim.is_copy))
 }
 
+fn report_missing_claims(manager: &ClaimManager) -> ClaimError {
+    let (packs, operation) = (&manager.store.packs, ArchiveOperation::Read);
+    let _ = packs.record_blocked_request::<()>(operation, packs.create_missing_claim_error());
+    packs.create_missing_claim_error().into()
+}
+
+/// Makes the services that this node reaches the archive of the cluster, whatever they have lost.
+async fn adopt_archive(manager: &ClaimManager) -> Result<(), StorageError> {
+    let packs = &manager.store.packs;
+    if packs.check_identity(ArchiveOperation::Read).await.is_ok() {
+        return Ok(());
+    }
+    packs.register_services(manager.member.environment.archive_service_count).await?;
+    match get_ownership(manager).published_claim {
+        Some(id) if packs.list_claims().await?.is_empty() => {
+            packs.write_claim(id, describe_cluster(&manager.member.get_map())).await
+        }
+        _ => Ok(()),
+    }
+}
+
 impl ClaimKeeper {
     /// Whether this boot has seen a claim of its history in the archive.
     pub fn has_claim(&self) -> bool {
@@ -133,6 +154,10 @@ impl ClaimKeeper {
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
         let mut listed = manager.store.packs.list_claims().await?;
         let previous = get_ownership(manager);
+        let is_required = previous.published_claim.is_some();
+        if is_required && listed.is_empty() {
+            return Err(report_missing_claims(manager));
+        }
         let own_count = listed.iter().filter(|id| previous.has_claim(**id)).count();
         let has_listed_claim = own_count > 0;
         let is_superseded =
@@ -163,7 +188,14 @@ impl ClaimKeeper {
                 Err(StorageError::Full(_)) if has_listed_claim => {}
                 Err(error) => return Err(error.into()),
                 // Of two clusters that write and then list, at least one sees the other.
-                Ok(()) => listed = manager.store.packs.list_claims().await?,
+                Ok(()) => {
+                    listed = manager.store.packs.list_claims().await?;
+                    // Another archive has taken the address since the first listing.
+                    if is_required && listed == [claim] {
+                        manager.store.packs.delete_claim(claim).await?;
+                        return Err(report_missing_claims(manager));
+                    }
+                }
             }
         }
 
@@ -217,6 +249,11 @@ impl ClaimKeeper {
         manager: &ClaimManager,
         selected: Option<u64>,
     ) -> Result<(), ClaimError> {
+        if selected.is_none() && !manager.member.get_map().is_clone() {
+            adopt_archive(manager).await?;
+            // A new claim makes the shards check their backups.
+            self.replacement = None;
+        }
         self.refresh_claims(manager, Instant::now()).await?;
         let ownership = get_ownership(manager);
         let refuse = |message: String| Err(Error::invalid_argument(message).into());

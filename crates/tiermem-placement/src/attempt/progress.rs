@@ -68,6 +68,12 @@ impl Scan {
     }
 }
 
+/// Whether `payload` has a local copy, and has none once the copies in `removed` are dropped.
+fn loses_last_local_copy(payload: &PayloadRecord, removed: &[Location]) -> bool {
+    let mut copies = payload.locations.iter().filter(|copy| copy.holder().is_some()).peekable();
+    copies.peek().is_some() && copies.all(|copy| removed.contains(copy))
+}
+
 #[derive(Debug)]
 pub(super) struct Progress {
     job: Job,
@@ -89,6 +95,8 @@ pub(super) struct Progress {
     unsettled: Unsettled,
     /// The selected payloads whose archive copy this attempt has written or read back.
     demoted_slots: BTreeSet<Slot>,
+    /// The payloads that may lose their last local copy, because the archive has returned them.
+    verified_slots: BTreeSet<Slot>,
     /// A read has brought a part of the group back from the archive.
     has_returned_part: bool,
     /// Accompanies the latest planned entry.
@@ -111,6 +119,7 @@ impl Progress {
             is_last_entry: false,
             unsettled: Unsettled::default(),
             demoted_slots: BTreeSet::new(),
+            verified_slots: BTreeSet::new(),
             has_returned_part: false,
             part_update: PartUpdate::default(),
         }
@@ -207,10 +216,11 @@ impl Progress {
                 let goal = job.get_goal(tier, (slot, &payload), step, context.policy);
                 let additions = plan_additions(&job.group, &payload, &goal, context.topology);
                 self.has_failed_copy |= additions.lacks_holders;
-                let verifies_pack = (leaves_nvme || step == Step::Demote)
-                    && !additions.upload
-                    && context.topology.is_backed(&payload)
-                    && payload.locations.iter().any(|copy| copy.holder().is_some());
+                let verifies_pack = additions.is_empty()
+                    && loses_last_local_copy(
+                        &payload,
+                        &plan_removals(&job.group, &payload, &goal, context.topology),
+                    );
                 if !additions.is_empty() || verifies_pack {
                     budget.bytes += u64::from(payload.size);
                     let group = job.group.clone();
@@ -232,6 +242,12 @@ impl Progress {
     pub fn record_copy(&mut self, task: CopyTask, added: Vec<Location>) {
         let planned_count = task.additions.holders.len() + usize::from(task.additions.upload);
         self.has_failed_copy |= added.len() < planned_count;
+        // A failed verification has planned an upload, and an upload includes a verification.
+        if (task.verifies_pack && !task.additions.upload)
+            || added.iter().any(|copy| copy.pack().is_some())
+        {
+            self.verified_slots.insert(task.slot);
+        }
         if !added.is_empty() {
             self.copies.insert(task.slot, (task.payload.id, added));
         }
@@ -394,7 +410,11 @@ impl Progress {
         let previous = payload.locations.clone();
         merge_locations(&mut payload.locations, &added);
         let goal = self.job.get_goal(tier, (slot, payload), step, context.policy);
-        let surplus = plan_removals(&self.job.group, payload, &goal, context.topology);
+        let mut surplus = plan_removals(&self.job.group, payload, &goal, context.topology);
+        // Even a copy on a failed node or in a damaged file may turn out to be the only intact one.
+        if loses_last_local_copy(payload, &surplus) && !self.verified_slots.contains(&slot) {
+            surplus.clear();
+        }
         payload.locations.retain(|copy| !surplus.contains(copy));
         added.retain(|copy| !surplus.contains(copy));
         let is_on_kept_holder =

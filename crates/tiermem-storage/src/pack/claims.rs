@@ -46,7 +46,7 @@ impl PackStore {
     }
 
     /// Runs `send_request` with the retries and timeouts of all archive requests.
-    async fn run_claim_request<T, F: Future<Output = object_store::Result<T>>>(
+    pub(super) async fn run_claim_request<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         operation: ArchiveOperation,
         path: &Path,

@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep};
 use super::health::{ArchiveHealth, ArchiveOperation};
 use super::latency::LatencyTracker;
 use super::overload::UploadLimiter;
-use super::retry::{AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, run_attempts};
+use super::retry::{
+    AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, is_empty_object_error, run_attempts,
+};
 use crate::{Result, StorageError};
 
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
@@ -154,8 +156,16 @@ impl ArchiveClient {
 
     async fn send_get(&self, path: &Path, range: GetRange) -> Result<GetResult, AttemptError> {
         self.traffic.lock().get_requests += 1;
+        let is_suffix = matches!(range, GetRange::Suffix(_));
         let options = GetOptions { range: Some(range), ..GetOptions::default() };
-        Ok(self.store.get_opts(path, options).await?)
+        let result = self.store.get_opts(path, options).await;
+        if is_suffix
+            && result.as_ref().is_err_and(is_empty_object_error)
+            && self.send_head(path).await?.size == 0
+        {
+            return Err(StorageError::NotFound(format!("pack {path} has a tombstone")).into());
+        }
+        Ok(result?)
     }
 
     async fn receive_body(
@@ -257,6 +267,8 @@ impl ArchiveClient {
 
     /// A PUT reports no progress, so HEAD requests tell a slow transfer from an unreachable archive.
     async fn probe_liveness(&self, path: &Path, progress: &Progress) -> std::convert::Infallible {
+        // MinIO answers no request for a key during its conditional PUT.
+        let path = &Path::from(format!("{path}.probe"));
         loop {
             sleep(PROBE_INTERVAL).await;
             let probe = |_| async { Ok(self.send_head(path).await?) };

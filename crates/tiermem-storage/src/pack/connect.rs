@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
+use object_store::client::{HttpClient, HttpConnector};
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use object_store::{path::Path, prefix::PrefixStore};
 use reqwest::Url;
@@ -56,8 +56,7 @@ pub fn connect_with_variables(
             builder.with_skip_signature(true).with_access_key_id("").with_secret_access_key("");
     }
     let Some(endpoint) = endpoint else {
-        let upload_client = build_client(settings.configure_client(false)?, url)?;
-        let connector = PacingConnector { connector: ReqwestConnector::default(), upload_client };
+        let connector = create_connector(|| settings.configure_client(false), url)?;
         return open_bucket(builder, connector, url, &settings, is_unsigned);
     };
     // The same client reaches the token service, which needs TLS.
@@ -176,7 +175,8 @@ fn create_connector(
 }
 
 fn build_client(builder: reqwest::ClientBuilder, target: &str) -> Result<reqwest::Client> {
-    builder.http1_only().build().map_err(|error| {
+    // After a 303, a PUT or DELETE would be repeated as a GET, whose success would count as its own.
+    builder.redirect(reqwest::redirect::Policy::none()).http1_only().build().map_err(|error| {
         StorageError::Fatal(format!("cannot create an HTTP client for {target:?}: {error}"))
     })
 }

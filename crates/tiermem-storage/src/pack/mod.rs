@@ -1,6 +1,7 @@
 //! The archive tier: immutable, self-describing packs in an object store. Invariants:
 //! - An upload never replaces an object, and a name is derived from a [`PackId`], which is never
 //!   reused. So a late PUT or DELETE cannot affect another pack.
+//! - An upload succeeds only after the archive has returned the whole pack.
 //! - Every returned payload has passed its checksum.
 //! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
@@ -12,6 +13,7 @@ mod format;
 #[cfg(test)]
 mod fuzzing;
 mod health;
+mod identity;
 mod latency;
 mod overload;
 mod pacing;
@@ -32,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{Attribute, GetRange, ObjectStore, PutMode, PutOptions, path::Path};
 use tiermem_admission::{Admission, FlowId, Resource};
 use tiermem_proto::codec::compute_checksum;
@@ -50,6 +52,7 @@ pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
 use self::single_flight::SingleFlight;
 pub use self::tombstone::OpenRequests;
+pub use self::verification::SentPack;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
 use crate::scheduler::{Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Result, StorageError};
@@ -80,6 +83,7 @@ pub struct PackStore {
     cluster_id: BootId,
     single_flight: SingleFlight,
     put_options: PutOptions,
+    identity: Option<identity::ArchiveIdentity>,
 }
 
 impl PackStore {
@@ -101,6 +105,7 @@ impl PackStore {
             client: Arc::new(ArchiveClient::new(store, admission)),
             cluster_id,
             single_flight: SingleFlight::default(),
+            identity: None,
             put_options: PutOptions {
                 mode: PutMode::Create,
                 attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),
@@ -126,20 +131,34 @@ impl PackStore {
         self.upload_counted(pack, builder, &OpenRequests::default()).await
     }
 
-    /// As [`Self::upload`]. `open_requests` then tells whether a PUT may still take effect.
+    /// As [`Self::upload`]. `open_requests` then tells whether a PUT may still take effect, or has
+    /// left an unverified pack.
     pub async fn upload_counted(
         &self,
         pack: PackId,
         builder: PackBuilder,
         open_requests: &OpenRequests,
     ) -> Result<u64> {
+        self.verify_upload(self.send_pack(pack, builder, open_requests).await?, open_requests).await
+    }
+
+    /// The first half of an upload. Nothing may refer to the pack before [`Self::verify_upload`].
+    pub async fn send_pack(
+        &self,
+        pack: PackId,
+        builder: PackBuilder,
+        open_requests: &OpenRequests,
+    ) -> Result<SentPack> {
         let mut options = self.put_options.clone();
         options.extensions.insert(open_requests.clone());
         let (body, footer) = builder.finish(pack);
         let size = body.content_length() as u64;
         let path = format_pack_path(self.cluster_id, pack);
-        self.client.create(&path, body, &options, &footer.encode()).await?;
-        Ok(size)
+        let footer = footer.encode();
+        let put = self.client.create(&path, body, &options, &footer);
+        self.start_confirmed_upload(&path, put.inspect_ok(|()| open_requests.start_verification()))
+            .await?;
+        Ok(SentPack { pack, size, footer: footer.to_vec() })
     }
 
     /// Reads and verifies `extents`, in order. Neighboring extents share one ranged GET,
@@ -221,7 +240,8 @@ impl PackStore {
         let fetch = async move {
             client.get(&format_pack_path(cluster_id, pack), get_range, is_urgent).await
         };
-        self.single_flight.join_or_start(pack, range, is_urgent, may_reuse, fetch).await
+        let fetch = self.single_flight.join_or_start(pack, range, is_urgent, may_reuse, fetch);
+        self.confirm_absence(fetch.await).await
     }
 
     fn extract_payload(
@@ -246,8 +266,8 @@ impl PackStore {
     /// Lists the payloads of a pack.
     pub async fn read_directory(&self, pack: PackId) -> Result<Vec<DirectoryEntry>> {
         let path = format_pack_path(self.cluster_id, pack);
-        let mut suffix =
-            self.client.get(&path, GetRange::Suffix(DIRECTORY_PREFETCH_BYTES), false).await?;
+        let suffix = self.client.get(&path, GetRange::Suffix(DIRECTORY_PREFETCH_BYTES), false);
+        let mut suffix = self.confirm_absence(suffix.await).await?;
         let footer = Footer::decode(&path, &suffix.data)?;
         if footer.directory_offset < suffix.offset {
             suffix =
@@ -266,7 +286,7 @@ impl PackStore {
     }
 
     async fn list_packs_below(&self, prefix: &Path, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
-        let objects = self.client.list(prefix).await?;
+        let objects = self.run_confirmed(ArchiveOperation::List, self.client.list(prefix)).await?;
         let mut packs: Vec<_> = objects
             .iter()
             .filter(|object| object.size > 0)
@@ -280,7 +300,8 @@ impl PackStore {
 
     /// Deletes a released pack. An absent pack is not an error.
     pub async fn delete(&self, pack: PackId) -> Result<()> {
-        self.client.delete(&format_pack_path(self.cluster_id, pack)).await
+        let path = format_pack_path(self.cluster_id, pack);
+        self.run_confirmed(ArchiveOperation::Delete, self.client.delete(&path)).await
     }
 
     /// Measures the latency of the archive on `pack`, at most once in each [`PROBE_INTERVAL`]

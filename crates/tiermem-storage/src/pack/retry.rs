@@ -98,8 +98,16 @@ impl From<object_store::Error> for AttemptError {
     }
 }
 
+/// Whether `error` may be the answer to a ranged GET of an empty object.
+pub(super) fn is_empty_object_error(error: &object_store::Error) -> bool {
+    let text = error.to_string();
+    ["non-partial response", "416 Range Not Satisfiable", "Invalid range"]
+        .iter()
+        .any(|part| text.contains(part))
+}
+
 /// Whether the request that failed with `error` certainly has no effect, now or later. That is not
-/// so for most 5xx replies and for 408, which a proxy may send while the service still works on it.
+/// so for most 5xx replies, 303 and 408, which a proxy may send while the service works on it.
 pub(super) fn is_definite_refusal(error: &object_store::Error) -> bool {
     let was_never_sent = std::iter::successors(error.source(), |cause| (*cause).source())
         .filter_map(|cause| cause.downcast_ref::<HttpError>())
@@ -107,7 +115,9 @@ pub(super) fn is_definite_refusal(error: &object_store::Error) -> bool {
     let text = error.to_string();
     let status = text.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse().ok());
     was_never_sent
-        || status.is_some_and(|status: u16| (300..500).contains(&status) && status != 408)
+        || status.is_some_and(|status: u16| {
+            (300..500).contains(&status) && ![303, 408].contains(&status)
+        })
         || ["<Code>SlowDown<", "redirect without LOCATION"].iter().any(|part| text.contains(part))
 }
 

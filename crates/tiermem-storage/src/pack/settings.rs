@@ -127,8 +127,7 @@ impl Settings {
         let options = ClientOptions::new().with_timeout_disabled();
         let options = roots.fold(options, ClientOptions::with_root_certificate);
         let mut builder = AmazonS3Builder::new().with_client_options(options);
-        // A new pack is not read back, so the service must verify the upload. Without a checksum
-        // header it verifies the signature of the body, which costs a SHA-256 of each pack.
+        // Without a checksum header, the signature of the body costs a SHA-256 of each pack.
         if let Some(checksum) = self.select_checksum()? {
             builder = builder.with_checksum_algorithm(checksum).with_unsigned_payload(true);
         }

@@ -1,14 +1,15 @@
 //! Spreads packs over several archive services, for a cluster that one of them cannot serve.
 //!
 //! Rendezvous hashing of the path selects the service of a new object. A read asks that service
-//! first and then the others, and a delete goes to all of them. Invariant: an object is reported
-//! absent only if every service has said so. Services may thus be added or listed in any order.
+//! first and then the others, and a delete or a tombstone goes to all of them. Invariant: an object
+//! is reported absent or empty only if no service has more.
+//! Services may thus be added or listed in any order.
 
 use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt};
 use object_store::path::Path;
 use object_store::{
@@ -16,6 +17,12 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::retry::is_empty_object_error;
+
+/// An extension of `PutOptions` that sends the object to every service.
+#[derive(Clone)]
+pub(super) struct AllServices;
 
 /// Presents `stores`, of which there is at least one, as one store.
 pub fn stripe_stores(stores: Vec<Arc<dyn ObjectStore>>) -> Arc<dyn ObjectStore> {
@@ -57,7 +64,21 @@ impl fmt::Display for StripedStore {
 #[async_trait]
 impl ObjectStore for StripedStore {
     async fn put_opts(&self, path: &Path, data: PutPayload, opts: PutOptions) -> Result<PutResult> {
-        self.rank_stores(path)[0].put_opts(path, data, opts).await
+        if data.content_length() > 0 && opts.extensions.get::<AllServices>().is_none() {
+            return self.rank_stores(path)[0].put_opts(path, data, opts).await;
+        }
+        // A node with another list may have sent the pack of a tombstone to any service.
+        let puts = self.0.iter().map(|store| store.put_opts(path, data.clone(), opts.clone()));
+        let rank_result = |result: &Result<PutResult>| match result {
+            Ok(_) => 0,
+            Err(Error::AlreadyExists { .. }) => 1,
+            Err(_) => 2,
+        };
+        join_all(puts)
+            .await
+            .into_iter()
+            .max_by_key(rank_result)
+            .expect("there is at least one store")
     }
 
     async fn put_multipart_opts(
@@ -69,17 +90,22 @@ impl ObjectStore for StripedStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let mut reported_error = None;
+        let (mut reported_error, mut tombstone) = (None, None);
         for store in self.rank_stores(path) {
             match store.get_opts(path, options.clone()).await {
-                Err(error) if matches!(reported_error, None | Some(Error::NotFound { .. })) => {
-                    reported_error = Some(error);
+                Ok(object) if object.meta.size > 0 => return Ok(object),
+                Err(error) if !is_empty_object_error(&error) => {
+                    if matches!(reported_error, None | Some(Error::NotFound { .. })) {
+                        reported_error = Some(error);
+                    }
                 }
-                Err(_) => {}
-                result => return result,
+                result => tombstone = Some(result),
             }
         }
-        Err(reported_error.expect("there is at least one store"))
+        match (tombstone, reported_error) {
+            (Some(result), None | Some(Error::NotFound { .. })) => result,
+            (_, error) => Err(error.expect("there is at least one store")),
+        }
     }
 
     fn delete_stream(
@@ -138,6 +164,22 @@ mod tests {
             assert_eq!(all.get(path).await.unwrap().bytes().await.unwrap(), path.to_string());
             all.delete(path).await.unwrap();
             assert!(matches!(first_three.head(path).await, Err(Error::NotFound { .. })));
+        }
+    }
+
+    #[tokio::test]
+    async fn tombstone_reaches_a_pack_on_any_service() {
+        for index in 0..2 {
+            let stores = [(); 2].map(|()| Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+            let (all, path) = (stripe_stores(stores.to_vec()), Path::from("pack"));
+            stores[index].put(&path, "value".into()).await.unwrap();
+            let fence =
+                all.put_opts(&path, PutPayload::new(), object_store::PutMode::Create.into());
+            assert!(matches!(fence.await, Err(Error::AlreadyExists { .. })));
+            assert_eq!(all.head(&path).await.unwrap().size, 5);
+            assert_eq!(all.get_range(&path, 0..5).await.unwrap(), "value");
+            all.put(&path, PutPayload::new()).await.unwrap();
+            assert_eq!(stores[index].head(&path).await.unwrap().size, 0);
         }
     }
 }

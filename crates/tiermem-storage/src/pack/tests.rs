@@ -46,6 +46,7 @@ impl Fixture {
         let packs = PackStore::new(objects.clone(), CLUSTER_ID);
         let (builder, entries, payloads) = build_pack(sizes);
         packs.upload(PACK, builder).await.unwrap();
+        assert_eq!(std::mem::take(&mut packs.client.traffic.lock().get_requests), 1);
         let extents = entries.iter().map(|entry| entry.extent).collect();
         Self { objects, packs, entries, extents, payloads }
     }

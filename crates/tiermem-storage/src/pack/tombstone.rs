@@ -22,6 +22,15 @@ impl OpenRequests {
     pub fn is_empty(&self) -> bool {
         self.0.load(Ordering::Relaxed) == 0
     }
+
+    /// Counts a stored pack as an open request, so that it is fenced unless it passes its checks.
+    pub(super) fn start_verification(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(super) fn finish_verification(&self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl ArchiveClient {
@@ -88,7 +97,12 @@ impl PackStore {
     /// Writes a tombstone unless `pack` exists. No upload of `pack` takes effect afterwards, as long
     /// as [`Self::replace_with_tombstone`] is used instead of [`Self::delete`].
     pub async fn fence_upload(&self, pack: PackId) -> Result<()> {
-        self.client.write_tombstone(&format_pack_path(self.cluster_id, pack), PutMode::Create).await
+        let path = format_pack_path(self.cluster_id, pack);
+        self.run_confirmed(
+            ArchiveOperation::Write,
+            self.client.write_tombstone(&path, PutMode::Create),
+        )
+        .await
     }
 
     /// Returns the size of `pack`, which is 0 if it is absent or a tombstone.
@@ -96,7 +110,9 @@ impl PackStore {
         let (client, path) = (&self.client, format_pack_path(self.cluster_id, pack));
         let start_attempt = |_| async { Ok(client.send_head(&path).await?.size) };
         let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
-        match run_attempts(&|| format!("HEAD {path}"), overlap, &progress, start_attempt).await {
+        let result =
+            run_attempts(&|| format!("HEAD {path}"), overlap, &progress, start_attempt).await;
+        match self.confirm_absence(result).await {
             Err(StorageError::NotFound(_)) => Ok(0),
             result => result,
         }
@@ -105,6 +121,10 @@ impl PackStore {
     /// Removes the contents of a released pack, and keeps its name occupied.
     pub async fn replace_with_tombstone(&self, pack: PackId) -> Result<()> {
         let path = format_pack_path(self.cluster_id, pack);
-        self.client.write_tombstone(&path, PutMode::Overwrite).await
+        self.run_confirmed(
+            ArchiveOperation::Delete,
+            self.client.write_tombstone(&path, PutMode::Overwrite),
+        )
+        .await
     }
 }

@@ -31,12 +31,22 @@ pub struct ArchiveFaults {
     pub is_full: bool,
 }
 
+/// The faults that depend on the object.
+#[derive(Clone, Debug, Default)]
+pub struct ObjectFaults {
+    /// Uploads of packs succeed, but change their first byte.
+    pub damages_uploads: bool,
+    /// The object whose reads fail.
+    pub unreadable_path: Option<String>,
+}
+
 struct Shared {
     objects: InMemory,
     faults: Mutex<ArchiveFaults>,
     latency_ms: Mutex<Range<u64>>,
     random: Mutex<SmallRng>,
     deletion_count: AtomicU64,
+    object_faults: Mutex<ObjectFaults>,
 }
 
 /// The archive that all simulated nodes share.
@@ -57,6 +67,7 @@ impl SimulatedArchive {
         Self(Arc::new(Shared {
             objects,
             faults: Mutex::default(),
+            object_faults: Mutex::default(),
             latency_ms: Mutex::new(100..200),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             deletion_count: AtomicU64::new(0),
@@ -66,6 +77,11 @@ impl SimulatedArchive {
     /// Replaces the faults.
     pub fn set_faults(&self, faults: ArchiveFaults) {
         *self.0.faults.lock() = faults;
+    }
+
+    /// Replaces the faults that depend on the object.
+    pub fn set_object_faults(&self, faults: ObjectFaults) {
+        *self.0.object_faults.lock() = faults;
     }
 
     /// Replaces the latency of the requests that do not hang.
@@ -146,6 +162,13 @@ impl ObjectStore for SimulatedArchive {
     ) -> Result<PutResult> {
         let path = path.clone();
         self.perform(|shared| async move {
+            let mut data = data;
+            let is_pack = data.content_length() > 0 && path.extension() == Some("pack");
+            if is_pack && shared.object_faults.lock().damages_uploads {
+                let mut bytes = bytes::Bytes::from(data).to_vec();
+                bytes[0] ^= 1;
+                data = bytes.into();
+            }
             if shared.faults.lock().is_full {
                 return Err(create_error(StorageError::Full("507".into())));
             }
@@ -155,6 +178,9 @@ impl ObjectStore for SimulatedArchive {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if self.0.object_faults.lock().unreadable_path.as_deref() == Some(path.as_ref()) {
+            return Err(create_error(StorageError::Unavailable("500".into())));
+        }
         let path = path.clone();
         self.perform(|shared| async move { shared.objects.get_opts(&path, options).await }).await
     }

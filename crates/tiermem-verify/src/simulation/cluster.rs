@@ -259,6 +259,7 @@ impl Cluster {
             log: storage.log,
             archive: Arc::new(self.archive.clone()),
             directory_identity: machine.get_directory_identity(),
+            archive_service_count: 0,
             quarantine_path: None,
             has_earlier_files: false,
             tasks: boot.tasks.clone(),

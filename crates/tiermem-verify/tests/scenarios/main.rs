@@ -8,6 +8,7 @@
 
 mod admission;
 mod archive_durability;
+mod archive_verification;
 mod backups;
 mod breakpoint;
 mod clocks;

@@ -122,6 +122,9 @@ fn idle_cluster_replaces_the_backups_of_an_emptied_archive() -> Result<()> {
         for id in packs.list_claims().await? {
             packs.delete_claim(id).await?;
         }
+        // Only an operator can tell it from an archive whose volume is not mounted.
+        scenario.wait_for_condition("archive_read_failing").await?;
+        service.take_archive_ownership().await?;
         sleep_seconds(30).await;
         check_current_backup(scenario).await
     })
