@@ -49,6 +49,7 @@ mod job_limits;
 mod latency_probes;
 mod leadership;
 mod lineage;
+mod lost_payloads;
 mod migrator;
 mod moves;
 mod override_copies;

@@ -46,7 +46,8 @@ impl Leadership {
         self.engine.compare_listing_with_rows().await
     }
 
-    /// One message for each of the first damaged packs that still hold live payloads.
+    /// One message for each of the first damaged packs that still hold live payloads, and one for the
+    /// payloads that have lost their local copies.
     pub fn describe_damaged_packs(&self) -> Vec<String> {
         let Ok(view) = self.engine.take_view() else { return Vec::new() };
         let describe_pack = |file: &FileId| {
@@ -64,6 +65,7 @@ impl Leadership {
             .iter()
             .filter_map(describe_pack)
             .take(MAX_REPORTED_PACK_COUNT)
+            .chain(self.engine.task_states.loss_report.lock().clone())
             .collect()
     }
 }

@@ -120,6 +120,7 @@ impl Engine {
         let mut scopes = files.iter().map(|(file, record)| Scope::new(*file, record));
         let Some(mut scope) = scopes.next() else {
             *state = RepairState::default();
+            *self.task_states.loss_report.lock() = None;
             return Ok(report);
         };
         if blocked_fingerprint.map(TaskReport::blocked) == Some(report) {
@@ -142,7 +143,9 @@ impl Engine {
             let groups = self.repair_all_groups(&scope, ScanMode::AllCopies).await?;
             *state = RepairState { groups, damaged_files };
         }
-        Ok(self.assess_files()?.1)
+        let (files, report) = self.assess_files()?;
+        self.report_lost_payloads(if files.is_empty() { &[] } else { &state.groups }).await?;
+        Ok(report)
     }
 
     /// Returns the files to repair, and the report of a run that leaves them as they are.

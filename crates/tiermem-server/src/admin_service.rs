@@ -61,7 +61,10 @@ impl Admin for Gateway {
     async fn restore(&self, request: Request<api::RestoreRequest>) -> Reply<api::RestoreResponse> {
         let (service, request) = (self.authorize_admin(&request)?, request.into_inner());
         let addresses = derive_peer_addresses(&request.endpoints)?;
-        let poll = service.restore(&addresses, &request);
+        let poll = async {
+            service.check_founder_files(&addresses).await?;
+            service.restore(&addresses, &request).await
+        };
         Ok(Response::new(run_until_stopped(&service, Effect::Possible, poll).await?))
     }
 

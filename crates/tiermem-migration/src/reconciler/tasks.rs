@@ -33,6 +33,8 @@ pub(crate) struct TaskStates {
     pub pack_erasure: Mutex<DirectoryContents>,
     /// Calls and expiry also hold it, while they refresh a copy.
     pub override_copies: Mutex<OverrideCopies>,
+    /// Describes the groups in which the latest repair has found a payload without a usable copy.
+    pub loss_report: parking_lot::Mutex<Option<String>>,
     /// The applied index and the map version at which a status last found nothing to repair.
     pub repaired_position: parking_lot::Mutex<Option<(u64, u64)>>,
     /// The applied index at which a status last found no due group, and the time until which none is due.

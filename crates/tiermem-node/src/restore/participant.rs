@@ -197,6 +197,9 @@ impl NodeService {
         if self.node.get().is_some() || self.read_restore_row()?.map(|row| row.plan) == plan {
             return Ok(());
         }
+        if let Some(problem) = self.describe_earlier_files().filter(|_| plan.is_some()) {
+            return Err(Error::invalid_argument(problem));
+        }
         if let Load::Running(tasks) = std::mem::take(&mut *load) {
             tasks.stop();
         }

@@ -42,6 +42,11 @@ async fn init_refuses_nodes_with_the_files_of_a_cluster() {
     let endpoints = nodes.iter().map(TestNode::get_endpoint).collect();
     let error = client.init(api::InitRequest { endpoints, shard_count: 2 }).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+    let endpoints = nodes.iter().map(TestNode::get_endpoint).collect();
+    let request = api::RestoreRequest { endpoints, restore_id: 1, ..Default::default() };
+    let mut admin = api::admin_client::AdminClient::new(nodes[0].connect().await);
+    let status = admin.restore(request).await.unwrap_err();
+    assert!(status.message().contains("`quarantine`"), "{status}");
 
     futures::future::join_all(nodes.into_iter().map(TestNode::stop)).await;
     move_metadata(&options, "quarantine", ".");

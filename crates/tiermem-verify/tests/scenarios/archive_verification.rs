@@ -110,3 +110,27 @@ fn scrub_replaces_a_pack_whose_reads_keep_failing() -> Result<()> {
         wait_until("the pack is replaced", 180, is_replaced).await
     })
 }
+
+#[test]
+fn status_names_a_group_without_a_usable_copy_until_its_holder_returns() -> Result<()> {
+    let mut options = create_options(3600);
+    options.config.scrub.pack_interval = std::time::Duration::from_secs(10);
+    run_script_with_options(options, async |scenario| {
+        let holder = write_warm_group(scenario, 0).await?;
+        let unreadable_path = scenario.list_referenced_packs().pop_first();
+        scenario
+            .cluster
+            .archive
+            .set_object_faults(ObjectFaults { unreadable_path, ..Default::default() });
+        scenario.cluster.power_off(holder);
+        let is_reported = async || {
+            let scrubs = scenario.cluster.collect_statuses().into_iter().filter_map(|s| s.scrub);
+            scrubs
+                .flat_map(|scrub| scrub.problems)
+                .any(|p| p.contains(&scenario.workload.name_group(0).1))
+        };
+        wait_until("the group is reported", 180, is_reported).await?;
+        scenario.wait_until_healthy().await?;
+        wait_until("the report has ended", 60, async || !is_reported().await).await
+    })
+}
