@@ -147,8 +147,9 @@ async fn removal_of_a_pack_leaves_no_version_with_its_bytes() {
             let (traffic, requests) = (packs.get_traffic(), &bucket.lock().requests);
             let counts = ["GET", "DELETE"]
                 .map(|method| requests.iter().filter(|r| r.method == method).count() as u64);
+            // The bucket does not record the read of each of the two uploads.
             assert_eq!(
-                [traffic.get_requests + traffic.list_requests, traffic.delete_requests],
+                [traffic.get_requests - 2 + traffic.list_requests, traffic.delete_requests],
                 counts
             );
             assert!(is_versioned || keeps_name || traffic.list_requests == 0, "{traffic:?}");

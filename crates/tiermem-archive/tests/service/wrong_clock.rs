@@ -50,12 +50,13 @@ async fn answer_request(
     let (head, body) = request.into_parts();
     let is_current =
         (earliest..latest).contains(&head.headers["x-amz-date"].to_str().unwrap().to_owned());
-    let (is_get, body) = (head.method == "GET", body.collect().await.unwrap().to_bytes());
+    let (is_read, body) =
+        (head.headers.contains_key("range"), body.collect().await.unwrap().to_bytes());
     let previous_body = std::mem::replace(&mut state.lock().previous_body, body.clone());
     let request = Request::from_parts(head, body.into());
     let status = if is_current && has_valid_signature(request).await { 200 } else { 403 };
     state.lock().statuses.push(status);
-    if is_get && status == 200 {
+    if is_read && status == 200 {
         return Ok(crate::mock_bucket::create_object_response(previous_body));
     }
     let date = format_time(time, TimestampFormat::HttpDate);
@@ -88,10 +89,10 @@ async fn requests_are_signed_with_the_time_of_the_service() {
 
     let packs = connect_packs(&endpoint, "AWS_SESSION_TOKEN=token AWS_REQUEST_PAYER=true").unwrap();
     let cases: [(_, _, &[u16]); 4] = [
-        ("correct", now, &[200, 200, 200]),
-        ("behind", now + skew, &[403, 200, 200, 200]),
-        ("ahead", now - skew, &[403, 200, 200, 200]),
-        ("corrected", now, &[403, 200, 200, 200]),
+        ("correct", now, &[200, 200, 200, 200]),
+        ("behind", now + skew, &[403, 200, 200, 200, 200]),
+        ("ahead", now - skew, &[403, 200, 200, 200, 200]),
+        ("corrected", now, &[403, 200, 200, 200, 200]),
     ];
     for (case_name, time, expected_statuses) in cases {
         *state.lock() = ServiceState { time, statuses: Vec::new(), previous_body: "".into() };

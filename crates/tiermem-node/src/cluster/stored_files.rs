@@ -8,10 +8,11 @@ use std::sync::Arc;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::{Standing, VOTER_COUNT};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, Network, PeerCall};
 
-use super::admission::Describe;
+use super::admission::{Describe, Description};
 use crate::service::NodeService;
 
 /// Asks a node without a cluster why it may not found one.
@@ -80,13 +81,23 @@ impl NodeService {
 pub async fn can_catch_up(network: &Arc<dyn Network>, name: &str, addresses: &[String]) -> bool {
     let calls = addresses.iter().map(|a| network.call_address(a, &ListStoredShards, CALL_TIMEOUT));
     let (mut members, mut map) = (std::collections::BTreeMap::new(), None);
-    for (address, reply) in addresses.iter().zip(join_all(calls).await) {
-        let Ok((id, shards)) = reply else { continue };
-        members.insert(id, shards);
-        if map.is_none() {
-            let description = network.call_address(address, &Describe, CALL_TIMEOUT).await;
-            map = description.ok().and_then(|description| description.map);
+    let descriptions = addresses.iter().map(|a| network.call_address(a, &Describe, CALL_TIMEOUT));
+    let (replies, descriptions) = futures::join!(join_all(calls), join_all(descriptions));
+    for (reply, description) in replies.into_iter().zip(descriptions) {
+        let has_listed = reply.is_ok();
+        members.extend(reply);
+        let Ok(Description { map: Some(peer_map), identity, versions, .. }) = description else {
+            continue;
+        };
+        // An older build lacks the call, so its map must suffice.
+        if !has_listed
+            && versions.max < ClusterVersion::V5
+            && let Some(id) = peer_map.find_node(&identity.info.name)
+        {
+            let shards = peer_map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&id));
+            members.insert(id, shards.map(|(shard, _)| *shard).collect());
         }
+        map.get_or_insert(peer_map);
     }
     let Some((id, map)) = map.and_then(|map| Some((map.find_node(name)?, map))) else {
         return false;
