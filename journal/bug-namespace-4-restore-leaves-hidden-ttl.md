@@ -20,6 +20,8 @@ a term and before each expiry.
 In `crates/tiermem-verify/tests/scenarios/namespace_overrides.rs`: `ttl_that_the_first_shard_has_replaced_deletes_nothing`, which
 creates the same difference without a restore.
 
+`restore_keeps_the_longest_ttl_of_the_shards` restores it.
+
 ## Cost
 
 See NAMESPACE-3.

@@ -24,7 +24,8 @@ impl From<api::RequestId> for OperatorRequest {
 #[serde(default)]
 pub struct RequestLog {
     requests: Arc<BTreeSet<OperatorRequest>>,
-    floor_us: u64,
+    /// The lowest issue time of a new request.
+    pub floor_us: u64,
 }
 
 impl RequestLog {

@@ -4,6 +4,9 @@
 //! leader of a later shard reads them linearizably and then commits them, one read at a time, so a
 //! copy never returns to an older value. It does so after each change, before each expiry by the TTL
 //! of the namespace, at the start of its term, and every `REFRESH_INTERVAL`.
+//!
+//! Restored shards come from backups of different times, so a copy may be newer than the first shard.
+//! The longest restored TTL therefore wins.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +18,8 @@ use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Result};
 use tiermem_shard::{
-    Command, Outcome, OverrideAddress, OverrideChange, Overrides, RequestKey, Target, WriteGuard,
-    WriteOutcome, query,
+    Command, Outcome, OverrideAddress, OverrideChange, Overrides, RequestKey, Target, Ttl,
+    WriteGuard, WriteOutcome, query,
 };
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
@@ -37,11 +40,35 @@ impl PeerCall for ReadOverrides {
     type Reply = Overrides;
 }
 
+/// Replaces the TTL of a namespace in its first shard with `longer`, if it still is `restored`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ExtendRestoredTtl {
+    address: OverrideAddress,
+    restored: Ttl,
+    longer: Option<Ttl>,
+    map_version: u64,
+}
+
+impl PeerCall for ExtendRestoredTtl {
+    const NAME: &str = "ExtendRestoredTtl";
+    type Reply = ();
+}
+
 pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
     let Migrator { member, replicas, .. } = &**migrator;
     replicas.register_owner_call(member, |member, shard, ReadOverrides(address)| async move {
         let rows = shard.take_owning_snapshot(&address.encode_prefix()).await?.rows;
         Ok(member.check_index(query::get_overrides(&rows, &address))?.unwrap_or_default())
+    });
+    replicas.register_owner_call(migrator, |migrator, shard, call: ExtendRestoredTtl| async move {
+        let ExtendRestoredTtl { address, restored, longer, map_version } = call;
+        let engine = migrator.get_leadership(&shard)?.engine.clone();
+        shard.take_owning_snapshot(&address.encode_prefix()).await?;
+        if engine.get_stored_overrides(&address)?.ttl != Some(restored) {
+            return Ok(());
+        }
+        let guard = WriteGuard { map_version, ..WriteGuard::default() };
+        engine.store_overrides(&address, None, longer, guard).await
     });
 }
 
@@ -119,9 +146,18 @@ impl Engine {
             self.shard.propose(&Command::CloseAttempts(Vec::new())).await?;
             copies.has_pending_entry = false;
         }
-        let read = ReadOverrides(address.clone());
-        let overrides =
-            self.migrator.replicas.call_owner(&prefix, read, CALL_TIMEOUT).await?.result;
+        let replicas = &self.migrator.replicas;
+        let read = || replicas.call_owner(&prefix, ReadOverrides(address.clone()), CALL_TIMEOUT);
+        let mut overrides = read().await?.result;
+        while let Some(restored) = overrides.ttl
+            && self.shortens_restored_ttl(address, restored).await?
+        {
+            let (longer, map_version) = (self.get_stored_overrides(address)?.ttl, map.version);
+            let call =
+                ExtendRestoredTtl { address: address.clone(), restored, longer, map_version };
+            replicas.call_owner(&prefix, call, CALL_TIMEOUT).await?;
+            overrides = read().await?.result;
+        }
         reach_failpoint(self.member.id, "OverrideCopy.after_read").await;
         // The leader of another term may have committed the result of a later read.
         self.shard.take_linearizable_snapshot().await?;
@@ -130,12 +166,32 @@ impl Engine {
         }
         for step in plan_copy(self.get_stored_overrides(address)?, overrides) {
             copies.has_pending_entry = true;
-            self.store_overrides(address, step, guard).await?;
+            self.store_overrides(address, Some(step.target), step.ttl, guard).await?;
         }
         copies.has_pending_entry = false;
         let stored = self.get_stored_overrides(address)?;
         copies.refreshes.insert(prefix, (Instant::now(), address.clone(), stored));
         Ok(stored)
+    }
+
+    /// Whether `ttl` comes from a backup, and would shorten the life of groups that were restored here.
+    async fn shortens_restored_ttl(&self, address: &OverrideAddress, ttl: Ttl) -> Result<bool> {
+        let map = self.member.get_map();
+        let Some(origin) = &map.extension.restore_origin else { return Ok(false) };
+        let backup_time = map.convert_to_ttl_time(origin.backup_time_us);
+        let stored = self.get_stored_overrides(address)?.ttl;
+        if ttl.start_time > backup_time
+            || stored.is_some_and(|stored| stored.duration <= ttl.duration)
+        {
+            return Ok(false);
+        }
+        let mut has_restored_group = false;
+        let prefix = address.encode_prefix();
+        self.visit_groups(&prefix, |_, record| {
+            has_restored_group |= record.ttl_start_time <= backup_time
+        })
+        .await?;
+        Ok(has_restored_group)
     }
 
     fn get_stored_overrides(&self, address: &OverrideAddress) -> Result<Overrides> {
@@ -146,7 +202,8 @@ impl Engine {
     async fn store_overrides(
         &self,
         address: &OverrideAddress,
-        Overrides { target, ttl }: Overrides,
+        target: Option<Option<Target>>,
+        ttl: Option<Ttl>,
         guard: WriteGuard,
     ) -> Result<()> {
         let nonce = u128::from(self.member.draw_random()).to_be_bytes();
@@ -154,7 +211,7 @@ impl Engine {
         let change = OverrideChange {
             request: RequestKey { issue_time_us, nonce },
             address: address.clone(),
-            target: Some(target),
+            target,
             ttl: Some(ttl.map(|ttl| ttl.duration)),
             time: self.member.get_aging_time(),
         };
@@ -174,9 +231,10 @@ impl Engine {
 fn plan_copy(stored: Overrides, authoritative: Overrides) -> Vec<Overrides> {
     let get_settings = |value: Overrides| (value.target, value.ttl.map(|ttl| ttl.duration));
     match stored.ttl.zip(authoritative.ttl) {
-        // Setting an equal duration keeps the start time, so the TTL is removed first.
+        // Setting an equal duration keeps the start time, so another duration is set first.
         Some((old, new)) if old.duration == new.duration && old.start_time < new.start_time => {
-            vec![Overrides { ttl: None, ..authoritative }, authoritative]
+            let duration = new.duration.saturating_sub(Duration::from_nanos(1));
+            vec![Overrides { ttl: Some(Ttl { duration, ..new }), ..authoritative }, authoritative]
         }
         _ if get_settings(stored) == get_settings(authoritative) => Vec::new(),
         _ => vec![authoritative],

@@ -3,15 +3,17 @@
 use futures::TryStreamExt;
 use tiermem_control::{AccessCommand, Quota, TokenRecord};
 use tiermem_proto::api::access_server::Access;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, limits};
 use tiermem_security::{Secret, Token};
 use tonic::{Request, Response};
 
 use crate::grpc::{Gateway, Reply, extract_request_id, get_principal, run_change};
 
-/// The secret that all attempts of `request` share, or a new one if it has no request ID.
-fn resolve_secret<T>(request: &Request<T>) -> Result<Secret> {
-    if extract_request_id(request)?.is_none() {
+/// The secret that all attempts of `request` share, or a new one unless they are deduplicated: a late
+/// attempt would then make a revoked secret valid again.
+fn resolve_secret<T>(request: &Request<T>, version: ClusterVersion) -> Result<Secret> {
+    if extract_request_id(request)?.is_none() || version < ClusterVersion::V5 {
         return Ok(Secret::generate());
     }
     let value = request.metadata().get(TOKEN_SECRET_METADATA_KEY);
@@ -108,7 +110,8 @@ impl Access for Gateway {
         }
         let tenant = Some(tenant.as_str()).filter(|name| !name.is_empty());
         tenant.map(limits::validate_tenant).transpose()?;
-        let secret = resolve_secret(&request)?;
+        let version = service.get_node()?.member.get_map().extension.cluster_version;
+        let secret = resolve_secret(&request, version)?;
         let (secret_hash, creation_time_us) =
             (secret.compute_hash(), service.get_node()?.member.get_unix_time_us());
         let record = TokenRecord {
@@ -149,5 +152,21 @@ impl Access for Gateway {
             creation_time_us: token.creation_time_us,
         });
         Ok(Response::new(api::TokenList { tokens: tokens.collect() }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn secret_of_the_client_needs_deduplication() {
+        let (mut request, secret) = (Request::new(()), "a".repeat(64));
+        let metadata = request.metadata_mut();
+        metadata.insert(tiermem_proto::REQUEST_ID_METADATA_KEY, "0".repeat(48).parse().unwrap());
+        metadata.insert(TOKEN_SECRET_METADATA_KEY, secret.parse().unwrap());
+        let is_used =
+            |version| resolve_secret(&request, ClusterVersion(version)).unwrap().expose() == secret;
+        assert_eq!([4, 5].map(is_used), [false, true]);
     }
 }

@@ -10,6 +10,8 @@ use tiermem_replica::{broadcast_map, submit, submit_and_broadcast};
 use crate::node::Node;
 use crate::service::NodeService;
 
+const MAX_ISSUE_TIME_LEAD_US: u64 = 60_000_000;
+
 /// Replaces `Unavailable`, which means "not applied", in the result of a call that may have reached
 /// a leader or may have been committed.
 pub fn convert_to_unknown_outcome(error: Error) -> Error {
@@ -21,6 +23,21 @@ pub fn convert_to_unknown_outcome(error: Error) -> Error {
     }
 }
 
+/// Refuses an `id` from the future, which would stay in the request log and could raise its floor.
+fn check_issue_time(node: &Node, id: api::RequestId) -> Result<()> {
+    let Some(time_us) = node.member.clock.get_confirmed_time_us() else { return Ok(()) };
+    let map = node.member.get_map();
+    let now_us = map.convert_to_request_time(time_us).max(map.extension.request_log.floor_us);
+    if id.issue_time_us.saturating_sub(now_us) <= MAX_ISSUE_TIME_LEAD_US {
+        return Ok(());
+    }
+    let message =
+        format!("issue_time_us={} is ahead of cluster_time_us={now_us}", id.issue_time_us);
+    let mut error = Error::invalid_argument(message);
+    error.detail.cluster_time_us = now_us;
+    Err(error)
+}
+
 /// Applies `command` at most once for `request_id`. Returns a map with it that the reachable nodes have.
 pub(super) async fn submit_change(
     node: &Node,
@@ -29,7 +46,10 @@ pub(super) async fn submit_change(
 ) -> Result<ClusterMap> {
     let has_request_log = node.member.get_map().extension.cluster_version >= ClusterVersion::V5;
     let command = match request_id.filter(|_| has_request_log) {
-        Some(id) => Command::ApplyOnce(id.into(), Box::new(command)),
+        Some(id) => {
+            check_issue_time(node, id)?;
+            Command::ApplyOnce(id.into(), Box::new(command))
+        }
         None => command,
     };
     submit_and_broadcast(&node.replicas, command).await

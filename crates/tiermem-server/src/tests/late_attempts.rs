@@ -63,6 +63,9 @@ async fn attempts_with_one_request_id_apply_once() {
         assert_eq!(policy.get_ref().values["backup.enabled"], expected);
         client.update_policy(create_update("true")).await.unwrap();
     }
+    let future_id = api::RequestId { issue_time_us: u64::MAX, ..id };
+    let result = admin.update_policy(create_attempt(future_id, create_update("false"))).await;
+    assert_eq!(get_kind(&result.unwrap_err()), ErrorKind::InvalidArgument);
     let (mut access, id) = (AccessClient::new(channel), client.create_request_id().await.unwrap());
     for _ in 0..2 {
         let request = api::CreateTokenRequest { admin: true, ..Default::default() };

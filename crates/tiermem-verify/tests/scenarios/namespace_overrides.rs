@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
-use tiermem_verify::simulation::ClusterOptions;
+use tiermem_verify::simulation::{ClusterOptions, SimulatedClient};
 use tiermem_verify::workload::Store;
 
 use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
@@ -266,4 +266,35 @@ fn prefetch_selects_by_last_use_across_shards() -> Result<()> {
         ensure!(groups == ["y", "b", "z"], "the prefetch selected {groups:?}");
         Ok(())
     })
+}
+
+#[test]
+fn restore_keeps_the_longest_ttl_of_the_shards() -> Result<()> {
+    for is_ttl_in_first_shard in [true, false] {
+        run_script(async |scenario| {
+            create_namespace(scenario).await?;
+            if is_ttl_in_first_shard {
+                set_ttl_in_first_shard(scenario, 60).await?;
+            } else {
+                set_ttl(scenario, None, 60).await?;
+                set_ttl_in_first_shard(scenario, 0).await?;
+            }
+            scenario.cluster.create_backup().await?;
+            let clone = scenario.cluster.create_empty_nodes(5, scenario.cluster.archive.fork(0));
+            clone.restore(api::RestoreRequest { is_clone: true, ..Default::default() }).await?;
+            sleep_seconds(70).await;
+            let client = SimulatedClient::new(clone.clone());
+            ensure!(client.explain(NAMESPACE, GROUPS[1]).await?.expiry_delay_us.is_none());
+            ensure!(client.get_overrides(NAMESPACE, None).await?.ttl_us.is_none());
+
+            let (namespace, ttl_us) = (NAMESPACE.into(), Some(60_000_000));
+            client
+                .set_overrides(api::SetOverridesRequest { namespace, ttl_us, ..Default::default() })
+                .await?;
+            ensure!(client.explain(NAMESPACE, GROUPS[1]).await?.expiry_delay_us.is_some());
+            clone.power_off_all();
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
