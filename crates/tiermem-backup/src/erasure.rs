@@ -62,13 +62,17 @@ pub async fn erase_backups(replicas: &ReplicaHost, shard: &Shard) -> Result<()> 
 }
 
 /// Returns once no backup of a shard in `range` pins one of `packs`, which the erasure of `shard` has
-/// emptied.
+/// emptied. With `needs_space`, those backups expire ahead of their retention.
 pub async fn unpin_packs(
     replicas: &ReplicaHost,
     shard: &Shard,
     range: &KeyRange,
     packs: &[PackId],
+    needs_space: bool,
 ) -> Result<()> {
-    let create_call = |is_forced| BackupCall::UnpinPacks { packs: packs.into(), is_forced };
+    let create_call = |is_forced| BackupCall::UnpinPacks {
+        packs: packs.into(),
+        is_forced: is_forced || needs_space,
+    };
     repeat_call(replicas, shard, range.clone(), create_call).await
 }

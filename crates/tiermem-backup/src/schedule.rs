@@ -91,9 +91,13 @@ pub(crate) fn is_copy(member: &Member) -> bool {
 
 /// Fails unless the cluster writes backups.
 pub(crate) fn check_backups_enabled(member: &Member) -> tiermem_proto::Result<()> {
+    let is_policy_current = member.policy.is_current(&member.get_map().extension.policy);
     let config = member.policy.get_config();
     let cause = match () {
         () if is_copy(member) => "it is a copy or a clone of another cluster",
+        () if !config.are_backups_enabled() && !is_policy_current => {
+            return Err(Error::unavailable("the node has not adopted the cluster policy yet"));
+        }
         () if !config.backup.enabled => "backup.enabled is false",
         () if !config.are_backups_enabled() => "archive.durable is false",
         () => return Ok(()),

@@ -28,8 +28,12 @@ impl Engine {
         }
         let requests: BTreeMap<_, _> = self.evacuations.take_all().into_iter().collect();
         for group in self.evacuate_files(&requests, Purpose::SegmentCompaction).await?.deferred {
-            let deferred_files = &requests[&group];
-            self.evacuations.update(group, |files| files.extend(deferred_files));
+            // Erasure repeats its requests for packs, and sends fewer at once if the archive is full.
+            let segments =
+                requests[&group].iter().filter(|file| matches!(file, FileId::Segment(_)));
+            for segment in segments {
+                self.evacuations.update(group.clone(), |files| files.extend([segment]));
+            }
         }
         Ok(TaskReport::DONE)
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tiermem_backup::{erase_backups, unpin_packs};
 use tiermem_holder::{LiveBytes, load_hashes, measure_age, request_evacuation};
+use tiermem_placement::PACK_BYTES;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{FileId, GroupKey, KeyRange, PackId, Result};
 use tiermem_shard::erasure::{
@@ -20,6 +21,7 @@ use tiermem_shard::erasure::{
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
 use tiermem_shard::{Command, Lineage};
+use tiermem_storage::pack::ArchiveOperation;
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +34,8 @@ const MAX_POLLED_COUNT: usize = 4096;
 /// The bounds of the time between two requests to empty one pack, each of which costs a GET.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
+/// A pack whose requests are further apart does not keep the others waiting.
+const MAX_EXCLUSIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// The longest pause before a poll is repeated. The first is `RETRY_DELAY`.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -230,14 +234,18 @@ impl Engine {
         Ok(candidates)
     }
 
-    /// Returns once `packs` are deleted: no shard in `range` has a row of them.
-    async fn evacuate_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
-        // Backups pin the emptied packs, so all are emptied before the first wait for a deletion.
-        for packs in self.empty_packs(range, packs).await?.chunks(MAX_POLLED_COUNT) {
+    /// Returns once the emptied `packs` are deleted: no shard in `range` has a row of them.
+    async fn wait_for_deletion(
+        &self,
+        range: &KeyRange,
+        packs: Vec<PackId>,
+        needs_space: bool,
+    ) -> Result<()> {
+        for packs in packs.chunks(MAX_POLLED_COUNT) {
             self.report_activity(
                 "waits until the backups with rewritten packs have expired".to_owned(),
             );
-            unpin_packs(&self.replicas, &self.shard, range, packs).await?;
+            unpin_packs(&self.replicas, &self.shard, range, packs, needs_space).await?;
             self.report_activity(format!("{} must be rewritten or deleted", packs.len()));
             // A released pack that is absent may still have versions in the bucket, so only the removal
             // of its row counts.
@@ -249,9 +257,12 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns once no shard in `range` has a live payload in `packs`. Lists those that still have a row.
-    async fn empty_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<Vec<PackId>> {
-        let mut emptied = Vec::new();
+    /// Empties `packs`, and returns once they are deleted.
+    ///
+    /// The packs of one request become empty together, and the free space of the archive is unknown. So
+    /// their live payloads must fit one new pack, whose upload empties all of them or none.
+    async fn evacuate_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
+        let (mut emptied, mut is_archive_full) = (Vec::new(), false);
         // When each request is repeated, and the pause after that.
         let first_request = (Instant::now(), MIN_REQUEST_INTERVAL);
         let mut remaining =
@@ -260,7 +271,24 @@ impl Engine {
         while !remaining.is_empty() {
             self.report_activity(format!("{} must be rewritten or deleted", remaining.len()));
             let mut due_packs = Vec::new();
-            for (pack, (time, interval)) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
+            let failure = self.store.packs.get_health().get_failure(ArchiveOperation::Write);
+            is_archive_full |= matches!(failure, Some(StorageError::Full(_)));
+            // Backups pin the emptied packs, so only a lack of space justifies an early wait for them.
+            if is_archive_full && !emptied.is_empty() {
+                self.wait_for_deletion(range, std::mem::take(&mut emptied), true).await?;
+                progress_time = Instant::now();
+            }
+            let first_packs = Vec::from_iter(remaining.keys().copied().take(MAX_RUNNING_COUNT));
+            let sizes = self.migrator.sum_pack_rows(range, &first_packs).await?;
+            let (max_bytes, mut total_bytes) = (if is_archive_full { 0 } else { PACK_BYTES }, 0);
+            for (size, pack) in BTreeSet::from_iter(sizes.into_iter().zip(&first_packs)) {
+                let Some((time, interval)) = remaining.get_mut(pack) else { continue };
+                if *interval <= MAX_EXCLUSIVE_INTERVAL || *time <= Instant::now() {
+                    if total_bytes > 0 && total_bytes + size.unwrap_or(0) > max_bytes {
+                        break;
+                    }
+                    total_bytes += size.unwrap_or(0);
+                }
                 if *time <= Instant::now() {
                     due_packs.push(*pack);
                     (*time, *interval) =
@@ -287,7 +315,7 @@ impl Engine {
                 progress_time = Instant::now();
             }
         }
-        Ok(emptied)
+        self.wait_for_deletion(range, emptied, is_archive_full).await
     }
 
     /// Starts to empty `pack`, and returns whether the archive has it.

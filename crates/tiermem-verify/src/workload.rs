@@ -71,6 +71,8 @@ pub struct Workload {
     pub recorder: Recorder,
     /// The counts so far.
     pub counts: Counts,
+    /// The group and the logical end time of each call that set a short TTL.
+    pub(crate) short_ttls: parking_lot::Mutex<Vec<(String, i64)>>,
     write_count: AtomicU64,
     is_stopped: AtomicBool,
 }
@@ -97,6 +99,7 @@ impl Workload {
             options,
             recorder: Recorder::default(),
             counts: Counts::default(),
+            short_ttls: Default::default(),
             write_count: AtomicU64::new(0),
             is_stopped: AtomicBool::new(false),
         }

@@ -172,12 +172,13 @@ impl Candidates {
     }
 }
 
-/// Reads the newest of the backups `objects` up to `max_time_us`, with its number.
+/// Reads the newest of the backups `objects` up to the time of `options`, with its number.
 async fn read_control_state(
     packs: &PackStore,
     objects: &[PackId],
-    max_time_us: u64,
+    options: RestoreOptions,
 ) -> Result<Option<(u64, ClusterMap)>> {
+    let max_time_us = options.max_time_us.unwrap_or(u64::MAX);
     // An unreadable map is not needed if an earlier one is beyond the limit.
     let mut result = Ok(());
     for object in objects.iter().rev() {
@@ -186,7 +187,14 @@ async fn read_control_state(
                 return result.map(|()| Some((object.epoch.0, manifest.state)));
             }
             Ok(_) => result = Ok(()),
-            Err(error @ StorageError::Corrupt(_)) => result = Err(convert_error(error)),
+            Err(StorageError::Corrupt(_)) if options.accepts_data_loss && *object != objects[0] => {
+            }
+            Err(StorageError::Corrupt(cause)) => {
+                result = Err(Error::invalid_argument(format!(
+                    "cannot read the backup of the cluster map: {cause}; if there is an earlier one, \
+                     --accept-data-loss restores it, with the tokens and the data of its time"
+                )));
+            }
             Err(error) => return Err(convert_error(error)),
         }
     }
@@ -204,7 +212,7 @@ pub(super) async fn select_backups(
         Error::invalid_argument("the archive has no backup of the cluster with that ID")
     })?;
     let (map_number, state) =
-        read_control_state(packs, &maps, max_time_us).await?.ok_or_else(|| {
+        read_control_state(packs, &maps, options).await?.ok_or_else(|| {
             Error::invalid_argument("the cluster map has no backup from before the time of --at")
         })?;
     // The nodes of a later map may still run, and its shards have assigned versions.

@@ -332,9 +332,9 @@ async fn sweep_foreign_shards(manager: &Arc<ClaimManager>) -> Result<(), ClaimEr
     if ownership.is_shared() || ownership.last_foreign_shard == 0 {
         return Ok(());
     }
-    for shard_id in
-        1..=ownership.last_foreign_shard.max(find_last_shard_id(&manager.member.get_map()))
-    {
+    // The last claim of that history may precede its last splits.
+    let last_listed_id = manager.store.packs.find_last_shard_id().await?;
+    for shard_id in 1..=last_listed_id.max(find_last_shard_id(&manager.member.get_map())) {
         if shard_id <= find_last_shard_id(&manager.member.get_map()) {
             let request = SweepForeignPacks(ShardId(shard_id));
             manager.replicas.call_leader_within(ShardId(shard_id), request, SWEEP_TIMEOUT).await?;

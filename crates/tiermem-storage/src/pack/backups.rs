@@ -1,5 +1,6 @@
 //! The listings with which a restore finds the backups in an archive.
 
+use object_store::path::Path;
 use tiermem_proto::{BootId, PackId, ShardId};
 
 use super::PackStore;
@@ -15,13 +16,28 @@ impl PackStore {
 
     /// Lists the IDs of all clusters with an object in the archive.
     pub async fn list_cluster_ids(&self) -> Result<Vec<BootId>> {
+        let prefixes = self.list_prefixes(None).await?;
+        Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
+    }
+
+    /// Finds the highest ID of a shard with a pack or a backup in the archive, or 0.
+    pub async fn find_last_shard_id(&self) -> Result<u32> {
+        let mut prefixes = Vec::new();
+        for parent in [self.cluster_id.to_string(), format!("{}/backups", self.cluster_id)] {
+            prefixes.extend(self.list_prefixes(Some(&parent.into())).await?);
+        }
+        let parse_id = |prefix: &Path| prefix.filename()?.strip_prefix("shard-")?.parse().ok();
+        Ok(prefixes.iter().filter_map(parse_id).max().unwrap_or(0))
+    }
+
+    async fn list_prefixes(&self, parent: Option<&Path>) -> Result<Vec<Path>> {
         let client = &self.client;
         let start_attempt = |_| async {
             client.traffic.lock().list_requests += 1;
-            Ok(client.store.list_with_delimiter(None).await?.common_prefixes)
+            Ok(client.store.list_with_delimiter(parent).await?.common_prefixes)
         };
         let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
-        let prefixes = run_attempts(&|| "LIST /".into(), overlap, &progress, start_attempt).await?;
-        Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
+        let describe = || format!("LIST /{}", parent.map_or("", Path::as_ref));
+        run_attempts(&describe, overlap, &progress, start_attempt).await
     }
 }

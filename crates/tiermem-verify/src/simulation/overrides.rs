@@ -57,6 +57,7 @@ pub(super) async fn run_override_client(workload: &Workload, client: &SimulatedC
         // The group may be absent, and a pin may find its tier full.
         let _ = client.set_overrides(request).await;
         if may_expire {
+            workload.short_ttls.lock().push((group.clone(), workload.recorder.advance_time()));
             let deletion = Commit { deletes_group: true, ..Commit::default() };
             workload.recorder.record(&group, start, Call::Commit(deletion, CommitOutcome::Unknown));
         }

@@ -119,15 +119,27 @@ pub struct Disaster {
     pub time: i64,
 }
 
-/// Whether `read` found no group after a short TTL was set on it. That TTL may have ended in the
-/// restored cluster, while traffic extended it in the source, whose history is `events`.
-fn may_follow_expiry(read: &Event, events: &[Event]) -> bool {
-    let deletion = Commit { deletes_group: true, ..Commit::default() };
-    let expiry = Call::Commit(deletion, CommitOutcome::Unknown);
+/// Whether `read` found no group that can have a short TTL in the backup. That TTL may have ended in
+/// the restored cluster, while traffic extended it in the source, whose history is `events`.
+fn may_follow_expiry(read: &Event, events: &[Event], workload: &Workload) -> bool {
+    let is_deleted_after = |time: i64| {
+        events.iter().any(|event| {
+            let is_deletion = matches!(&event.call, Call::Commit(commit, CommitOutcome::Applied { .. }) if commit.deletes_group);
+            is_deletion && event.group == read.group && time < event.start && event.end < read.start
+        })
+    };
+    // The history has the call that set the TTL as a deletion with an unknown outcome.
+    let expiry =
+        Call::Commit(Commit { deletes_group: true, ..Commit::default() }, CommitOutcome::Unknown);
     matches!(&read.call, Call::Read { snapshot, .. } if snapshot.version == 0)
-        && (events.iter()).any(|event| {
+        && events.iter().any(|event| {
             event.group == read.group && event.start < read.end && event.call == expiry
         })
+        && workload
+            .short_ttls
+            .lock()
+            .iter()
+            .any(|(group, time)| *group == read.group && !is_deleted_after(*time))
 }
 
 impl Disaster {
@@ -184,7 +196,7 @@ impl Disaster {
         let target = source.create_empty_nodes(node_count, self.archive.clone());
         target.restore(api::RestoreRequest::default()).await?;
         let mut reads = self.read_restored_groups(&target, workload).await?;
-        reads.retain(|read| !may_follow_expiry(read, events));
+        reads.retain(|read| !may_follow_expiry(read, events, workload));
         events.extend(reads);
         let versions = events.iter().filter_map(|event| match event.call {
             Call::Commit(_, CommitOutcome::Applied { version, .. }) => Some(version),

@@ -128,3 +128,24 @@ async fn deletes_reclaim_space_on_both_tiers() {
         verify_group(&cluster, index).await;
     }
 }
+
+#[tokio::test]
+async fn erasure_needs_archive_space_for_only_one_pack() {
+    let cluster =
+        TestCluster::start_with(|config| config.archive.emulator.capacity = ByteSize(6 * MIB))
+            .await;
+    let get_group = |index: u64| cluster.client.group("app", index.to_string());
+    // Each pack of 1 MB has a part of every group.
+    for round in 0..4 {
+        let add_file = async |index| {
+            let commit =
+                get_group(index).commit().put(round.to_string(), generate_data(index, 100_000));
+            commit.idle_time(std::time::Duration::from_hours(30 * 24)).await.unwrap();
+        };
+        futures::future::join_all((0..10).map(add_file)).await;
+        let count_fresh_bytes = async || cluster.client.get_status().await.unwrap().fresh_bytes;
+        wait_until("all payloads are uploaded", count_fresh_bytes, |bytes| *bytes == 0).await;
+    }
+    get_group(0).commit().delete_group().await.unwrap();
+    cluster.client.erase_within(std::time::Duration::from_secs(180), |_| {}).await.unwrap();
+}

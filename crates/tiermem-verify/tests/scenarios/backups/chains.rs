@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use tiermem_proto::DEFAULT_TENANT;
+use tiermem_storage::pack::{Claim, PackStore};
 use tiermem_verify::history::Commit;
 
 use super::*;
@@ -131,5 +132,35 @@ fn backup_of_a_parent_is_retained_from_the_first_backup_of_its_child() -> Result
         let time_us = cluster.get_unix_time_us();
         sleep_seconds(50).await;
         check_backup_at(scenario, time_us, &read_groups(scenario, cluster).await?).await
+    })
+}
+
+#[test]
+fn shards_that_the_claim_of_a_discarded_history_does_not_name_are_deleted() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        source.power_off_all();
+        let discarded = source.create_empty_nodes(5, source.archive.clone());
+        discarded.restore(api::RestoreRequest::default()).await?;
+        split_cluster_after_group(scenario, &discarded, 1).await?;
+        append_records(&Workload::new(scenario.workload.options.clone()), &discarded).await;
+        discarded.create_backup().await?;
+        discarded.power_off_all();
+        // A claim names a new shard only some seconds after the split.
+        let packs = PackStore::new(Arc::new(source.archive.clone()), source.get_cluster_id());
+        for id in packs.list_claims().await? {
+            let claim = packs.read_claim(id).await?.context("the claim has vanished")?;
+            packs.write_claim(id, Claim { last_shard_id: 1, ..claim }).await?;
+        }
+
+        scenario.wait_until_healthy().await?;
+        sleep_seconds(2).await;
+        get_leader_service(source, 0)?.take_archive_ownership().await?;
+        sleep_seconds(40).await;
+        split_after_group(scenario, 1).await?;
+        sleep_seconds(15).await;
+        check_current_backup(scenario).await
     })
 }

@@ -1,7 +1,9 @@
 //! The backups of the cluster map, and the tenants of a restored cluster.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use object_store::ObjectStoreExt;
 use tiermem_control::AccessCommand;
+use tiermem_proto::ErrorKind;
 
 use super::*;
 use crate::fixture::{DATA_SHARD, run_script_with_options, sleep_seconds, wait_until};
@@ -100,5 +102,35 @@ fn deletion_of_many_map_backups_delays_no_new_one() -> Result<()> {
         wait_until("the deletions have begun", 120, async || count_maps() < 20).await?;
         back_up_new_tenant(cluster, "last", 4).await?;
         wait_until("one backup of the map remains", 60, async || count_maps() == 1).await
+    })
+}
+
+#[test]
+fn accept_data_loss_skips_a_damaged_map() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        back_up_new_tenant(&scenario.cluster, "later", 15).await?;
+        let target = create_isolated_nodes(scenario);
+        let mut paths = target.archive.list_objects().into_iter().map(|object| object.location);
+        let newest = paths.rfind(|path| path.as_ref().contains("/shard-0/")).context("no map")?;
+        target.archive.objects().put(&newest, "damaged".into()).await?;
+        expect_refusal(&target, CLONE, "--accept-data-loss").await?;
+        target.restore(api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
+        check_groups(scenario, &target, &read_groups(scenario, &scenario.cluster).await?).await
+    })
+}
+
+#[test]
+fn backup_is_not_refused_by_a_replaced_policy() -> Result<()> {
+    let mut options = create_options(900, 3600);
+    options.config.backup.enabled = false;
+    run_script_with_options(options, async |scenario| {
+        let service = get_leader_service(&scenario.cluster, 0)?;
+        let values = [("backup.enabled".into(), "true".into())].into();
+        service.update_policy(&api::UpdatePolicyRequest { values, ..Default::default() }).await?;
+        let kind = service.create_backup(&[]).await.err().map(|error| error.kind());
+        ensure!(kind.is_none_or(|kind| kind == ErrorKind::Unavailable), "kind={kind:?}");
+        scenario.cluster.create_backup().await
     })
 }

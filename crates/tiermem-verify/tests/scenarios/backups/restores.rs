@@ -385,7 +385,12 @@ fn copy_of_the_directories_writes_backups_only_as_the_owner() -> Result<()> {
         let objects = list_backup_objects(source);
         sleep_seconds(20).await;
         let actual = list_backup_objects(source);
-        ensure!(actual == objects, "actual={actual:#?}, expected={objects:#?}");
+        ensure!(objects.iter().all(|object| actual.contains(object)), "an object has changed");
+        // The source may still back up a repair. Each name has the boot ID of its writer.
+        for service in copy.list_machines().iter().filter_map(|machine| machine.get_service()) {
+            let boot = service.options.boot.to_string();
+            ensure!(actual.iter().all(|(path, _)| !path.contains(&boot)), "actual={actual:?}");
+        }
         check_backup(scenario, &read_groups(scenario, source).await?).await?;
 
         source.power_off_all();
