@@ -197,6 +197,7 @@ fn write_fixture(directory: &Path, format_version: u32) {
     let files_with_path = find_files(directory, directory.as_os_str().as_encoded_bytes());
     assert!(files_with_path.is_empty(), "{files_with_path:?} contain {directory:?}");
     let path = get_fixture_path(format_version);
+    assert!(!path.exists(), "{path:?} exists, and a released fixture must not change");
     let arguments = ["--create", "--sparse", "--sort=name", "--owner=:0", "--group=:0", "."];
     run_tar(directory, &path, &arguments);
     let size = std::fs::metadata(&path).unwrap().len();
