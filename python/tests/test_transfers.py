@@ -162,3 +162,13 @@ def test_package_uses_no_global_state_of_tokio():
     features = subprocess.check_output(command, cwd=REPOSITORY, text=True).strip().split(",")
     assert "net" in features
     assert not {"parking_lot", "process", "signal"} & set(features)
+
+
+def test_get_to_a_closed_named_pipe_fails(cluster, group, tmp_path):
+    group.commit({"value": bytes(2 << 20)})
+    os.mkfifo(path := tmp_path / "pipe")
+    arguments = ["get", f"{group.namespace}/group/value", "--output", path]
+    with start_command(cluster.endpoints, *arguments) as process:
+        with path.open("rb") as pipe:
+            assert pipe.read(1) == b"\0"
+        assert process.wait() == 1

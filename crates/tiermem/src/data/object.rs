@@ -1,8 +1,8 @@
 //! `put` and `get`. Both stream in bounded memory.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -180,10 +180,17 @@ impl GetArguments {
     }
 }
 
+fn is_standard_output(file: &File) -> bool {
+    let get_id = |metadata: Metadata| (metadata.dev(), metadata.ino());
+    file.metadata().ok().map(get_id) == Path::new("/dev/stdout").metadata().ok().map(get_id)
+}
+
 async fn write_download(mut download: Download, mut file: &File) -> Result<()> {
     while let Some(chunk) = download.try_next().await? {
         file.write_all(&chunk).map_err(|error| match error.kind() {
-            io::ErrorKind::BrokenPipe => anyhow::Error::new(StdoutClosed),
+            io::ErrorKind::BrokenPipe if is_standard_output(file) => {
+                anyhow::Error::new(StdoutClosed)
+            }
             _ => error.into(),
         })?;
     }
