@@ -20,6 +20,7 @@ from tiermem.openai_agents import TiermemSession
 
 SUMMARY = {"type": "compaction", "encrypted_content": "summary"}
 ITEM: Any = {"role": "user", "content": "from another writer"}
+REFUSED = {"role": "user", "content": "refused"}
 
 
 @pytest.fixture
@@ -187,3 +188,71 @@ def test_manual_compaction_keeps_concurrent_changes(
     with pytest.raises(ConflictError) if change == "replace" else nullcontext():
         asyncio.run(wrapped.run_compaction({"force": True}))
     assert asyncio.run(other.get_items()) == output * (change == "append") + [ITEM] * 4
+
+
+class ForwardingSession:
+    """Forwards each item separately to the result of `list_sessions`, and refuses `REFUSED`."""
+
+    session_settings = None
+
+    def __init__(self, list_sessions):
+        self.session_id, self.list_sessions = "chat", list_sessions
+
+    async def get_items(self, limit=None):
+        return await self.list_sessions()[0].get_items(limit)
+
+    async def add_items(self, items):
+        for item in items:
+            if item == REFUSED:
+                raise ValueError("the item is refused")
+            for session in self.list_sessions():
+                await session.add_items([item])
+
+    async def clear_session(self):
+        for session in self.list_sessions():
+            await session.clear_session()
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+@pytest.mark.parametrize("case", ["one session", "session per call", "two sessions"])
+def test_compaction_through_a_wrapper_of_the_application(client, namespace, case, is_refused):
+    def create_sessions():
+        names = "ab" if case == "two sessions" else "a"
+        return [TiermemSession(name, client, namespace=namespace) for name in names]
+
+    sessions, history = create_sessions(), [{"role": "user", "content": text} for text in "123"]
+    wrapper = ForwardingSession(create_sessions if case == "session per call" else lambda: sessions)
+    output = [SUMMARY, REFUSED if is_refused else history[-1]]
+    compacting = wrap_session(wrapper, output=output)
+    asyncio.run(wrapper.add_items(history))
+    with pytest.raises(ValueError, match="refused") if is_refused else nullcontext():
+        asyncio.run(compacting.run_compaction({"force": True}))
+    for session in sessions:
+        assert asyncio.run(session.get_items()) == (history if is_refused else output)
+
+
+def test_failed_compaction_through_a_subclass_of_an_sdk_wrapper_is_undone(session):
+    class CheckedSession(EncryptedSession):
+        async def add_items(self, items):
+            await ForwardingSession(lambda: [super(CheckedSession, self)]).add_items(items)
+
+    wrapper = CheckedSession("chat", session, encryption_key="key")
+    asyncio.run(wrapper.add_items([ITEM] * 3))
+    with pytest.raises(ValueError, match="refused"):
+        asyncio.run(wrap_session(wrapper, output=[SUMMARY, REFUSED]).run_compaction())
+    assert asyncio.run(wrapper.get_items()) == [ITEM] * 3
+
+
+def test_compaction_that_is_not_atomic_keeps_a_concurrent_item(session):
+    wrapper = EncryptedSession("chat", ForwardingSession(lambda: [session]), encryption_key="key")
+
+    async def compact(**arguments):
+        await wrapper.add_items([ITEM])
+        return SimpleNamespace(output=[SUMMARY], usage=None)
+
+    compacting = wrap_session(wrapper)
+    compacting.client.responses.compact = compact
+    asyncio.run(wrapper.add_items([ITEM]))
+    with pytest.raises(ConflictError, match="during the compaction"):
+        asyncio.run(compacting.run_compaction({"force": True}))
+    assert asyncio.run(wrapper.get_items()) == [ITEM] * 2

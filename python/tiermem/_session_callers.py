@@ -13,6 +13,8 @@ from typing import Any
 
 _COMPACTION_MODULE = "agents.memory.openai_responses_compaction_session"
 _ENCRYPTION_MODULE = "agents.extensions.memory.encrypt_session"
+_REPLACE_STEP = "_replace_underlying_session_items"
+_RESTORE_STEP = "_restore_underlying_session_items"
 
 
 def _list_caller_variables(module: str, function: str) -> Iterator[Mapping[str, Any]]:
@@ -40,9 +42,22 @@ def is_reading_compaction_input() -> bool:
 
 def find_replacement_items() -> list[Any] | None:
     """Return the output of a compaction that is calling `clear_session` and then `add_items`."""
-    return _find_compaction_step("_replace_underlying_session_items").get("output_items")
+    return _find_compaction_step(_REPLACE_STEP).get("output_items")
 
 
 def is_restoring_items() -> bool:
     """Return whether a compaction is undoing those two calls after a failure."""
-    return bool(_find_compaction_step("_restore_underlying_session_items"))
+    return bool(_find_compaction_step(_RESTORE_STEP))
+
+
+def has_only_sdk_wrappers(session: object) -> bool:
+    """Return whether each call of a replacement or its rollback becomes one call of `session`."""
+    step = _find_compaction_step(_REPLACE_STEP) or _find_compaction_step(_RESTORE_STEP)
+    wrapper = getattr(step.get("self"), "underlying_session", None)
+    while wrapper is not session:
+        methods = [getattr(wrapper, name, None) for name in ("add_items", "clear_session")]
+        modules = {getattr(method, "__globals__", {}).get("__name__") for method in methods}
+        if not modules <= {_COMPACTION_MODULE, _ENCRYPTION_MODULE}:
+            return False
+        wrapper = getattr(wrapper, "underlying_session", None)
+    return True

@@ -217,10 +217,18 @@ def _read_added_values(group: GroupBase, tail: Tail) -> Operation[tuple[int, lis
     return version, [stored.data for stored in objects if _decode_item(stored) is not None]
 
 
-def clear_items(group: GroupBase) -> Operation[None]:
-    """Delete the items conditionally, so that a delayed commit cannot delete later ones."""
+def clear_items(group: GroupBase, expected_version: int | None) -> Operation[None]:
+    """Delete the items conditionally, so that a delayed commit cannot delete later ones.
+
+    Raises:
+        ConflictError: The group no longer has `expected_version`, at which a compaction read it.
+    """
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
     while version := (yield from _group.stat(group)).version:
+        if expected_version not in (None, version):
+            raise ConflictError(
+                f"another writer changed {group!r} during the compaction, so it is not stored"
+            )
         with suppress(ConflictError):
             ranges = [NameRange()] * keeps_group
             yield from _group.commit(

@@ -83,17 +83,25 @@ class TiermemSession(SessionABC):
 
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
-        replacement = None if self._has_custom_storage() else callers.find_replacement_items()
+        replacement = callers.find_replacement_items() if self._is_replacement_atomic() else None
         if replacement:
             _deferred_clear.set(self)
         elif replacement is not None:
             await self._atomic_replace_items([])
         elif not self._is_undoing_replacement():
-            await self._run_mutation(session_items.clear_items(self._group))
+            read, version = _compaction_input.get(), None
+            if read and read[0] is self and callers.find_replacement_items() is not None:
+                _compaction_input.set(None)
+                version = read[1].version
+            await self._run_mutation(session_items.clear_items(self._group, version))
 
     def _is_undoing_replacement(self) -> bool:
         """A replacement is atomic, so its rollback could only remove the items of other writers."""
-        return callers.is_restoring_items() and not self._has_custom_storage()
+        return callers.is_restoring_items() and self._is_replacement_atomic()
+
+    def _is_replacement_atomic(self) -> bool:
+        """Code of the application may split, omit or redirect the calls of a compaction."""
+        return callers.has_only_sdk_wrappers(self) and not self._has_custom_storage()
 
     # The SDK compares these with the methods of a subclass before it uses the matching hook.
     _windowed_get_items = get_items
