@@ -77,7 +77,12 @@ def test_skewed_and_migrated_threads_of_format_2(client: Client, request: Any) -
     if request.node.callspec.params["import_fixture"] != "adapters-2":
         pytest.skip("only the fixture of format 2 has these threads")
     saver = TiermemSaver(client)
-    for thread_id, kind, texts in [("skewed", "plain", "abc"), ("mixed", "delta", "a")]:
+    saver.copy_thread("skewed", "skewed copy")
+    for thread_id, kind, texts in [
+        ("skewed", "plain", "abc"),
+        ("skewed copy", "plain", "abc"),
+        ("mixed", "delta", "a"),
+    ]:
         graph = chat_graphs.create_chat(saver, kind)
         assert chat_graphs.read_questions(graph, thread_id) == texts
         for text in "de":

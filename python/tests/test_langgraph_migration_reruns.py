@@ -16,6 +16,7 @@ from langgraph.types import Command, interrupt
 from test_langgraph_migration import OLD_TIME, backend
 from test_langgraph_saver import create_config, put_values
 
+from tiermem import NameRange, Put, RangeRead, UnavailableError
 from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.langgraph.migration.__main__ import main
 from tiermem.langgraph.migration._source import open_source
@@ -237,3 +238,72 @@ def test_rerun_keeps_no_overwritten_item(backend, store):
         backend.store.conn.execute(f"UPDATE store SET {column} = '{OLD_TIME}' WHERE key = '{key}'")
     assert main(backend.arguments) == 0
     assert list_values(store) == {"same second": 2}
+
+
+def convert_to_imported_format_2(client, namespace):
+    """Remove the ledger, the markers and the numbers of batches, and equalize object versions."""
+    client.group(namespace, ".tiermem-migration").commit(delete_group=True)
+    group, puts = client.group(namespace, "thread"), {}
+    for stored in group.read(ranges=[RangeRead()]).ranges[0].objects:
+        prefix, _, number = stored.name.rpartition("/")
+        if stored.name.startswith("w/"):
+            puts[f"{prefix}{9 - int(number)}"] = stored.data
+        elif stored.name.startswith(("c/", "l/", "v/", "import")):
+            puts[stored.name] = Put(stored.data, metadata=stored.metadata)
+    group.commit(puts, delete_ranges=[NameRange()])
+
+
+@pytest.mark.parametrize("old_answers", ["", "a"])
+@pytest.mark.parametrize("change", ["none", "answer", "deletion"])
+def test_rerun_keeps_an_answer_in_an_imported_copy_of_format_2(
+    backend, saver, client, namespace, change, old_answers
+):
+    source, target = create_form(backend.saver), create_form(saver)
+    run_turn(create_chat(backend.saver), "a", thread_id="other")
+    source.invoke({"notes": []}, CONFIG)
+    for text in old_answers:
+        source.invoke(Command(resume=text), CONFIG)
+    assert main(backend.arguments) == 0
+    target.invoke(Command(resume="tiermem"), CONFIG | {"metadata": {"run_id": "answer"}})
+    convert_to_imported_format_2(client, namespace)
+    if change == "answer":
+        source.invoke(Command(resume="source"), CONFIG)
+    elif change == "deletion":
+        assert main(backend.arguments) == 0
+        backend.saver.delete_thread("thread")
+    assert main(backend.arguments) == (change != "none")
+    for _ in range(2 - len(old_answers)):
+        values = target.invoke(Command(resume="b"), CONFIG)
+    assert values["answers"] == [*old_answers, "tiermem", "b", "b"][:3]
+
+
+def test_rerun_updates_an_unchanged_imported_copy_of_format_2(backend, saver, client, namespace):
+    source = create_chat(backend.saver)
+    run_turn(source, "a")
+    assert main(backend.arguments) == 0
+    convert_to_imported_format_2(client, namespace)
+    run_turn(source, "b")
+    assert (main(backend.arguments), read_questions(create_chat(saver))) == (0, "ab")
+
+
+def test_deletion_of_an_incomplete_copy_is_a_failure(backend, saver, client, namespace, capsys):
+    run_turn(create_chat(backend.saver), "a")
+    with mock.patch.object(ThreadImport, "_verify_copy", side_effect=UnavailableError("injected")):
+        assert main(backend.arguments) == 1
+    saver.delete_thread("thread")
+    assert (main(backend.arguments), saver.get_tuple(CONFIG)) == (1, None)
+    assert "before its copy was complete" in capsys.readouterr().err
+    client.group(namespace, ".tiermem-migration").commit(delete_group=True)
+    assert (main(backend.arguments), read_questions(create_chat(saver))) == (0, "a")
+
+
+@only_sqlite
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-39: the write has no run ID")
+def test_deletion_of_a_migrated_run_restores_the_interrupt_that_it_answered(backend, saver):
+    source = create_form(backend.saver)
+    source.invoke({"notes": []}, CONFIG)
+    source.invoke(Command(resume="withdrawn"), CONFIG | {"metadata": {"run_id": "answer"}})
+    main(backend.arguments)
+    saver.delete_for_runs(["answer"])
+    (pending,) = create_form(saver).get_state(CONFIG).interrupts
+    assert pending.value == "1"

@@ -4,8 +4,10 @@ import asyncio
 import gc
 import random
 import string
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from typing import Annotated, TypedDict
 from unittest import mock
 
@@ -406,3 +408,156 @@ def test_many_concurrent_runs_and_subgraphs_finish_and_leave_no_state(create_sav
     assert join_texts(graph.get_state(CONFIG).values) in results
     gc.collect()
     assert (len(saver._writers._runs), len(saver._writers._run_writers)) == (0, 0)
+
+
+@pytest.mark.parametrize("continued", ["thread", "copy"])
+@pytest.mark.parametrize("answers_both", [False, True])
+def test_copy_adds_no_pending_write_to_a_delta_history(create_saver, continued, answers_both):
+    def ask_user(state):
+        is_asked = state["messages"][-1].content == "a"
+        return {"messages": [HumanMessage(interrupt("?"))]} if is_asked else {}
+
+    saver, builder = create_saver(), StateGraph(create_chat(None, "delta").builder.state_schema)
+    for name in ("left", "right"):
+        builder.add_node(name, ask_user).add_edge(START, name)
+    graph = builder.compile(saver)
+    first, second = (pending.id for pending in run_turn(graph, "a")["__interrupt__"])
+    saver.copy_thread("thread", "copy")
+    if answers_both:
+        graph.invoke(Command(resume={first: "b", second: "c"}), create_config(continued))
+    else:
+        run_turn(graph, "b", thread_id=continued)
+    (other,) = {"thread", "copy"} - {continued}
+    graph.invoke(Command(resume={first: "x"}), create_config(other))
+    expected = read_questions(graph, "copy")
+    # If the target has its own write for each task, the copy adds none.
+    is_refused = continued == "thread" or not answers_both
+    with pytest.raises(ConflictError, match="delta channel") if is_refused else nullcontext():
+        saver.copy_thread("thread", "copy")
+    assert read_questions(graph, "copy") == expected
+
+
+def test_turn_of_a_copy_follows_the_checkpoints_of_its_subgraph(create_saver):
+    saver, inner = (
+        create_saver(),
+        create_chat(True, "plain", lambda _: interrupt(1) and None, lambda _: interrupt(2)),
+    )
+    graph = create_chat(saver, "plain", inner)
+    run_turn(graph, "a")
+    with shift_clock(600):
+        graph.invoke(Command(resume="yes"), CONFIG)
+    saver.copy_thread("thread", "copy")
+    for thread_id in ("thread", "copy"):
+        config = {"configurable": {"thread_id": thread_id, "checkpoint_ns": "node0"}}
+        expected = saver.get_tuple(config).config
+        run_turn(graph, "b", thread_id=thread_id)
+        before = saver.get_tuple(create_config(thread_id)).config
+        # A replay of the turn continues the subgraph from this checkpoint.
+        assert next(saver.list(config, before=before, limit=1)).config == expected
+
+
+def select_notes(config):
+    return {"configurable": config["configurable"] | {"thread_id": "notes", "checkpoint_ns": ""}}
+
+
+@pytest.mark.parametrize("streams_subgraphs", [False, True])
+def test_node_resets_another_thread_with_its_own_config(create_saver, streams_subgraphs):
+    saver = create_saver()
+    notes = create_chat(saver, "plain", create_chat(True))
+    run_turn(notes, "a", thread_id="notes")
+
+    def reset_notes(_, config):
+        for text in "bcde":
+            notes.get_state(target := select_notes(config))
+            saver.delete_thread("notes")
+            if text != "c":
+                notes.update_state(target, {"messages": [HumanMessage(text)]}, as_node="node1")
+            else:
+                run_turn(notes, text, target)
+            assert join_texts(notes.get_state(target).values).rstrip(text.upper()) == text
+
+    graph = create_chat(saver, "plain", reset_notes)
+    list(graph.stream({"messages": ["x"]}, CONFIG, subgraphs=streams_subgraphs))
+    assert read_questions(notes, "notes") == "e"
+
+
+@pytest.mark.parametrize("streams_subgraphs", [False, True])
+def test_nested_run_on_another_thread_does_not_restore_it(create_saver, streams_subgraphs):
+    saver = create_saver()
+
+    def run_nested(state, config):
+        def delete_notes(_):
+            saver.delete_thread("notes")
+            saver.get_tuple(select_notes(config))
+
+        notes = create_chat(saver, "plain", delete_notes, create_chat(None))
+        notes.invoke(state, select_notes(config), durability="sync")
+
+    graph = create_chat(saver, "plain", run_nested)
+    with pytest.raises(ConflictError, match="'notes' was deleted"):
+        list(graph.stream({"messages": ["x"]}, CONFIG, subgraphs=streams_subgraphs))
+    assert list(saver.list({"configurable": {"thread_id": "notes"}})) == []
+
+
+@pytest.mark.parametrize("as_node", ["__copy__", "__input__"])
+def test_update_is_the_latest_after_many_concurrent_reads(create_saver, monkeypatch, as_node):
+    monkeypatch.setattr("tiermem.langgraph._writers._MAX_ENTRY_COUNT", 3)
+    saver = create_saver()
+    graph, put = create_chat(saver), saver.put
+    with shift_clock(120):
+        for thread_id in ("thread", "other"):
+            run_turn(graph, "a", thread_id=thread_id)
+
+    def evict_and_put(*arguments):
+        run_in_thread(saver.get_tuple, create_config("other"))
+        return put(*arguments)
+
+    with mock.patch.object(saver, "put", evict_and_put):
+        values = {"messages": ["b"]} if as_node == "__input__" else None
+        config = graph.update_state(CONFIG, values, as_node=as_node)
+    assert saver.get_tuple(CONFIG).config == config
+
+
+@pytest.mark.parametrize("case", ["dead worker", "live worker", "late response"])
+def test_prune_between_a_write_and_its_checkpoint(create_saver, client, namespace, case):
+    saver, is_written, is_stored = create_saver(), threading.Event(), threading.Event()
+    put, commit = saver.put, _group.commit
+    put_writes = saver.put_writes
+
+    def delay_response(group, puts=None, **options):
+        result = yield from commit(group, puts, **options)
+        is_write = any(n[0] == "w" and b"private" in p.data for n, p in (puts or {}).items())
+        if case == "late response" and is_write:
+            is_written.set()
+            assert is_stored.wait(60)
+        return result
+
+    def put_writes_and_signal(config, writes, *arguments, **options):
+        put_writes(config, writes, *arguments, **options)
+        if "private" in repr(writes):
+            is_written.set()
+
+    def prune_and_put(config, checkpoint, metadata, versions):
+        if metadata["step"] != 0:
+            return put(config, checkpoint, metadata, versions)
+        try:
+            assert is_written.wait(60)
+            create_saver().prune(["thread"])
+            assert b"private" not in read_stored_bytes(client, namespace)
+            if case == "dead worker":
+                raise OutcomeUnknownError("injected")
+            return put(config, checkpoint, metadata, versions)
+        finally:
+            is_stored.set()
+
+    graph = create_chat(saver, "delta", lambda _: interrupt("private"))
+    with (
+        mock.patch.multiple(saver, put=prune_and_put, put_writes=put_writes_and_signal),
+        mock.patch.object(_group, "commit", delay_response),
+        pytest.raises(OutcomeUnknownError) if case == "dead worker" else nullcontext(),
+    ):
+        run_turn(graph, "a")
+    expected = [] if case == "dead worker" else ["private"]
+    assert [pending.value for pending in graph.get_state(CONFIG).interrupts] == expected
+    saver.delete_for_runs(["a"])
+    assert read_stored_bytes(client, namespace) == b""

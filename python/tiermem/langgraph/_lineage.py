@@ -62,6 +62,7 @@ class Lineage:
         # By record name and channel. `None` is unknown, and a channel without a version is absent.
         self._histories: dict[str, dict[str, History | None]] = {}
         self._writes: dict[str, dict[tuple[str, int], tuple[Write, Value]]] = {}
+        self._early_writes: dict[str, dict[tuple[str, int], tuple[Write, Value]]] = {}
         self._superseded_names: set[str] = set()
         self._lock = threading.Lock()
 
@@ -87,6 +88,26 @@ class Lineage:
                 known = self._writes.setdefault(record_name, {})
                 for write in writes:
                     known.setdefault(write.get_key(), (write, resolve_value(write.value, logs, {})))
+
+    def add_early_writes(
+        self, record_name: str, writes: Iterable[Write], logs: Mapping[str, Log]
+    ) -> list[tuple[Write, Value]]:
+        """Keep stored `writes` until their record is stored, and return them with their values."""
+        entries = [(write, resolve_value(write.value, logs, {})) for write in writes]
+        with self._lock:
+            if record_name not in self.stored_names:
+                known = self._early_writes.setdefault(record_name, {})
+                known |= {entry[0].get_key(): entry for entry in entries}
+        return entries
+
+    def list_early_writes(self, record_name: str) -> list[tuple[Write, Value]]:
+        with self._lock:
+            return list(self._early_writes.get(record_name, {}).values())
+
+    def add_stored_name(self, record_name: str) -> None:
+        with self._lock:
+            self.stored_names.add(record_name)
+            self._early_writes.pop(record_name, None)
 
     def replace_parent(
         self,
@@ -139,25 +160,36 @@ def _collect_seeds(
     }
 
 
+class ValueEncoder:
+    """Encodes values so that they depend on no stored object. Their items share one new log."""
+
+    def __init__(self) -> None:
+        self._log = Log()
+        self._items: list[Serialized] = []
+
+    def encode_value(self, value: Value) -> Channel:
+        if not isinstance(value, list):
+            return Channel(0, inline=value)
+        part = Slice(self._log.log_id, len(self._items), len(self._items) + len(value))
+        self._items += value
+        return Channel(0).replace_slices({part.log_id: 0}, [part])
+
+    def encode_log(self) -> dict[str, Put]:
+        puts: dict[str, Put] = {}
+        self._log.append_chunk(self._items, puts)
+        return puts
+
+
 def encode_ancestor(
     checkpoint_ns: str, checkpoint_id: str, histories: Mapping[str, History]
 ) -> dict[str, Put]:
     """Return the objects of a hidden checkpoint whose children inherit `histories`."""
-    log = Log()
-    items: list[Serialized] = []
-
-    def encode_value(value: Value) -> Channel:
-        if not isinstance(value, list):
-            return Channel(0, inline=value)
-        items.extend(value)
-        part = Slice(log.log_id, len(items) - len(value), len(items))
-        return Channel(0).replace_slices({log.log_id: 0}, [part])
-
+    encoder = ValueEncoder()
     name, no_data = layout.format_record_name(checkpoint_ns, checkpoint_id), ("", b"")
-    seeds = {c: encode_value(history.seed) for c, history in histories.items() if history.seed}
+    seeds = {c: encoder.encode_value(h.seed) for c, h in histories.items() if h.seed}
     entries = [entry for history in histories.values() for entry in history.writes]
     writes = [
-        Write(f"{index:010}", write.task_id, index, write.channel, encode_value(value))
+        Write(f"{index:010}", write.task_id, index, write.channel, encoder.encode_value(value))
         for index, (write, value) in enumerate(entries)
     ]
     batch = add_writes(format_task_prefix(name, ""), [], "", writes)
@@ -166,5 +198,4 @@ def encode_ancestor(
         layout.HIDDEN + name: layout.encode_marker({}, layout.FORMAT_VERSION),
         batch.name: batch.encode(),
     }
-    log.append_chunk(items, puts)
-    return puts
+    return puts | encoder.encode_log()

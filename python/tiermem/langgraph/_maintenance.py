@@ -25,6 +25,7 @@ from . import _tags as tags
 from . import _transcripts as transcripts
 from ._fence import Fence
 from ._layout import Channel, Record, Slice
+from ._lineage import Value, resolve_value
 from ._lists import append_slice
 from ._log import Log
 from ._pending_writes import WriteBatch
@@ -107,9 +108,42 @@ def _find_divergence(source: _Thread, target: _Thread) -> str | None:
         [r for r in thread.records if r.name not in shared_names] for thread in (source, target)
     ]
     fork_names = shared_names.intersection(*(map(Record.get_parent_name, side) for side in added))
-    if any(r.delta_steps and r.get_parent_name() in fork_names for side in added for r in side):
+    has_fork = any(r.delta_steps and r.get_parent_name() in fork_names for s in added for r in s)
+    if has_fork or _changes_delta_history(source, target, added):
         return "different writes to a delta channel after the same checkpoint"
     return None
+
+
+def _changes_delta_history(source: _Thread, target: _Thread, added: list[list[Record]]) -> bool:
+    """Return whether a copy changes the writes that the `added` records of either side replay."""
+    if not target.records and not target.batches:
+        return False
+    for thread, records in zip((source, target), added, strict=True):
+        replayed = retention.find_delta_ancestors(thread.records, records)
+        source_writes, target_writes = (_resolve_writes(t, replayed) for t in (source, target))
+        if source_writes | target_writes != (source_writes if thread is source else target_writes):
+            return True
+    return False
+
+
+def _resolve_writes(thread: _Thread, selected: Collection[tuple[str, str]]) -> dict[object, Value]:
+    """Return the values of the valid writes whose record name and channel are in `selected`."""
+    logs = {key: Log(key).add_objects(part) for key, part in _group_by_log(thread.chunks).items()}
+    return {
+        (name, key): resolve_value(write.value, logs, {})
+        for name, batches in pending_writes.group_by_record(thread.batches).items()
+        for key, write in pending_writes.select_winners(
+            write for batch in batches for write in batch.writes
+        ).items()
+        if (name, write.channel) in selected
+    }
+
+
+def _group_by_log(objects: Iterable[Object]) -> dict[str, list[Object]]:
+    objects_by_log: dict[str, list[Object]] = {}
+    for stored in objects:
+        objects_by_log.setdefault(layout.parse_log_id(stored.name), []).append(stored)
+    return objects_by_log
 
 
 def _plan_copy(source: _Thread, target: _Thread) -> list[_Change]:
@@ -130,6 +164,7 @@ def _plan_copy(source: _Thread, target: _Thread) -> list[_Change]:
     # Both threads may append to a log, so the copy needs its own.
     mover = _LogMover(source.chunks, records, batches, moves_all=True)
     changes = _encode_hidden_markers(source.hidden_names - existing_names)
+    changes += order.merge_markers(source.markers, target.markers).items()
     changes += [
         (s.name, Put(s.data))
         for s in source.values + source.entries
@@ -263,8 +298,7 @@ class _LogMover:
         channels += [write.value for batch in batches for write in batch.writes]
         used_indexes = _collect_used_indexes(channels)
         objects_by_log: dict[str, list[Object]] = {log_id: [] for log_id in used_indexes}
-        for stored in objects:
-            objects_by_log.setdefault(layout.parse_log_id(stored.name), []).append(stored)
+        objects_by_log |= _group_by_log(objects)
         self.puts: dict[str, Put] = {}
         self.obsolete_names: list[str] = []
         self._new_ids: dict[str, str] = {}

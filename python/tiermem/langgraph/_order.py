@@ -110,6 +110,14 @@ def encode_pointers(*threads: Iterable[Record]) -> dict[str, Put]:
     return {name: _encode_rank(rank) for name, rank in latest.items()}
 
 
+def merge_markers(source: Sequence[Object], target: Sequence[Object]) -> dict[str, Put]:
+    """Return the markers other than pointers that a copy of `source` needs in `target`."""
+    puts = {s.name: layout.encode_marker({}) for s in source if s.name == layout.SKEW_MARKER}
+    if ranks := [_decode_rank(s) for s in (*source, *target) if s.name == layout.SUBGRAPH_RANK]:
+        puts[layout.SUBGRAPH_RANK] = _encode_rank(max(ranks))
+    return puts
+
+
 def sort_records(records: Sequence[Record], markers: Iterable[Object]) -> list[Record]:
     """Sort all `records` of some checkpoint namespaces from the oldest to the latest.
 

@@ -13,10 +13,11 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from langgraph.checkpoint.base import writes_sort_key
+from langgraph.checkpoint.serde.types import RESUME
 
 from .._types import Object, Put
 from . import _layout as layout
-from ._layout import Write
+from ._layout import Channel, Write
 
 _EARLY_KEY = "early"
 
@@ -25,7 +26,8 @@ class WriteBatch(NamedTuple):
     """The content of the object `name`.
 
     Attributes:
-        may_precede_record: The record may have been in flight when the batch was stored.
+        may_precede_record: A direct call stored the batch, and its record may follow. A run
+            restores its own batches instead; see `_early_writes`.
     """
 
     name: str
@@ -60,8 +62,11 @@ def decode_batches(objects: Iterable[Object]) -> list[WriteBatch]:
     def compute_sort_key(batch: WriteBatch) -> tuple[int, int, int, str]:
         if batch.get_next_name():
             return 1, 0, len(batch.name), batch.name
-        # After an import the versions are equal. A repeated call has more writes than the first.
-        return 0, batch.object_version, len(batch.writes), batch.name
+        # After an import the versions are equal. A repeated call has more writes or more answers.
+        size = len(batch.writes) + sum(
+            _measure_value(w.value) for w in batch.writes if w.channel == RESUME
+        )
+        return 0, batch.object_version, size, batch.name
 
     batches = [
         WriteBatch(
@@ -74,6 +79,13 @@ def decode_batches(objects: Iterable[Object]) -> list[WriteBatch]:
         for stored in objects
     ]
     return sorted(batches, key=compute_sort_key)
+
+
+def _measure_value(value: Channel) -> int:
+    """Return the byte count of an inline `value`, or else its item count."""
+    return (
+        len(value.inline[1]) if value.inline else sum(s.end - s.start for s in value.list_slices())
+    )
 
 
 def select_winners(writes: Iterable[Write]) -> dict[tuple[str, int], Write]:

@@ -32,17 +32,11 @@ def select_retained(
     def is_deleted(stored: Record | WriteBatch) -> bool:
         return stored.name in hidden_names or stored.run_digest in (run_digests or ())
 
-    delta_channels: dict[str, set[str]] = {}
-    for record in records:
-        delta_channels.setdefault(record.checkpoint_ns, set()).update(record.delta_steps)
-    # For each record, the channels whose value depends on its parent.
-    dependencies = {
-        record.name: set(filter(record.needs_history, delta_channels[record.checkpoint_ns]))
-        for record in records
-    }
+    dependencies = _collect_dependencies(records)
     visible = [record for record in records if not is_deleted(record)]
-    selected = order.select_latest(visible) if run_digests is None else visible
-    names = _add_delta_ancestors(records, selected, dependencies)
+    selected = list(order.select_latest(visible)) if run_digests is None else visible
+    names = {record.name for record in selected}
+    names.update(name for name, _ in find_delta_ancestors(records, selected))
     retained = Retained([record for record in records if record.name in names], [], set())
     children: dict[str | None, list[str]] = {}
     for record in retained.records:
@@ -67,24 +61,34 @@ def select_retained(
     return retained
 
 
-def _add_delta_ancestors(
-    records: Iterable[Record], selected: Iterable[Record], dependencies: Mapping[str, set[str]]
-) -> set[str]:
-    """Return the names of `selected` and of their ancestors back to each last snapshot."""
+def _collect_dependencies(records: Sequence[Record]) -> dict[str, set[str]]:
+    """Return for each record name the channels whose value depends on its parent."""
+    delta_channels: dict[str, set[str]] = {}
+    for record in records:
+        delta_channels.setdefault(record.checkpoint_ns, set()).update(record.delta_steps)
+    return {
+        record.name: set(filter(record.needs_history, delta_channels[record.checkpoint_ns]))
+        for record in records
+    }
+
+
+def find_delta_ancestors(
+    records: Sequence[Record], selected: Iterable[Record]
+) -> set[tuple[str, str]]:
+    """Return each record name and channel whose snapshot or writes one of `selected` replays."""
     records_by_name = {record.name: record for record in records}
-    names, visited = set(), set()
+    dependencies = _collect_dependencies(records)
+    ancestors: set[tuple[str, str]] = set()
     for start in selected:
-        names.add(start.name)
         for channel in dependencies[start.name]:
             record = start
             while not record.has_value(channel):
                 parent = records_by_name.get(record.get_parent_name() or "")
-                if parent is None or (record.name, channel) in visited:
+                if parent is None or (parent.name, channel) in ancestors:
                     break
-                visited.add((record.name, channel))
-                names.add(parent.name)
+                ancestors.add((parent.name, channel))
                 record = parent
-    return names
+    return ancestors
 
 
 def _find_incomplete(

@@ -29,11 +29,12 @@ from . import _order as order
 from . import _pending_writes as pending_writes
 from . import _tags as tags
 from ._cache import Head, HeadCache
+from ._early_writes import plan_restoration
 from ._encoding import CheckpointEncoder, WritesEncoder
 from ._fence import Fence
 from ._fingerprints import decode_items
 from ._layout import Rank, Record, Write
-from ._lineage import encode_ancestor
+from ._lineage import Value, encode_ancestor
 from ._lists import Source
 from ._log import Log
 from ._order import Pointer, ThreadState
@@ -76,6 +77,12 @@ class ThreadAccess:
             state, result = yield from reader.read_checkpoint(
                 self.checkpoint_ns, self.checkpoint_id
             )
+            incarnation = self._context.writer.get_required_incarnation()
+            if incarnation not in (None, state.fence.incarnation) and (
+                context := self._writers.renew_context(self._config, self._address)
+            ):
+                self._context, self.lineage = context, context.lineage
+                return (yield from self.read_checkpoint())
             lineage, version = self.lineage, state.fence.group_version
             if not (result and lineage) or self._context.pointer or version == failed_version:
                 break
@@ -157,6 +164,7 @@ class ThreadAccess:
                 f"thread {self.group.name!r} was deleted during this run, "
                 "so its state is not stored"
             )
+        writer.has_reread_fence = True
         writer.update_fence(state.fence)
         self._context.update_state(state)
         return snapshot.objects
@@ -290,6 +298,12 @@ class ThreadAccess:
                 record = replace(record, delta_steps={})
             puts |= encoder.puts | changes.puts | {name: record.encode()}
             conditions |= encoder.conditions | changes.conditions
+            if self.lineage and context.writer.has_reread_fence:
+                restored, restored_versions = yield from plan_restoration(
+                    self.group, name, record.run_digest, self.lineage.list_early_writes(name)
+                )
+                puts |= restored
+                conditions |= restored_versions
             version = yield from self._commit(fence, record.run_digest, puts, conditions, orphans)
             if version:
                 break
@@ -308,7 +322,7 @@ class ThreadAccess:
         self._cache.set_head(self.group.name, head)
         self._writers.remove_read(self._address, checkpoint["id"])
         if self.lineage:
-            self.lineage.stored_names.add(name)
+            self.lineage.add_stored_name(name)
             transcripts.update_lineage()
             has_snapshot = any(isinstance(value, _DeltaSnapshot) for value in values.values())
             is_needed = has_snapshot or record.delta_steps or self.lineage.replayed_channels
@@ -390,10 +404,15 @@ class ThreadAccess:
                 self.lineage.add_writes(record_name, rows, encoder.logs)
             batch = pending_writes.add_writes(prefix, stored, run_digest, rows)
             has_record = self.lineage and record_name in self.lineage.stored_names
-            batch = batch._replace(may_precede_record=not (has_record or self._context.read_time))
+            batch = batch._replace(may_precede_record=not (self.lineage or self._context.read_time))
             puts = encoder.puts | {batch.name: batch.encode()}
             conditions = encoder.conditions | {batch.name: batch.object_version}
             if (yield from self._commit(fence, run_digest, puts, conditions)):
+                if self.lineage and not has_record:
+                    entries = self.lineage.add_early_writes(record_name, rows, encoder.logs)
+                    # A prune and the commit of the record may both have preceded the response.
+                    if writer.has_reread_fence and self._has_new_fence(fence):
+                        yield from self._restore_writes(record_name, run_digest, entries)
                 return
             yield from backoff.wait()
             if self._has_new_fence(fence) and not stored:
@@ -405,6 +424,19 @@ class ThreadAccess:
                 donors = []
             indexes = {write.write_index for batch in stored for write in batch.writes}
             writes = [write for write in writes if write[1] < 0 or write[1] not in indexes]
+
+    def _restore_writes(
+        self, record_name: str, run_digest: str, writes: Sequence[tuple[Write, Value]]
+    ) -> Operation[None]:
+        backoff = Backoff(self.group)
+        while fence := self._context.writer.fence:
+            puts, conditions = yield from plan_restoration(
+                self.group, record_name, run_digest, writes
+            )
+            if not puts or (yield from self._commit(fence, run_digest, puts, conditions)):
+                return
+            yield from backoff.wait()
+            yield from self._read_state()
 
     def _read_answers(
         self, batches: Sequence[pending_writes.WriteBatch], conditions: dict[str, int]

@@ -10,7 +10,8 @@ import enum
 import threading
 import weakref
 from collections import OrderedDict
-from dataclasses import dataclass
+from contextvars import ContextVar
+from dataclasses import dataclass, field
 from datetime import datetime, timezone
 from typing import Any, TypeAlias
 
@@ -19,7 +20,7 @@ from langgraph.checkpoint.base import Checkpoint, CheckpointMetadata
 from langgraph.checkpoint.base.id import uuid6
 
 from ._fence import Fence
-from ._layout import Record
+from ._layout import Record, format_record_name
 from ._lineage import Lineage
 from ._order import Pointer, ThreadState
 
@@ -27,6 +28,7 @@ _RUNTIME_KEY, _TASK_KEY = "__pregel_runtime", "__pregel_task_id"
 """LangGraph adds the first key to the config of a run, and both to that of a node or subgraph."""
 
 _MAX_ENTRY_COUNT = 1 << 15
+_MAX_LOCAL_ENTRY_COUNT = 8
 
 Address: TypeAlias = tuple[str, str]
 """A thread ID and a checkpoint namespace."""
@@ -46,6 +48,7 @@ class Writer:
     Attributes:
         fence: `None` before the first read.
         epoch: The least epoch for the next checkpoint of a graph.
+        has_reread_fence: `fence` may come from a prune that followed an own commit.
         first_attempt_end: Set when the first attempt to commit has ended.
     """
 
@@ -54,6 +57,7 @@ class Writer:
         self.fence: Fence | None = None
         self.epoch = 0
         self.has_committed = False
+        self.has_reread_fence = False
         self.first_attempt_end: threading.Event | None = None
         self._control = control  # Its address is a key of the registry, so it must stay allocated.
         self._lock = threading.Lock()
@@ -103,14 +107,43 @@ class Context:
         self.writer.raise_epoch(state.max_rank.create_successor(str(uuid6())).epoch)
 
 
+@dataclass(slots=True)
+class _RunContexts:
+    """The contexts of one run, and of the calls that its nodes make with its `stream_writer`.
+
+    Attributes:
+        thread_id: The thread of the run itself.
+        retired: The contexts in deleted incarnations of other threads, newest first.
+    """
+
+    thread_id: str
+    current: dict[Address, Context] = field(default_factory=dict)
+    retired: list[tuple[Address, Context]] = field(default_factory=list)
+
+    def find_context(self, address: Address, checkpoint_id: str | None) -> Context | None:
+        """Return the newest context that has seen `checkpoint_id`, or else the current one."""
+        current = self.current.get(address)
+        if self.retired and checkpoint_id:
+            name = format_record_name(address[1], checkpoint_id)
+            for context in [current, *(old for key, old in self.retired if key == address)]:
+                if context and context.lineage and name in context.lineage.stored_names:
+                    return context
+        return current
+
+
+_local_reads: ContextVar[tuple[tuple[object, Context], ...]] = ContextVar("reads", default=())
+"""The last entries of `add_read` in this thread or task, which no concurrent read evicts."""
+
+
 class WriterRegistry:
     """The contexts of one saver. `direct_origin` is that of calls from outside a graph."""
 
     def __init__(self, direct_origin: Origin = Origin.DIRECT) -> None:
         self._direct_origin = direct_origin
+        self._local_key = object()
         self._start_time = _format_current_time()
         self._lock = threading.Lock()
-        self._runs: weakref.WeakKeyDictionary[Any, dict[Address, Context]]
+        self._runs: weakref.WeakKeyDictionary[Any, _RunContexts]
         self._runs = weakref.WeakKeyDictionary()
         self._run_writers: weakref.WeakValueDictionary[tuple[int, Address], Writer]
         self._run_writers = weakref.WeakValueDictionary()
@@ -126,18 +159,38 @@ class WriterRegistry:
                 context = self._recent.get(address) or Context(Writer(self._direct_origin))
                 self._add_recent(address, context)
                 return context
-            contexts = self._runs.setdefault(anchor, {})
-            if address not in contexts:
-                writer = self._get_run_writer(fields, address)
-                contexts[address] = Context(writer, lineage=Lineage())
-            return contexts[address]
+            run = self._runs.setdefault(anchor, _RunContexts(address[0]))
+            found = run.find_context(address, fields.get("checkpoint_id"))
+            return found or self._add_run_context(run, fields, address)
+
+    def renew_context(self, config: RunnableConfig, address: Address) -> Context | None:
+        """Return a context for a new incarnation, if a node addresses another thread than its own.
+
+        Such a node makes independent calls, each of which starts with a read.
+        """
+        fields = config["configurable"]
+        if not _is_foreign_thread(fields, address[0]):
+            return None
+        with self._lock:
+            run = self._runs[fields[_RUNTIME_KEY].stream_writer]
+            if run.thread_id == address[0]:
+                return None
+            addresses = [key for key in run.current if key[0] == address[0]]
+            run.retired[:0] = [(key, run.current.pop(key)) for key in addresses]
+            return self._add_run_context(run, fields, address)
+
+    def _add_run_context(
+        self, run: _RunContexts, fields: dict[str, Any], address: Address
+    ) -> Context:
+        run.current[address] = Context(self._get_run_writer(fields, address), lineage=Lineage())
+        return run.current[address]
 
     def _get_run_writer(self, fields: dict[str, Any], address: Address) -> Writer:
         """Return the writer of an enclosing graph on the same thread, or else a new one."""
         # A subgraph inherits `control` from its parent.
         control, thread_id = getattr(fields[_RUNTIME_KEY], "control", None), address[0]
         enclosing = ["", *(fields.get("checkpoint_map") or ())] if _TASK_KEY in fields else []
-        for checkpoint_ns in enclosing:
+        for checkpoint_ns in [] if _is_foreign_thread(fields, thread_id) else enclosing[::-1]:
             if writer := self._run_writers.get((id(control), (thread_id, checkpoint_ns))):
                 return writer
         writer = self._run_writers[id(control), address] = Writer(Origin.GRAPH, control)
@@ -159,19 +212,26 @@ class WriterRegistry:
             (address, record.parent_id, True),
         ]
         with self._lock:
-            if earlier := self._recent.get(keys[0]):
+            if earlier := self._find_read(keys[0]):
                 context.read_time = min(context.read_time, earlier.read_time)
             for key in keys:
                 self._add_recent(key, context)
+        entries = (*_local_reads.get(), *(((self._local_key, key), context) for key in keys))
+        _local_reads.set(entries[-_MAX_LOCAL_ENTRY_COUNT:])
+
+    def _find_read(self, key: tuple[object, ...]) -> Context | None:
+        return self._recent.get(key) or dict(_local_reads.get()).get((self._local_key, key))
 
     def remove_read(self, address: Address, checkpoint_id: str) -> None:
+        key = address, checkpoint_id, False
         with self._lock:
-            self._recent.pop((address, checkpoint_id, False), None)
+            self._recent.pop(key, None)
+        _local_reads.set(tuple(e for e in _local_reads.get() if e[0] != (self._local_key, key)))
 
     def find_update(self, config: RunnableConfig, address: Address) -> Context | None:
         """Return the context of a read of the checkpoint of `config`, if a graph made `config`."""
         key = address, config["configurable"].get("checkpoint_id"), False
-        return self._recent.get(key) if "recursion_limit" in config else None
+        return self._find_read(key) if "recursion_limit" in config else None
 
     def find_update_of_checkpoint(
         self,
@@ -183,13 +243,19 @@ class WriterRegistry:
         """Unlike a copied checkpoint, that of an update is newer than the read that precedes it."""
         context = None
         if metadata.get("source") == "fork":
-            context = self._recent.get((address, config["configurable"].get("checkpoint_id"), True))
+            context = self._find_read((address, config["configurable"].get("checkpoint_id"), True))
         elif metadata.get("source") in ("input", "update"):
             context = self.find_update(config, address)
             if not context and metadata["source"] == "update" and "recursion_limit" in config:
                 # Other reads have displaced that of the update.
                 context = Context(Writer(Origin.GRAPH), read_time=self._start_time)
         return context if context and context.read_time <= checkpoint["ts"] else None
+
+
+def _is_foreign_thread(fields: dict[str, Any], thread_id: str) -> bool:
+    """Return whether `fields` derive from the config of a node that runs on another thread."""
+    node = getattr(fields.get(_RUNTIME_KEY), "execution_info", None)
+    return node is not None and str(node.thread_id) != thread_id
 
 
 def _format_current_time() -> str:

@@ -28,7 +28,7 @@ from .._pending_writes import decode_writes
 from .._reads import create_config
 from .._saver import TiermemSaver, _resolve_config
 from .._writers import Origin, WriterRegistry
-from ._ledger import Entry, Ledger, format_entry_name
+from ._ledger import GROUP_NAME, Entry, Ledger, format_entry_name
 from ._serde import compute_digest, create_plain_serializer
 from ._source import Source, decode_time
 
@@ -57,18 +57,26 @@ class _Summary(NamedTuple):
     write_keys: set[tuple[str, str, int]]
 
 
-def _read_import_state(group: GroupBase) -> tuple[Fence, Object | None]:
-    """Return the fence and the marker. A copy of format 2 has no fence, but a marker."""
+def _read_import_state(
+    group: GroupBase, has_own_data: Callable[[], bool]
+) -> tuple[Fence, Object | None]:
+    """Return the fence and the marker. A copy of format 2 has no fence, but a marker.
+
+    Object versions do not show whether such a copy has changed if it is incomplete, or if an import
+    of an export has made them equal. Then it has changed if `has_own_data` returns true.
+    """
     snapshot = run_blocking(_group.read(group, [_MARKER_NAME, layout.FENCE], touch=False))
     fence = Fence.decode(snapshot.version, snapshot.objects.values())
     marker = snapshot.objects.get(_MARKER_NAME)
     if marker and not fence.object_version:
         objects = _list_objects(group, "")
         is_changed = any(stored.name.startswith(layout.POINTERS) for stored in objects)
-        if _DIGEST_KEY in marker.metadata:
-            is_changed |= any(
-                s.version > marker.version for s in objects if not s.name.startswith(TAG_PREFIX)
-            )
+        versions = [s.version for s in objects if not s.name.startswith((TAG_PREFIX, marker.name))]
+        last_version = max(versions, default=0)
+        if _DIGEST_KEY in marker.metadata and last_version != marker.version:
+            is_changed |= last_version > marker.version
+        else:
+            is_changed = is_changed or has_own_data()
         fence = fence._replace(is_import=not is_changed)
     return fence, marker
 
@@ -87,7 +95,7 @@ def plan_thread_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[
     def delete_thread(thread_id: str, entry: Entry) -> bool:
         ledger.check_same_source(entry)
         group = ledger.client.group(ledger.namespace, thread_id)
-        fence, _ = _read_import_state(group)
+        fence, _ = _read_import_state(group, has_own_data=lambda: True)
         if not fence.is_import:
             raise ConflictError("it was deleted in the source, but has changed in tiermem")
         group.commit(delete_group=True, if_version=fence.group_version)
@@ -142,9 +150,14 @@ class ThreadImport:
         identities = [layout.compute_digest(key[0]) for key in self._keys]
         matched = old_entry if old_entry and old_entry.identity in identities else None
         entry = self._ledger.create_entry(matched, identities[-1], digest)
-        fence, marker = _read_import_state(self._group)
+        fence, marker = _read_import_state(self._group, self._has_own_data)
         if old_entry and not fence.group_version:
-            if old_entry.content not in ("", digest):
+            if not old_entry.content:
+                raise ConflictError(
+                    "it was deleted in tiermem before its copy was complete; delete it in the "
+                    f"source too, or delete the group {GROUP_NAME!r} to copy it again"
+                )
+            if old_entry.content != digest:
                 raise ConflictError("it was deleted in tiermem, but has changed in the source")
             return False
         is_copied = marker and layout.decode_marker(marker).get(_DIGEST_KEY) == digest
@@ -175,7 +188,7 @@ class ThreadImport:
             self._copy_thread(fence, entry, is_replacement=False)
         except VerificationError:
             # The source has deleted or replaced a part of what an earlier run copied.
-            fence, _ = _read_import_state(self._group)
+            fence, _ = _read_import_state(self._group, self._has_own_data)
             if not marker or not fence.is_import:
                 raise
             self._copy_thread(fence, entry, is_replacement=True)
@@ -188,8 +201,25 @@ class ThreadImport:
         stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
         return bool(stored_names) and stored_names.isdisjoint(self._format_record_names())
 
+    def _has_own_data(self) -> bool:
+        """Return whether the copy has a checkpoint or a pending write that the source lacks."""
+        stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
+        if stored_names - self._format_record_names():
+            return True
+        saver = self._create_saver(self._read_last_access_time())
+        for key in self._keys:
+            if saved := saver.get_tuple(create_config(self._thread_id, key[1], key[0])):
+                # A copy of format 2 may have other indexes and task paths than the source.
+                expected = {compute_digest([w[0], *w[3:]]) for w in self._read_source_writes(key)}
+                if any(compute_digest(list(w)) not in expected for w in saved.pending_writes or ()):
+                    return True
+        return False
+
+    def _read_last_access_time(self) -> float:
+        return decode_time(self._read_source(self._keys[-1]).checkpoint["ts"])
+
     def _copy_thread(self, fence: Fence, entry: Entry, *, is_replacement: bool) -> None:
-        last_access_time = decode_time(self._read_source(self._keys[-1]).checkpoint["ts"])
+        last_access_time = self._read_last_access_time()
         saver = self._create_saver(last_access_time)
         target, name = (
             saver._namespace.get_group(self._thread_id),
