@@ -80,6 +80,11 @@ async fn change_without_an_answer_has_an_unknown_outcome() {
     let (mut nodes, _) = start_cluster(root.path()).await;
     futures::future::join_all(nodes.split_off(1).into_iter().map(TestNode::stop)).await;
     let (service, request) = (nodes[0].gateway.get_service().unwrap(), Default::default());
+    // While this node still leads the control group, its proposal has an unknown outcome anyway.
+    let wait_for_no_leader = async {
+        while service.update_policy(&request).await.unwrap_err().kind() != ErrorKind::Unavailable {}
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_no_leader).await.unwrap();
     let error = grpc::run_change(&service, service.update_policy(&request)).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::OutcomeUnknown, "{error}");
 }
