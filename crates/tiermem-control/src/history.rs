@@ -53,6 +53,12 @@ impl Lineage {
         self.position.claim_count += 1;
     }
 
+    /// The IDs of the histories after the first one, oldest first.
+    pub(crate) fn iterate_copy_ids(&self) -> impl DoubleEndedIterator<Item = u64> {
+        let positions = self.ancestors.iter().chain([&self.position]);
+        positions.filter(|position| position.generation > 0).map(|position| position.id)
+    }
+
     /// The last position of this lineage in the history of `other`, if it includes that history.
     pub fn find_history(&self, other: HistoryPosition) -> Option<HistoryPosition> {
         let position = self.ancestors.get(other.generation as usize).unwrap_or(&self.position);

@@ -12,6 +12,7 @@ mod command;
 mod delta;
 mod format_3;
 mod history;
+mod identity;
 mod losses;
 mod map;
 mod map_extension;

@@ -4,19 +4,22 @@
 //! Invariant: the data shards on a copied directory run only once its index files show whether it
 //! belongs to a copy of the cluster. So no crash hides that a directory has the writes of a copy.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{LazyLock, Once};
+use std::sync::{LazyLock, Once, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tiermem_control::{ArchiveOwnership, ClusterMap, NodeHistory, StartVerdict, StartVerifier};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
 use tiermem_transport::Sender;
+use tokio::sync::Notify;
 
 use crate::directory_identity::DirectoryIdentity;
-use crate::node_rows::{FINGERPRINT_KEY, encode_row, load_row};
+use crate::node_rows::{FINGERPRINT_KEY, PEER_STARTS_KEY, encode_row, load_row};
 use crate::view::{ClusterRecord, ClusterView};
 
 /// The ownership state of `map`, or the default if it has none yet.
@@ -36,7 +39,12 @@ pub struct DirectoryHistory {
     initial_generation: u32,
     start_verifier: Mutex<StartVerifier>,
     flushed: Mutex<HistoryState>,
-    may_run_data_shards: AtomicBool,
+    /// The generation in which this boot was first allowed to run data shards.
+    first_served_generation: OnceLock<u32>,
+    /// The row of [`PEER_STARTS_KEY`], which exists from cluster version 5 on.
+    peer_start_counts: Mutex<Option<BTreeMap<NodeId, usize>>>,
+    /// Messages of peers suggest that the directory has run in another copy of the cluster.
+    pub contradiction: Notify,
 }
 
 /// What a directory tells about the copy of the cluster in which it has run.
@@ -46,6 +54,7 @@ struct HistoryState {
     start_count: usize,
     confirmed_start_count: usize,
     has_fingerprint_row: bool,
+    peer_start_sum: usize,
 }
 
 impl ClusterView {
@@ -62,8 +71,51 @@ impl ClusterView {
         };
         let (starts, mut verifier) =
             (&get_ownership(map).starts, self.history.start_verifier.lock());
-        verifier.verify_report(starts, sender.id, sender.history.starts, list_control_peers)
+        let NodeHistory { starts: report, position, .. } = sender.history;
+        match verifier.verify_report(starts, sender.id, report, list_control_peers) {
+            // A copy may stop before it has recorded which peers took part in its start.
+            StartVerdict::Accept
+                if verifier.is_sender_behind(report)
+                    && position.generation != get_ownership(map).lineage.position.generation =>
+            {
+                StartVerdict::Defer
+            }
+            verdict => verdict,
+        }
     }
+
+    /// The nodes that share a shard with `own_id`, and are not known to have stored the latest start.
+    pub fn list_unconfirmed_peers(&self, own_id: NodeId, index: &dyn Index) -> BTreeSet<NodeId> {
+        let map = self.get_map();
+        if map.extension.cluster_version < ClusterVersion::V5 {
+            return BTreeSet::new();
+        }
+        let start_count = get_ownership(&map).starts.get_position().count;
+        let mut counts = self.history.peer_start_counts.lock();
+        let counts = counts.get_or_insert_with(|| {
+            // Any node may have taken part in the starts that precede the row.
+            let counts = BTreeMap::from_iter(map.nodes.keys().map(|id| (*id, start_count)));
+            index.write(vec![encode_row(PEER_STARTS_KEY, &counts)]);
+            counts
+        });
+        let shards = map.shards.values().filter(|shard| shard.replicas.contains(&own_id));
+        let peers = shards.flat_map(|shard| &shard.replicas).copied();
+        peers.filter(|id| *id != own_id && *counts.get(id).unwrap_or(&0) < start_count).collect()
+    }
+}
+
+/// The nodes that took no part in the latest confirmed start, each with the number of its starts.
+fn find_absent_peers(
+    record: &ClusterRecord,
+    start_counts: &BTreeMap<NodeId, usize>,
+) -> BTreeMap<NodeId, usize> {
+    // A confirmation includes the control replicas, and a shard resumes without its lost members.
+    let control_replicas = &record.map.shards[&ShardId::CONTROL].replicas;
+    (record.map.nodes.keys())
+        .filter(|id| !control_replicas.contains(id) && !record.lost.contains_key(id))
+        .map(|id| (*id, start_counts.get(id).copied().unwrap_or(0)))
+        .filter(|(_, count)| *count < get_ownership(&record.map).starts.confirmed_count)
+        .collect()
 }
 
 impl DirectoryHistory {
@@ -82,15 +134,22 @@ impl DirectoryHistory {
         let is_unchanged = stored
             .map_or(has_address && !identity.has_copied_files, |stored| stored == fingerprint);
         let generation = get_ownership(&record.map).lineage.position.generation;
+        let peer_start_counts = load_row(index, PEER_STARTS_KEY)?;
+        let absent_peers =
+            peer_start_counts.as_ref().map(|counts| find_absent_peers(record, counts));
+        let start_verifier = StartVerifier::new(&get_ownership(&record.map).starts)
+            .with_absent_peers(absent_peers.unwrap_or_default());
         Ok(Self {
             fingerprint,
             row_write: Once::new(),
             is_confirmed: stored.map_or(is_original, |stored| stored == fingerprint).into(),
             stored_generation: stored.map(|_| generation),
             initial_generation: generation,
-            start_verifier: Mutex::new(StartVerifier::new(&get_ownership(&record.map).starts)),
+            start_verifier: Mutex::new(start_verifier),
             flushed: Mutex::default(),
-            may_run_data_shards: is_unchanged.into(),
+            first_served_generation: if is_unchanged { generation.into() } else { OnceLock::new() },
+            peer_start_counts: Mutex::new(peer_start_counts),
+            contradiction: Notify::new(),
         })
     }
 
@@ -109,7 +168,22 @@ impl DirectoryHistory {
 
     /// Whether the replicas of data shards may receive Raft messages.
     pub fn may_run_data_shards(&self) -> bool {
-        self.may_run_data_shards.load(Ordering::Relaxed)
+        self.first_served_generation.get().is_some()
+    }
+
+    /// Whether `sender` lacks a start that this node must not pass on yet, and so must not get its map.
+    pub fn is_sender_behind(&self, sender: Sender) -> bool {
+        self.start_verifier.lock().is_sender_behind(sender.history.starts)
+    }
+
+    /// Records that the index files of `peer` hold `start_count` starts.
+    pub fn record_peer_starts(&self, peer: NodeId, start_count: usize, index: &dyn Index) {
+        if let Some(counts) = &mut *self.peer_start_counts.lock()
+            && *counts.get(&peer).unwrap_or(&0) < start_count
+        {
+            counts.insert(peer, start_count);
+            index.write(vec![encode_row(PEER_STARTS_KEY, counts)]);
+        }
     }
 
     /// Whether the cluster with `map` has recognized itself as a copy during this boot.
@@ -133,6 +207,7 @@ impl DirectoryHistory {
             start_count: starts.get_position().count,
             confirmed_start_count: starts.confirmed_count,
             has_fingerprint_row,
+            peer_start_sum: self.peer_start_counts.lock().iter().flat_map(BTreeMap::values).sum(),
         };
         if state == *self.flushed.lock() || index.flush().await.is_err() {
             return;
@@ -140,11 +215,18 @@ impl DirectoryHistory {
         *self.flushed.lock() = state;
         let is_start_confirmed = state.confirmed_start_count == state.start_count;
         if has_fingerprint_row && (is_start_confirmed || !self.is_new_copy(map)) {
-            self.may_run_data_shards.store(true, Ordering::Relaxed);
+            self.first_served_generation.get_or_init(|| state.generation);
         }
     }
 
-    pub(crate) fn to_row(&self) -> (Bytes, Option<Bytes>) {
+    /// Confirms the fingerprint with the first map of a new history, and returns its row. Members that
+    /// lack that map would otherwise refuse this directory as one that was copied from the new history.
+    pub(crate) fn enter_new_history(&self) -> (Bytes, Option<Bytes>) {
+        self.is_confirmed.store(true, Ordering::Relaxed);
+        self.to_row()
+    }
+
+    fn to_row(&self) -> (Bytes, Option<Bytes>) {
         encode_row(FINGERPRINT_KEY, &self.fingerprint)
     }
 

@@ -15,6 +15,7 @@ pub mod node_rows;
 mod peers;
 mod policy;
 mod probes;
+mod senders;
 mod slowness;
 mod view;
 mod warnings;

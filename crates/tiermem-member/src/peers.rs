@@ -1,16 +1,11 @@
-//! Calls to the other members, the check of their messages, and their responsiveness.
+//! Calls to the other members, and their responsiveness.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_control::{ClusterMap, StartVerdict};
 use tiermem_proto::{Error, NodeId, Result};
-use tiermem_storage::StorageError;
 use tiermem_transport::{Lane, PeerCall, PeerRequest, PeerState, RaftBatch, Route, Sender};
 use tokio::time::Instant;
 
-use crate::history::get_ownership;
 use crate::member::Member;
 
 const HOLDER_ROTATION_PERIOD: Duration = Duration::from_millis(250);
@@ -65,48 +60,6 @@ impl Member {
     pub fn get_sender(&self, recipient: NodeId) -> Sender {
         let history = self.cluster.history.describe_node(&self.get_map(), recipient);
         Sender::new(self.id, &self.info.peer_address, history)
-    }
-
-    /// Whether this node may process a message of `sender`.
-    pub fn accept_sender(&self, sender: Sender) -> bool {
-        let map = self.get_map();
-        // A drill calls the previous addresses of its nodes, which must have no effect.
-        self.cluster.addresses.is_known_sender(&map, sender)
-            && self.accept_history(&map, sender, &map.nodes[&sender.id].info.name)
-            && self.cluster.addresses.accept_sender(&map, sender)
-    }
-
-    /// Whether `sender` runs in the same copy of the cluster as this node, whose map is `map`.
-    pub fn accept_history(&self, map: &ClusterMap, sender: Sender, peer_name: &str) -> bool {
-        let (ownership, own) =
-            (get_ownership(map), self.cluster.history.describe_node(map, sender.id));
-        // The Raft logs of two histories have different committed entries at the same indexes.
-        let has_diverged = ownership.lineage.has_diverged(own, sender.history);
-        let verdict = self.cluster.verify_starts(map, self.id, sender);
-        match (verdict, has_diverged) {
-            (StartVerdict::Accept, false) => return true,
-            (StartVerdict::Defer, false) => return false,
-            _ => {}
-        }
-        if !self.cluster.addresses.has_logged_divergence.swap(true, Ordering::Relaxed) {
-            tracing::warn!(peer = %sender.id, "refusing a node of another copy of the cluster");
-        }
-        // Only a restored directory stops, and only beside three unchanged ones: one or two may be
-        // members that were down while the cluster moved.
-        let mut peers = self.cluster.addresses.diverged_peers.lock();
-        peers.extend(
-            sender.history.confirmed_fingerprint.filter(|_| has_diverged).map(|_| sender.id),
-        );
-        let is_restored = own.is_resumed && own.confirmed_fingerprint.is_none();
-        if verdict == StartVerdict::Exit || is_restored && peers.len() > MAX_MISSING_VOTERS {
-            self.tasks.fail(StorageError::Fatal(format!(
-                "the data directory of node {:?} has run in a copy of the cluster, to which node \
-                 {peer_name:?} and two others do not belong; to join their cluster, move the \
-                 directory aside, and start with an empty one, the same name and --join",
-                self.info.name
-            )));
-        }
-        false
     }
 
     /// Records a Raft batch of `peer`. A peer whose replicas are idle may be silent for longer.
@@ -181,7 +134,8 @@ impl Member {
             let address = self.cluster.addresses.resolve_address(&map, to);
             let address =
                 address.ok_or_else(|| Error::unavailable(format!("node {to} is unknown")))?;
-            let request = PeerRequest::new(Some(self.get_route(to)), &call);
+            let mut request = PeerRequest::new(Some(self.get_route(to)), &call);
+            request.extension = self.get_sender_extension();
             drop(call);
             self.environment.network.call(&address, request).await?.decode_reply::<C>()
         };

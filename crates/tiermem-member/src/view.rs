@@ -93,6 +93,8 @@ impl ClusterRecord {
 pub struct ClusterView {
     /// The ID that `init` has given the cluster.
     pub cluster_id: BootId,
+    /// The ID of the restore that created the cluster, which keeps the `cluster_id` of its source.
+    pub restore_id: Option<u64>,
     /// The announced addresses, which overrule the map.
     pub addresses: AddressBook,
     /// Why a map was not adopted. Storing it would have dropped the fields that this build lacks.
@@ -112,6 +114,7 @@ impl ClusterView {
         Self {
             history,
             cluster_id: record.map.cluster_id,
+            restore_id: record.map.get_restore_id(),
             addresses: AddressBook::default(),
             version_refusal: OnceLock::new(),
             record: RwLock::new(record),
@@ -166,7 +169,7 @@ impl ClusterView {
     pub fn adopt_map(&self, mut map: ClusterMap) {
         let mut record = self.record.write();
         let position = get_ownership(&record.map).lineage.position;
-        if map.cluster_id == self.cluster_id
+        if (map.cluster_id, map.get_restore_id()) == (self.cluster_id, self.restore_id)
             && map.version > record.map.version
             && get_ownership(&map).lineage.find_history(position).is_some()
             && get_ownership(&map).starts.contains(get_ownership(&record.map).starts.get_position())
@@ -179,9 +182,8 @@ impl ClusterView {
             let map = record.map.clone();
             record.merge_declarations(&map);
             let mut rows = vec![record.to_row()];
-            // After a crash, the directory must not appear to have been copied from the new history.
             if get_ownership(&record.map).lineage.position.generation != position.generation {
-                rows.push(self.history.to_row());
+                rows.push(self.history.enter_new_history());
             }
             self.index.write(rows);
         }

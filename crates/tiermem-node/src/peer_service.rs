@@ -31,7 +31,11 @@ impl NodeService {
                 node.member.info.peer_address
             )));
         }
-        if !node.member.accept_sender(from) {
+        // The reply to a heartbeat has the map.
+        if !node.member.accept_sender(from, *request.extension)
+            || node.member.cluster.history.is_sender_behind(from)
+                && request.decode_call::<Heartbeat>().is_some()
+        {
             return Err(create_sender_error(node, from));
         }
         node.member.calls.serve_request(request).await

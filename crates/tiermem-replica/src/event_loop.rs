@@ -398,7 +398,9 @@ impl EventLoop {
         let sender_state = host.member.get_own_state();
         for (to, messages) in std::mem::take(&mut self.outgoing) {
             if let Some(address) = host.member.cluster.addresses.resolve_address(&map, to) {
-                let batch = RaftBatch { route: host.member.get_route(to), sender_state, messages };
+                let (route, extension) =
+                    (host.member.get_route(to), host.member.get_sender_extension());
+                let batch = RaftBatch { route, sender_state, messages, extension };
                 host.member.environment.network.send_raft(&address, batch);
             }
         }

@@ -80,7 +80,8 @@ impl ReplicaHost {
     /// Hands Raft messages to the replicas, or drops them if too many wait. It does not block.
     pub fn receive_raft(&self, mut batch: RaftBatch) {
         let (member, Route { cluster_id, from, to }) = (&self.member, batch.route);
-        if (cluster_id, to) == (member.cluster.cluster_id, member.id) && member.accept_sender(from)
+        if (cluster_id, to) == (member.cluster.cluster_id, member.id)
+            && member.accept_sender(from, *batch.extension)
         {
             if !member.cluster.history.may_run_data_shards() {
                 batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);

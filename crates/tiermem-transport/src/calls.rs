@@ -11,9 +11,10 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::Extension;
 use tiermem_proto::{Error, Result, codec};
 
-use crate::messages::{Lane, Route};
+use crate::messages::{Lane, Route, SenderExtension};
 use crate::tcp::encode_frame;
 
 /// The timeout of a call that moves no payloads.
@@ -47,6 +48,8 @@ pub struct PeerRequest {
     pub(crate) reply_bytes: usize,
     name: Cow<'static, str>,
     arguments: Bytes,
+    /// Completes the sender in `route`.
+    pub extension: Extension<SenderExtension>,
 }
 
 impl PeerRequest {
@@ -58,6 +61,7 @@ impl PeerRequest {
             reply_bytes: call.estimate_reply_bytes(),
             name: C::NAME.into(),
             arguments: encode_value(call),
+            extension: Extension::default(),
         }
     }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::Envelope;
 use tiermem_control::NodeHistory;
+use tiermem_proto::codec::Extension;
 use tiermem_proto::{BootId, NodeId, ShardId};
 use tiermem_storage::scheduler::Priority;
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,6 +56,15 @@ impl Sender {
     }
 }
 
+/// The fields of [`Sender`] that cluster version 4 lacks. They end a message or a call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SenderExtension {
+    /// The ID of the restore that created the cluster of the sender, or 0. `None` means that its build
+    /// does not send it.
+    pub restore_id: Option<u64>,
+}
+
 /// The header of traffic between the members of one cluster. A node refuses it unless it is the
 /// node `to` of that cluster, and knows `from`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -89,6 +99,8 @@ pub struct RaftBatch {
     pub sender_state: PeerState,
     /// In the order in which the replicas have produced them.
     pub messages: Vec<(ShardId, Envelope)>,
+    /// Completes the sender in `route`.
+    pub extension: Extension<SenderExtension>,
 }
 
 impl RaftBatch {

@@ -100,6 +100,7 @@ impl ClaimManager {
         calls.register(self, |manager, call| async move { serve_call(&manager, call).await });
         fingerprints::register_calls(&self.member, is_founding_boot);
         starts::register_calls(&self.member);
+        tasks.spawn(starts::run_peer_confirmations(self.member.clone()));
         tasks.spawn(restart_hold::run_restart_hold(self.clone()));
         tasks.spawn(fingerprints::run_comparisons(self.clone()));
         tasks.spawn(claims::run_claim_maintenance(self.clone()));

@@ -11,7 +11,7 @@
 //! - It learns the new address of a sender only if an operator has made it a seed of that sender,
 //!   and no node with that ID answers at the previous address.
 //! - Only a copy learns the new address of a copy, unless an operator has confirmed the move.
-//! - A node whose directory has run in a copy stops at the first message of the original.
+//! - A node whose directory has run in a copy stops once three nodes of the original confirm that.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -22,9 +22,10 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::NodeInfo;
 use tiermem_member::MAX_LEADER_SILENCE;
+use tiermem_proto::codec::Extension;
 use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result};
 use tiermem_storage::StorageError;
-use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender, SenderExtension};
 use tokio::time::Instant;
 
 use super::admission::Describe;
@@ -52,6 +53,7 @@ pub(crate) struct AddressReport {
     leader_address: Option<String>,
     /// Each with its remaining lifetime.
     addresses: Vec<(NodeId, String, Duration)>,
+    extension: Extension<SenderExtension>,
 }
 
 impl PeerCall for AddressReport {
@@ -94,15 +96,25 @@ fn create_report(node: &Node) -> AddressReport {
         is_from_readdressed_copy: is_readdressed_copy(node),
         leader_address: leader_address.map(Cow::into_owned),
         addresses,
+        extension: node.member.get_sender_extension(),
     }
+}
+
+fn check_cluster(node: &Node, report: &AddressReport) -> Result<()> {
+    let (name, cluster_id) = (&node.member.info.name, report.cluster_id);
+    if cluster_id != node.member.cluster.cluster_id {
+        return Err(Error::unavailable(format!("node {name:?} is not in cluster {cluster_id}")));
+    }
+    if !node.member.has_same_restore(*report.extension) {
+        let message = format!("node {name:?} is in another restore of cluster {cluster_id}");
+        return Err(Error::unavailable(message));
+    }
+    Ok(())
 }
 
 /// Keeps the latest announcement of each node.
 fn adopt_report(node: &Node, report: AddressReport) -> Result<()> {
-    if report.cluster_id != node.member.cluster.cluster_id {
-        let (name, cluster_id) = (&node.member.info.name, report.cluster_id);
-        return Err(Error::unavailable(format!("node {name:?} is not in cluster {cluster_id}")));
-    }
+    check_cluster(node, &report)?;
     let now = Instant::now();
     for (id, address, lifetime) in report.addresses {
         // The deduction covers the transit, so an address that circulates still expires.
@@ -119,6 +131,7 @@ pub(crate) async fn answer_address_exchange(
     node: &Arc<Node>,
     report: AddressReport,
 ) -> Result<AddressReport> {
+    check_cluster(node, &report)?;
     let (book, map) = (&node.member.cluster.addresses, node.member.get_map());
     if !book.accept_sender(&map, report.sender) {
         let is_known_copy = map.extension.ownership.as_deref().is_some_and(|own| own.is_copy);

@@ -1,8 +1,7 @@
 //! How a node becomes a member: from its own disk, by `init`, or through a seed.
 //!
 //! Only `init`, on the boots that it has named, and a restore create replicas with state. A node that
-//! finds its name in the map of a seed starts with empty replicas. Its seeds may all have
-//! been replaced, so it also asks a member that sends it a heartbeat.
+//! finds its name in the map of a seed starts with empty replicas.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,19 +12,21 @@ use tiermem_backup::restore::Founders;
 use tiermem_control::{ClusterMap, ClusterPolicy, Founder, NodeInfo, NodeState};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{GENESIS_KEY, encode_row, load_row};
+use tiermem_proto::codec::Extension;
 use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
-use tiermem_proto::{Error, ErrorKind, NodeId, Result};
+use tiermem_proto::{Error, NodeId, Result};
 use tiermem_replica::{Genesis, create_initial_rows, submit};
 use tiermem_storage::StorageError;
 use tiermem_storage::index::WriteBatch;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use super::address_exchange::answer_address_exchange;
+use super::foreign_directory::ReportForeignNode;
+use super::seeds::{create_undecided_error, is_in_other_copy};
 use crate::node::Node;
 use crate::service::NodeService;
 use crate::startup::start_subsystems;
 
-const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers an index flush, or a search for the control leader.
 pub(crate) const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -51,6 +52,14 @@ pub(crate) struct Description {
     /// `init` takes the median of the wall clocks of all founders.
     pub wall_time_us: u64,
     pub versions: tiermem_proto::codec::version::VersionRange,
+    pub extension: Extension<DescriptionExtension>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct DescriptionExtension {
+    /// The node has a copied directory or a new address, and does not know yet whether it is in a copy.
+    pub is_history_undecided: bool,
 }
 
 /// Makes a node without a cluster a founder.
@@ -80,7 +89,14 @@ impl NodeService {
             service.bootstrap(genesis).await
         });
         calls.register(self, |service, Join(info)| async move {
+            // The new node would take a copy for its original.
+            if service.is_history_undecided() {
+                return Err(create_undecided_error(&service.options.info));
+            }
             submit(&service.get_node()?.replicas, tiermem_control::Command::Register(info)).await
+        });
+        calls.register(self, |service, ReportForeignNode(name)| async move {
+            service.get_node().map(|node| node.member.report_foreign_node(&name))
         });
         calls.register(self, |service, report| async move {
             answer_address_exchange(service.get_node()?, report).await
@@ -94,32 +110,7 @@ impl NodeService {
         if let Some(record) = ClusterRecord::load(&*self.environment.index.snapshot())? {
             return self.start_member(record).await;
         }
-        let service = self.clone();
-        self.environment.tasks.spawn(async move {
-            let options = &service.options;
-            for seed in options.seed_addresses.iter().chain(&options.stored_addresses).cycle() {
-                let caller = service.find_calling_member().await;
-                // The stored addresses of a copied directory lead to the original cluster.
-                let result = match &caller {
-                    Some(address) => service.join_through(address).await,
-                    None if options.seed_addresses.contains(seed)
-                        || service.is_listed_by(seed).await =>
-                    {
-                        service.join_through(seed).await
-                    }
-                    None => Ok(()),
-                };
-                match result {
-                    _ if service.node.get().is_some() => return,
-                    Err(error) if error.kind() == ErrorKind::InvalidArgument => {
-                        return service.environment.tasks.fail(StorageError::Fatal(error.message));
-                    }
-                    Err(error) => tracing::debug!(seed, %error, "cannot join"),
-                    Ok(()) => {}
-                }
-                tokio::time::sleep(JOIN_INTERVAL).await;
-            }
-        });
+        self.environment.tasks.spawn(self.clone().run_join_attempts());
         Ok(())
     }
 
@@ -166,7 +157,13 @@ impl NodeService {
             policy: self.config().extract_policy(),
             wall_time_us: self.environment.clock.get_unix_time_us(),
             archive_url: self.config().archive.get_normalized_url().to_owned(),
+            extension: DescriptionExtension { is_history_undecided: self.is_history_undecided() }
+                .into(),
         }
+    }
+
+    fn is_history_undecided(&self) -> bool {
+        self.node.get().is_some_and(|node| !node.member.cluster.history.may_run_data_shards())
     }
 
     /// A node with another archive would upload packs that no other leader finds.
@@ -182,26 +179,12 @@ impl NodeService {
         )))
     }
 
-    /// Returns the sender of the latest heartbeat, if its map lists this node at this address.
-    /// Another cluster may still send heartbeats to an earlier user of the address.
-    async fn find_calling_member(&self) -> Option<String> {
-        let address = self.heartbeat_sender.lock().take()?;
-        self.is_listed_by(&address).await.then_some(address)
-    }
-
-    /// Whether the map of the node at `address` lists this node at its current address.
-    async fn is_listed_by(&self, address: &str) -> bool {
-        let (info, description) = (&self.options.info, self.fetch_description(address).await);
-        let Some(map) = description.ok().and_then(|description| description.map) else {
-            return false;
-        };
-        map.find_node(&info.name).map(|id| &map.nodes[&id]).is_some_and(|record| {
-            record.info == *info && !matches!(record.state, NodeState::Lost { .. })
-        })
-    }
-
-    async fn join_through(self: &Arc<Self>, seed: &str) -> Result<()> {
-        let description = self.fetch_description(seed).await?;
+    /// Tries to join the cluster of the node at `seed`, which has answered with `description`.
+    pub(super) async fn join_through(
+        self: &Arc<Self>,
+        seed: &str,
+        description: Description,
+    ) -> Result<()> {
         if let Some(map) = &description.map {
             check_cluster_version(map).map_err(Error::invalid_argument)?;
             self.check_archive_url(&description)?;
@@ -209,7 +192,7 @@ impl NodeService {
                 return Ok(());
             }
         }
-        let Description { map, genesis, identity: seed_identity, .. } = description;
+        let Description { map, genesis, .. } = description.clone();
         if let Some(genesis) = genesis.filter(|genesis| genesis.boots.contains(&self.options.boot))
         {
             return self.bootstrap(genesis).await;
@@ -221,7 +204,7 @@ impl NodeService {
                 if let Ok(other) = self.fetch_description(&known.info.peer_address).await
                     && other.identity.info.name == info.name
                     && other.identity.boot != self.options.boot
-                    && !is_copy_of(&map, &seed_identity.info, other.map.as_ref())?
+                    && !is_in_other_copy(&description, &map, other.map.as_ref())?
                 {
                     return Err(Error::invalid_argument(format!(
                         "a node named {:?} is already running at {}",
@@ -349,27 +332,6 @@ pub(crate) fn describe_founders(descriptions: &[Description]) -> Founders {
 
 fn check_cluster_version(map: &ClusterMap) -> Result<(), String> {
     get_supported_versions().check_active(map.extension.cluster_version)
-}
-
-/// Whether the node `seed`, which has `seed_map`, runs in a copy of the cluster with `other_map`. It
-/// fails with `Unavailable` while that is unknown: the other node has no map yet, or `seed` has a new
-/// address that neither map explains.
-fn is_copy_of(
-    seed_map: &ClusterMap,
-    seed: &NodeInfo,
-    other_map: Option<&ClusterMap>,
-) -> Result<bool> {
-    let has_seed = |map: &ClusterMap| {
-        map.find_node(&seed.name)
-            .is_none_or(|id| map.nodes[&id].info.peer_address == seed.peer_address)
-    };
-    if other_map.is_some_and(has_seed) {
-        return Ok(false);
-    }
-    let is_copy = seed_map.extension.ownership.as_ref().is_some_and(|ownership| ownership.is_copy);
-    is_copy
-        .then_some(true)
-        .ok_or_else(|| Error::unavailable(format!("the seed {:?} may belong to a copy", seed.name)))
 }
 
 pub(crate) fn create_membership_error(name: &str, map: &ClusterMap) -> Error {

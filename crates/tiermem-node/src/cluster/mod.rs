@@ -7,9 +7,11 @@ mod changes;
 mod control_leader;
 mod declarations;
 mod endpoints;
+mod foreign_directory;
 mod heartbeat;
 mod policy;
 mod refresh;
+mod seeds;
 mod shutdown;
 mod stored_files;
 mod tenant_deletion;
@@ -43,6 +45,7 @@ pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {
     tenant_deletion::register_calls(node);
     versions::register_calls(node);
     heartbeat::start(node);
+    foreign_directory::start(node);
     let (tasks, NodeOptions { seed_addresses, stored_addresses, .. }) =
         (&node.member.tasks, options.clone());
     tasks.spawn(policy::run(node.clone()));

@@ -106,6 +106,7 @@ pub struct Cluster {
     configs: Mutex<BTreeMap<usize, Config>>,
     /// The cluster of which this one is a copy.
     pub(super) source: Option<(std::sync::Weak<Cluster>, super::CopyKind)>,
+    pub(super) address_overrides: Mutex<super::copies::AddressOverrides>,
     pub(super) machines: Mutex<Vec<Arc<Machine>>>,
     pub(super) start_time: OnceLock<Instant>,
     failure: OnceLock<String>,
@@ -122,6 +123,7 @@ impl Cluster {
             configs: Mutex::new(options.initial_configs.iter().cloned().enumerate().collect()),
             options,
             source: None,
+            address_overrides: Mutex::default(),
             machines: Mutex::default(),
             start_time: OnceLock::new(),
             failure: OnceLock::new(),

@@ -1,7 +1,8 @@
 //! Copies of a whole cluster, which use the archive of their original.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -34,7 +35,30 @@ impl CopyKind {
     }
 }
 
+/// The addresses that a script has assigned.
+#[derive(Default)]
+pub(super) struct AddressOverrides {
+    /// By the index of a machine of this cluster.
+    own: BTreeMap<usize, String>,
+    /// The machines of other clusters that this one reaches.
+    foreign: BTreeMap<String, (Weak<Cluster>, usize)>,
+}
+
 impl Cluster {
+    /// Cuts the power of the machine `index`, and gives it `address`, which ends with `-INDEX`.
+    pub fn set_address(&self, index: usize, address: &str) {
+        self.power_off(index);
+        self.address_overrides.lock().own.insert(index, address.to_owned());
+    }
+
+    /// Lets this cluster reach the machines of `other`, also at addresses of its own machines.
+    pub fn add_routes_to(&self, other: &Arc<Self>) {
+        for index in 0..other.list_machines().len() {
+            let route = (Arc::downgrade(other), index);
+            self.address_overrides.lock().foreign.insert(other.format_address(index), route);
+        }
+    }
+
     /// Copies what all disks durably hold. [`Cluster::heal`] starts the machines of the result.
     pub fn create_copy(self: &Arc<Self>, kind: CopyKind) -> Arc<Self> {
         self.audit_step();
@@ -59,12 +83,20 @@ impl Cluster {
 
     /// The address of the machine `index`.
     pub(super) fn format_address(&self, index: usize) -> String {
+        if let Some(address) = self.address_overrides.lock().own.get(&index) {
+            return address.clone();
+        }
         let is_readdressed = self.source.as_ref().is_some_and(|(_, kind)| kind.has_new_addresses());
         format!("{}-{index}", if is_readdressed { "copy" } else { "node" })
     }
 
     /// The cluster and the machine that a node of this cluster reaches at `address`.
     pub(super) fn resolve_address(self: Arc<Self>, address: &str) -> Option<(Arc<Self>, usize)> {
+        if let Some((cluster, index)) = self.address_overrides.lock().foreign.get(address)
+            && let Some(cluster) = cluster.upgrade()
+        {
+            return Some((cluster, *index));
+        }
         let index = address.rsplit_once('-')?.1.parse().ok()?;
         if self.format_address(index) == address {
             return (index < self.list_machines().len()).then_some((self, index));

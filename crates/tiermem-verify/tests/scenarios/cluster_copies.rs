@@ -1,6 +1,8 @@
 //! Copies of a whole cluster that run before, after and beside their original.
 
+mod identities;
 mod mixed_nodes;
+mod restarts;
 mod unnoticed;
 
 use std::collections::BTreeSet;

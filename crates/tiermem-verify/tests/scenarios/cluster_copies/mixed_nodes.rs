@@ -22,7 +22,7 @@ fn check_leftover_node_exits(
     Ok(())
 }
 
-async fn restart_cluster(cluster: &Arc<Cluster>) -> Result<()> {
+pub(super) async fn restart_cluster(cluster: &Arc<Cluster>) -> Result<()> {
     cluster.power_off_all();
     start_cluster(cluster).await?;
     sleep_seconds(5).await;
@@ -35,7 +35,7 @@ fn move_directories(cluster: &Cluster) {
     (0..5).for_each(|index| cluster.restore_image(index, &cluster.capture_image(index)));
 }
 
-async fn add_sixth_node(scenario: &Scenario) -> Result<()> {
+pub(super) async fn add_sixth_node(scenario: &Scenario) -> Result<()> {
     scenario.cluster.add_machine();
     sleep_seconds(10).await;
     scenario.wait_until_healthy().await

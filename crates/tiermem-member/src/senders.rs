@@ -1,0 +1,94 @@
+//! Refuses the messages of nodes that run in another copy or restore of the cluster.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_control::{ClusterMap, StartVerdict};
+use tiermem_proto::codec::Extension;
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_transport::{Sender, SenderExtension};
+
+use crate::history::get_ownership;
+use crate::member::Member;
+use crate::warnings::Warning;
+
+const WARNING_CODE: &str = "foreign_node";
+/// Exceeds the interval at which a supervisor restarts a node that keeps exiting.
+const WARNING_TTL: Duration = Duration::from_secs(60);
+
+impl Member {
+    /// The last field of each message and call of this node.
+    pub fn get_sender_extension(&self) -> Extension<SenderExtension> {
+        SenderExtension { restore_id: Some(self.cluster.restore_id.unwrap_or(0)) }.into()
+    }
+
+    /// Whether the same restore, or none, created the clusters of this node and of a sender.
+    pub fn has_same_restore(&self, extension: SenderExtension) -> bool {
+        match (extension.restore_id, self.cluster.restore_id) {
+            (Some(id), own_id) => id == own_id.unwrap_or(0),
+            (None, None) => true,
+            // The sender may be a member that a rolling upgrade has not reached.
+            (None, Some(_)) => self.get_map().extension.cluster_version < ClusterVersion::V5,
+        }
+    }
+
+    /// Whether this node may process a message of `sender`.
+    pub fn accept_sender(&self, sender: Sender, extension: SenderExtension) -> bool {
+        let (map, book) = (self.get_map(), &self.cluster.addresses);
+        // A drill calls the previous addresses of its nodes, which must have no effect.
+        if !book.is_known_sender(&map, sender) {
+            return false;
+        }
+        let peer_name = &map.nodes[&sender.id].info.name;
+        if !self.has_same_restore(extension) {
+            self.report_foreign_node(peer_name);
+            return false;
+        }
+        self.accept_history(&map, sender, peer_name) && book.accept_sender(&map, sender)
+    }
+
+    /// Whether `sender` runs in the same copy of the cluster as this node, whose map is `map`.
+    pub fn accept_history(&self, map: &ClusterMap, sender: Sender, peer_name: &str) -> bool {
+        let (book, history) = (&self.cluster.addresses, &self.cluster.history);
+        let own = history.describe_node(map, sender.id);
+        // The Raft logs of two histories have different committed entries at the same indexes.
+        let has_diverged = get_ownership(map).lineage.has_diverged(own, sender.history);
+        let verdict = self.cluster.verify_starts(map, self.id, sender);
+        match (verdict, has_diverged) {
+            (StartVerdict::Accept, false) => {
+                if book.has_logged_divergence.load(Ordering::Relaxed) {
+                    self.warnings.clear_subject(WARNING_CODE, peer_name);
+                }
+                return true;
+            }
+            (StartVerdict::Defer, false) => return false,
+            (StartVerdict::Exit, false) => {}
+            _ => self.report_foreign_node(peer_name),
+        }
+        // Only a restored directory stops, and only beside three unchanged ones: one or two may be
+        // members that were down while the cluster moved.
+        let mut peers = book.diverged_peers.lock();
+        peers.extend(
+            sender.history.confirmed_fingerprint.filter(|_| has_diverged).map(|_| sender.id),
+        );
+        let is_restored = own.is_resumed && own.confirmed_fingerprint.is_none();
+        if verdict == StartVerdict::Exit || is_restored && peers.len() > MAX_MISSING_VOTERS {
+            history.contradiction.notify_one();
+        }
+        false
+    }
+
+    /// Warns that the directory of the node `peer_name` is not from the cluster of this node.
+    pub fn report_foreign_node(&self, peer_name: &str) {
+        self.cluster.addresses.has_logged_divergence.store(true, Ordering::Relaxed);
+        let cause = format!(
+            "node {peer_name:?} is refused, because its data directory is from another copy or \
+             restore of the cluster"
+        );
+        let remedy = "start each node that has the wrong directory with its right one, or with an \
+                      empty one, the same name and --join";
+        let warning = Warning::new(WARNING_CODE, cause, remedy);
+        self.warnings.set(warning.with_subject(peer_name).with_ttl(WARNING_TTL));
+    }
+}

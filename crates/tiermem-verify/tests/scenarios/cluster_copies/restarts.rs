@@ -1,0 +1,129 @@
+//! Restarts and moves that the checks for copies must not disturb.
+
+use tiermem_proto::{NodeId, ShardId};
+use tiermem_transport::RaftBatch;
+use tiermem_verify::simulation::Slowdown;
+
+use super::mixed_nodes::restart_cluster;
+use super::*;
+use crate::fixture::DATA_SHARD;
+
+#[test]
+fn messages_from_before_a_start_stop_no_node() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        let mut delayed_batches = Vec::new();
+        for index in 0..3 {
+            let member = scenario.get_service(index)?.get_node()?.member.clone();
+            let (route, sender_state) = (member.get_route(NodeId(5)), member.get_own_state());
+            let (messages, extension) = (Vec::new(), member.get_sender_extension());
+            delayed_batches.push(RaftBatch { route, sender_state, messages, extension });
+        }
+        restart_cluster(cluster).await?;
+        cluster.power_off(4);
+        cluster.partition(&[4]);
+        cluster.power_on(4);
+        sleep_seconds(1).await;
+        for batch in delayed_batches {
+            scenario.get_service(4)?.receive_raft(batch);
+        }
+        start_cluster(cluster).await?;
+        sleep_seconds(10).await;
+        Ok(())
+    })
+}
+
+#[test]
+fn cluster_resumes_after_three_or_four_nodes_have_changed_their_addresses() -> Result<()> {
+    for (seed, moved_count) in (0..10).zip([3, 4].into_iter().cycle()) {
+        run_script_with_options(ClusterOptions::new(seed), async |scenario| {
+            let cluster = &scenario.cluster;
+            for round in 0..6 {
+                sleep_seconds(5).await;
+                for index in 0..moved_count {
+                    cluster.set_address(index, &format!("moved{round}-{index}"));
+                    // The control leader records the copy before these replicas have rejoined.
+                    let latency = Duration::from_millis(20 * round * index.min(2) as u64);
+                    cluster.slow_down_machine(index, Slowdown::Disk(latency));
+                }
+                (0..moved_count).for_each(|index| cluster.power_on(index));
+                cluster.wait_until_healthy(Duration::from_secs(30)).await?;
+                let service = scenario.get_service(4)?;
+                let is_owner = async || service.take_archive_ownership().await.is_ok();
+                wait_until("the cluster owns the archive", 30, is_owner).await?;
+            }
+            Ok(())
+        })
+        .with_context(|| format!("seed={seed}, moved_count={moved_count}"))?;
+    }
+    Ok(())
+}
+
+/// Runs `script` on ten nodes, with the machines of the control group and of a data shard that has
+/// two of them.
+fn run_with_overlapping_shard(
+    script: impl AsyncFnOnce(&Scenario, &[usize], (u32, &[usize])) -> Result<()>,
+) -> Result<()> {
+    let mut options = ClusterOptions { node_count: 10, shard_count: 10, ..ClusterOptions::new(0) };
+    options.config.cluster.failure_timeout = Duration::from_secs(60);
+    run_script_with_options(options, async |scenario| {
+        sleep_seconds(5).await;
+        let map = scenario.get_service(0)?.get_map()?;
+        let list_machines = |shard_id| {
+            Vec::from_iter(
+                map.shards[&ShardId(shard_id)].replicas.iter().map(|id| id.0 as usize - 1),
+            )
+        };
+        let control = list_machines(0);
+        let shard_id = (DATA_SHARD..=10)
+            .find(|id| {
+                list_machines(*id).iter().filter(|index| control.contains(index)).count() == 2
+            })
+            .context("no shard has two control replicas")?;
+        scenario.cluster.power_off_all();
+        script(scenario, &control, (shard_id, &list_machines(shard_id))).await
+    })
+}
+
+#[test]
+fn complete_shard_resumes_although_three_members_have_missed_a_start() -> Result<()> {
+    run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
+        let cluster = &scenario.cluster;
+        control.iter().for_each(|index| cluster.power_on(*index));
+        sleep_seconds(10).await;
+        ensure!(cluster.get_ownership().is_some_and(|own| own.starts.confirmed_count == 1));
+        for _ in 0..2 {
+            cluster.power_off_all();
+            members.iter().for_each(|index| cluster.power_on(*index));
+            let is_active = |index: &usize| {
+                scenario.get_replica_status(*index, shard_id).is_some_and(|replica| replica.active)
+            };
+            wait_until("the shard is active", 10, async || members.iter().all(is_active)).await?;
+            sleep_seconds(5).await;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn shard_without_the_control_group_does_not_resume_with_two_leftover_nodes() -> Result<()> {
+    for kind in [CopyKind::Identical, CopyKind::Files] {
+        run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
+            let (cluster, copy) = (&scenario.cluster, scenario.cluster.create_copy(kind));
+            restart_cluster(&copy).await?;
+            copy.power_off_all();
+            // The audit of `cluster` tolerates only one foreign disk.
+            let mixed = cluster.create_copy(CopyKind::Identical);
+            for index in members.iter().filter(|index| control.contains(index)) {
+                mixed.take_disk(*index, &copy);
+            }
+            members.iter().for_each(|index| mixed.power_on(*index));
+            sleep_seconds(15).await;
+            ensure!(mixed.find_leader(shard_id).is_none(), "the shard has a leader");
+            mixed.power_off_all();
+            Ok(())
+        })
+        .with_context(|| format!("kind: {kind:?}"))?;
+    }
+    Ok(())
+}
