@@ -1,12 +1,13 @@
 //! Channels that carry the credentials of a client: TLS below them, and the token in each request.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
-use tiermem_proto::{DEFAULT_TENANT, TENANT_METADATA_KEY};
+use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, DEFAULT_TENANT, TENANT_METADATA_KEY};
 use tiermem_security::{ClientCredentials, SERVER_NAME, is_loopback_host};
 use tokio::time::Instant;
 use tonic::body::Body;
@@ -31,6 +32,8 @@ pub(crate) struct ChannelFactory {
     pub tenant: Arc<str>,
     /// Whether the client is that of a node.
     pub is_forwarding: bool,
+    /// The identity of the cluster that all calls expect, or 0 before the router has selected one.
+    pub cluster_identity: Arc<AtomicU64>,
 }
 
 impl ChannelFactory {
@@ -53,7 +56,13 @@ impl ChannelFactory {
             value
         });
         let tenant = token.and_then(|token| token.get_parts().tenant).unwrap_or(DEFAULT_TENANT);
-        Self { tls, authorization, tenant: tenant.into(), is_forwarding: false }
+        Self {
+            tls,
+            authorization,
+            tenant: tenant.into(),
+            is_forwarding: false,
+            cluster_identity: Arc::default(),
+        }
     }
 
     /// Validates `address`, and selects TLS if there is a CA certificate.
@@ -92,7 +101,13 @@ impl ChannelFactory {
             endpoint = endpoint.tls_config(tls.clone()).expect("`new` has validated `tls`");
         }
         let authorization = self.authorization.clone();
-        Channel { inner: endpoint.connect_lazy(), authorization, tenant: None, activity_time }
+        Channel {
+            inner: endpoint.connect_lazy(),
+            authorization,
+            tenant: None,
+            activity_time,
+            cluster_identity: self.cluster_identity.clone(),
+        }
     }
 
     /// What to check if a connection fails after it was opened.
@@ -112,6 +127,7 @@ pub(crate) struct Channel {
     tenant: Option<HeaderValue>,
     /// Each received frame sets it, because a whole message may take seconds on a slow link.
     activity_time: ActivityTime,
+    cluster_identity: Arc<AtomicU64>,
 }
 
 impl Channel {
@@ -137,6 +153,8 @@ impl Service<Request<Body>> for Channel {
         if let Some(tenant) = &self.tenant {
             request.headers_mut().insert(TENANT_METADATA_KEY, tenant.clone());
         }
+        let identity = self.cluster_identity.load(Ordering::Relaxed);
+        request.headers_mut().insert(CLUSTER_IDENTITY_METADATA_KEY, identity.into());
         let activity_time = self.activity_time.clone();
         let record_frame = move |frame| {
             *activity_time.lock() = Some(Instant::now());

@@ -74,6 +74,8 @@ struct PeerState {
     silences: Option<(u32, Instant)>,
     round_trip_time: Option<Duration>,
     last_error: Option<String>,
+    /// The identity of the cluster in the answer to the latest probe.
+    cluster_identity: Option<u64>,
     /// How the latest probe was refused, and when it started.
     denial: Option<(Error, Instant)>,
     /// Why the latest probe got no answer, and when it started.
@@ -137,6 +139,10 @@ impl Peer {
         state.unconfirmed_channel = Some(channel.clone());
         let pipeline = state.pipeline.clone();
         Some(Connection { channel, pipeline, peer: self.clone(), generation: state.generation })
+    }
+
+    pub fn get_cluster_identity(&self) -> Option<u64> {
+        self.state.lock().cluster_identity
     }
 
     pub fn get_unreachable_duration(&self) -> Duration {
@@ -230,6 +236,10 @@ impl Probe {
             }
         };
         let mut state = peer.state.lock();
+        state.cluster_identity = result
+            .as_ref()
+            .ok()
+            .and_then(|response| Some(response.get_ref().identity.as_ref()?.id));
         state.last_error = result.as_ref().err().map(describe_status);
         let error = result.as_ref().err().map(Error::from_status);
         let denial = error.clone().flatten().filter(|e| e.kind() == ErrorKind::PermissionDenied);

@@ -4,8 +4,9 @@
 //! demand, at most one for each peer, and all calls share their results.
 
 mod first_read;
+mod identity;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -276,22 +277,31 @@ impl Router {
     pub fn merge_routing(&self, reporter: &Peer, routing: &Routing) {
         let now = Instant::now();
         let mut state = self.state.write();
-        if !state.map.merge_routing(&reporter.address, routing, now) {
+        if !self.accept_identity(&mut state, reporter, routing)
+            || !state.map.merge_routing(&reporter.address, routing, now)
+        {
             return;
         }
         if !routing.is_time_unconfirmed || state.clock.is_none() {
             state.clock = Some((routing.cluster_time_us, now));
             state.is_clock_confirmed = !routing.is_time_unconfirmed;
         }
-        for node in &routing.nodes {
-            let known = state.peers_by_node.get(&node.node_id);
-            // A node with a malformed endpoint is left out, so its calls are forwarded.
-            if known.is_none_or(|peer| *peer.address != node.endpoint)
-                && let Ok(peer) = state.intern_peer(&node.endpoint, &self.channels)
-            {
-                state.peers_by_node.insert(node.node_id, peer);
-            }
+        if routing.is_partial {
+            return;
         }
+        let previous = std::mem::take(&mut state.peers_by_node);
+        for node in &routing.nodes {
+            let known = previous.get(&node.node_id).filter(|peer| *peer.address == node.endpoint);
+            // A node with a malformed endpoint is left out, so its calls are forwarded.
+            let peer =
+                known.cloned().or_else(|| state.intern_peer(&node.endpoint, &self.channels).ok());
+            state.peers_by_node.extend(peer.map(|peer| (node.node_id, peer)));
+        }
+        // Another cluster may reuse an endpoint that has left the map.
+        let endpoints: HashSet<&str> = routing.nodes.iter().map(|node| &*node.endpoint).collect();
+        let mut learned = state.peers.split_off(self.seed_count);
+        learned.retain(|peer| endpoints.contains(&*peer.address));
+        state.peers.append(&mut learned);
     }
 }
 

@@ -171,6 +171,11 @@ impl DirectoryHistory {
         self.first_served_generation.get().is_some()
     }
 
+    /// The generations in which this boot has started, and has first run data shards.
+    pub(crate) fn get_generations(&self) -> (u32, Option<u32>) {
+        (self.initial_generation, self.first_served_generation.get().copied())
+    }
+
     /// Whether `sender` lacks a start that this node must not pass on yet, and so must not get its map.
     pub fn is_sender_behind(&self, sender: Sender) -> bool {
         self.start_verifier.lock().is_sender_behind(sender.history.starts)

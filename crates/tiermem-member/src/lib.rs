@@ -6,6 +6,7 @@
 
 mod activity;
 mod addresses;
+mod client_identity;
 mod cluster_time;
 mod directory_identity;
 mod environment;

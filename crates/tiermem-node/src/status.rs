@@ -28,14 +28,16 @@ fn convert_ids(nodes: impl IntoIterator<Item = NodeId>) -> Vec<u32> {
 
 pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Routing {
     node.member.activity.record_demand();
+    let identity = node.member.describe_identity();
     let map = hide_foreign_endpoints(node, node.member.get_map());
     let is_partial = map.version == known_map_version;
-    let nodes =
-        map.nodes.iter().take_while(|_| !is_partial).map(|(id, record)| api::routing::Node {
-            node_id: id.0,
-            name: record.info.name.clone(),
-            endpoint: record.info.endpoint.clone(),
-        });
+    let members =
+        map.nodes.iter().filter(|(_, node)| !matches!(node.state, NodeState::Lost { .. }));
+    let nodes = members.take_while(|_| !is_partial).map(|(id, record)| api::routing::Node {
+        node_id: id.0,
+        name: record.info.name.clone(),
+        endpoint: record.info.endpoint.clone(),
+    });
     let shards =
         map.data_shards().filter(|(_, s)| !is_partial || s.replicas.contains(&node.member.id));
     let shards = shards.map(|(id, shard)| api::routing::Shard {
@@ -68,6 +70,7 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         nodes: nodes.collect(),
         shards,
         is_partial,
+        identity: Some(identity),
     }
 }
 
@@ -113,6 +116,7 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
     }
     status.node_id = node.member.id.0;
     status.cluster_id = node.member.cluster.cluster_id.to_string();
+    status.cluster_identity = node.member.get_map().compute_identity();
     status.dram_bytes = node.store.dram.used_bytes();
     status.nvme_bytes = node.store.segments.used_bytes();
     status.archive_traffic = Some(node.store.packs.get_traffic());

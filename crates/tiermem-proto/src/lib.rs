@@ -37,6 +37,8 @@ pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";
 /// The gRPC metadata entry that has the format of `grpc-timeout`, but limits only the time until a
 /// call is admitted. It suits a stream, whose client waits for as long as data moves.
 pub const TIMEOUT_METADATA_KEY: &str = "tiermem-admission-timeout";
+/// The gRPC metadata entry with the [`api::routing::Identity`] that the caller expects.
+pub const CLUSTER_IDENTITY_METADATA_KEY: &str = "tiermem-cluster-identity";
 /// The metadata key of a random number that all attempts of one `Admin.Init` call share.
 pub const INIT_TOKEN_METADATA_KEY: &str = "tiermem-init-token";
 /// The gRPC metadata entry with which an admin selects the tenant of a call.

@@ -211,7 +211,7 @@ async fn collect_cluster_status(
     let Ok(map) = service.fetch_client_map().await else {
         return Ok(summarize_cluster(vec![local], &BTreeMap::new(), prices));
     };
-    let (local, cluster_id) = (&local, &map.cluster_id.to_string());
+    let (local, map) = (&local, &map);
     let permits = &Semaphore::new(MAX_CONCURRENT_STATUS_CALLS);
     let node_count = map.nodes.len();
     let nodes = map.nodes.iter().map(|(id, record)| async move {
@@ -224,9 +224,9 @@ async fn collect_cluster_status(
                 fetch_node_status(&record.info.endpoint, credentials, timeout).await
             }
         };
-        merge_node_status(*id, record, cluster_id, reported)
+        merge_node_status(*id, record, map, reported)
     });
-    Ok(describe_cluster(&map, join_all(nodes).await, prices))
+    Ok(describe_cluster(map, join_all(nodes).await, prices))
 }
 
 fn compute_status_timeout(state: NodeState, node_count: usize) -> Duration {

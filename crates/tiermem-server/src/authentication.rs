@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use futures::future::{BoxFuture, Either, Ready, ok};
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
-use tiermem_proto::Result;
+use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, Error, Result};
 use tiermem_security::{CallGuard, ConnectionHandle};
 use tonic::Status;
 use tonic::body::Body;
@@ -45,6 +45,7 @@ fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<Accepte
         return Err(create_denial("the gRPC API accepts no request with an Origin header"));
     }
     let service = gateway.get_service()?;
+    check_cluster_identity(gateway, request)?;
     let principal = gateway.access.authenticate(&service, request.headers())?;
     let method = DataMethod::parse_path(request.uri().path());
     if method.is_none() {
@@ -62,6 +63,21 @@ fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<Accepte
     });
     request.extensions_mut().insert::<Principal>(principal);
     Ok(AcceptedCall { guard, accounting })
+}
+
+/// Refuses a call for another cluster, except for those from which a caller learns the identity.
+fn check_cluster_identity(gateway: &Gateway, request: &Request<Body>) -> Result<()> {
+    let Some(value) = request.headers().get(CLUSTER_IDENTITY_METADATA_KEY) else { return Ok(()) };
+    let expected_id = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+        Error::invalid_argument(format!("{CLUSTER_IDENTITY_METADATA_KEY} is not a decimal uint64"))
+    })?;
+    let method = request.uri().path().rsplit('/').next();
+    match gateway.get_service()?.get_node() {
+        Ok(node) if !matches!(method, Some("GetRouting" | "GetNodeStatus")) => {
+            node.member.check_identity(expected_id)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Protects the connection from eviction during the call. Operator calls, and the request for the

@@ -22,12 +22,14 @@ const BYTES_PER_GB: f64 = 1e9;
 pub(crate) fn merge_node_status(
     id: NodeId,
     record: &NodeRecord,
-    cluster_id: &str,
+    map: &ClusterMap,
     reported: Option<NodeStatus>,
 ) -> NodeStatus {
     // Another node may have taken over the endpoint. One that is rejoining has no cluster ID yet.
     let is_same_node = |status: &NodeStatus| {
-        status.name == record.info.name && ["", cluster_id].contains(&status.cluster_id.as_str())
+        status.name == record.info.name
+            && ["", &map.cluster_id.to_string()].contains(&status.cluster_id.as_str())
+            && map.iterate_identities().chain([0]).any(|id| id == status.cluster_identity)
     };
     let reported = reported.filter(is_same_node).unwrap_or_default();
     let state = match record.state {

@@ -20,6 +20,7 @@ use crate::*;
 mod abandoned_reads;
 #[cfg(debug_assertions)]
 mod archive_durability;
+mod client_identity;
 mod copies;
 mod deadlines;
 mod halts;

@@ -11,9 +11,11 @@
 //! - It learns the new address of a sender only if an operator has made it a seed of that sender,
 //!   and no node with that ID answers at the previous address.
 //! - Only a copy learns the new address of a copy, unless an operator has confirmed the move.
+//! - An unchanged node follows a copy to new addresses only if most of its seeds are in that copy.
 //! - A node whose directory has run in a copy stops once three nodes of the original confirm that.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -170,11 +172,34 @@ pub(crate) fn create_sender_error(node: &Node, sender: Sender) -> Error {
     Error::unavailable(format!("node {name:?} does not know node {id} at the caller's address"))
 }
 
+/// The configured seeds, other than this node, and whether each has last answered from a copy.
+struct SeedVotes(parking_lot::Mutex<BTreeMap<String, bool>>);
+
+impl SeedVotes {
+    /// Fails if `report`, the answer from `address`, could lead a node of an original into its drill.
+    fn check_answer(&self, node: &Node, address: &str, report: &AddressReport) -> Result<()> {
+        let (own, peer) = (node.member.get_sender(report.sender.id).history, report.sender.history);
+        let may_be_copy = peer.confirmed_fingerprint.is_none()
+            || report.is_from_copy && peer.position.generation > own.position.generation;
+        let mut votes = self.0.lock();
+        votes.entry(address.to_owned()).and_modify(|vote| *vote = may_be_copy);
+        if !may_be_copy
+            || own.confirmed_fingerprint.is_none()
+            || 2 * votes.values().filter(|vote| **vote).count() > votes.len()
+            || node.member.cluster.addresses.accept_sender(&node.member.get_map(), report.sender)
+        {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!("{address} may belong to a copy, unlike most seeds")))
+    }
+}
+
 /// Returns the address of the control leader that the node at `address` knows.
 async fn exchange_addresses(
     node: &Arc<Node>,
     address: &str,
     is_for_seed: bool,
+    votes: &SeedVotes,
 ) -> Result<Option<String>> {
     let report = AddressReport { is_for_seed, ..create_report(node) };
     let response =
@@ -186,6 +211,7 @@ async fn exchange_addresses(
             tracing::error!(address, %error, "a seed refuses the new address of this node");
         }
     })?;
+    votes.check_answer(node, address, &report)?;
     let (sender, leader_address) = (report.sender, report.leader_address.take());
     adopt_report(node, report)?;
     if is_for_seed && !node.member.get_map().nodes.contains_key(&sender.id) {
@@ -235,6 +261,10 @@ pub(super) async fn run_address_exchanges(
 ) {
     node.member.tasks.spawn(check_own_address(node.clone()));
     let (node, book, seed_count) = (&node, &node.member.cluster.addresses, seeds.len());
+    let other_seeds =
+        seeds.iter().take(MAX_SEED_COUNT).filter(|seed| **seed != node.member.info.peer_address);
+    let votes =
+        &SeedVotes(BTreeMap::from_iter(other_seeds.map(|seed| (seed.clone(), false))).into());
     let addresses = [seeds, stored_addresses].concat();
     if !book.has_new_address() {
         tokio::time::sleep(MAX_LEADER_SILENCE).await;
@@ -247,8 +277,8 @@ pub(super) async fn run_address_exchanges(
                 async move {
                     // The leader registers this node only after it has learned its address.
                     let leader_address =
-                        exchange_addresses(node, address, is_seed).await.ok()??;
-                    exchange_addresses(node, &leader_address, is_seed).await.ok()
+                        exchange_addresses(node, address, is_seed, votes).await.ok()??;
+                    exchange_addresses(node, &leader_address, is_seed, votes).await.ok()
                 }
             });
             let _ = tokio::time::timeout(EXCHANGE_INTERVAL, join_all(exchanges)).await;

@@ -174,7 +174,7 @@ impl Collector {
                 Ok(_) => tracing::debug!(node = info.name, "another node has this address"),
                 Err(error) => tracing::debug!(node = info.name, %error, "no dashboard report"),
             }
-            rows.insert(*id, (row, merge_node_status(*id, record, &cluster_id, status)));
+            rows.insert(*id, (row, merge_node_status(*id, record, map, status)));
         }
         drop(replies);
         self.connections = connections;

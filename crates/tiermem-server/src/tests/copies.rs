@@ -13,7 +13,7 @@ pub(super) async fn start_at_new_address(mut options: ServerOptions) -> TestNode
     }
 }
 
-fn copy_directory(options: &ServerOptions, name: &str) -> ServerOptions {
+pub(super) fn copy_directory(options: &ServerOptions, name: &str) -> ServerOptions {
     let data_directory = options.data_directory.with_file_name(name);
     let mut command = std::process::Command::new("cp");
     command.arg("-a").arg(&options.data_directory).arg(&data_directory);

@@ -45,7 +45,8 @@ pub(super) struct AddressOverrides {
 }
 
 impl Cluster {
-    /// Cuts the power of the machine `index`, and gives it `address`, which ends with `-INDEX`.
+    /// Cuts the power of the machine `index`, and gives it `address`. Unless that ends with `-INDEX`, it
+    /// is only reachable after [`Self::add_routes_to`].
     pub fn set_address(&self, index: usize, address: &str) {
         self.power_off(index);
         self.address_overrides.lock().own.insert(index, address.to_owned());
@@ -54,8 +55,8 @@ impl Cluster {
     /// Lets this cluster reach the machines of `other`, also at addresses of its own machines.
     pub fn add_routes_to(&self, other: &Arc<Self>) {
         for index in 0..other.list_machines().len() {
-            let route = (Arc::downgrade(other), index);
-            self.address_overrides.lock().foreign.insert(other.format_address(index), route);
+            let (address, route) = (other.format_address(index), (Arc::downgrade(other), index));
+            self.address_overrides.lock().foreign.insert(address, route);
         }
     }
 

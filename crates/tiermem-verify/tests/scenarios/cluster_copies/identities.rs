@@ -26,14 +26,18 @@ fn get_map(cluster: &Cluster, index: usize) -> Result<tiermem_control::ClusterMa
     Ok(cluster.get_machine(index).get_service().context("the node has stopped")?.get_map()?)
 }
 
-/// Replaces the machine 0, which all nodes keep as their first seed, and runs a clone at its address.
-async fn start_clone_at_retired_seed(scenario: &Scenario) -> Result<Arc<Cluster>> {
+/// Replaces the machine 0, which all nodes keep as their first seed.
+async fn retire_first_seed(scenario: &Scenario) -> Result<()> {
     add_sixth_node(scenario).await?;
     scenario.cluster.destroy(0);
     let request = api::DeclareLostRequest { names: vec!["node-0".into()], ..Default::default() };
     scenario.get_service(1)?.declare_lost(&request).await?;
     sleep_seconds(10).await;
-    scenario.wait_until_healthy().await?;
+    scenario.wait_until_healthy().await
+}
+
+async fn start_clone_at_retired_seed(scenario: &Scenario) -> Result<Arc<Cluster>> {
+    retire_first_seed(scenario).await?;
     let clone = restore_at_addresses(&scenario.cluster, 0..1, true).await?;
     scenario.cluster.add_routes_to(&clone);
     Ok(clone)
@@ -50,6 +54,31 @@ fn node_without_a_control_leader_does_not_follow_a_clone_at_its_seed() -> Result
         let nodes = get_map(&clone, 0)?.nodes;
         ensure!(nodes.values().all(|node| node.info.peer_address != "node-4"), "{nodes:?}");
         clone.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn node_that_a_drill_lacks_does_not_follow_it_through_one_seed() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        retire_first_seed(scenario).await?;
+        cluster.add_machine();
+        sleep_seconds(10).await;
+        cluster.power_off(6);
+        sleep_seconds(20).await;
+        cluster.power_off_all();
+        let copy = cluster.create_copy(CopyKind::Readdressed);
+        copy.set_address(1, "node-0");
+        cluster.add_routes_to(&copy);
+        copy.add_routes_to(&copy);
+        (1..6).for_each(|index| copy.power_on(index));
+        cluster.power_on(6);
+        sleep_seconds(20).await;
+        ensure!(copy.get_ownership().is_some_and(|ownership| ownership.is_copy));
+        let ownership = get_map(cluster, 6)?.extension.ownership.clone();
+        ensure!(ownership.is_some_and(|own| !own.is_copy), "the node has the map of the drill");
+        copy.power_off_all();
         Ok(())
     })
 }

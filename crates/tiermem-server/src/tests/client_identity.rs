@@ -1,0 +1,93 @@
+//! Clients whose endpoints lead to more than one copy of a cluster.
+
+use futures::future::{join_all, try_join_all};
+
+use super::copies::{copy_directory, start_at_new_address};
+use super::*;
+
+fn create_client(endpoints: &[String]) -> Client {
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    Client::new(&endpoints.join(","), options).unwrap()
+}
+
+fn list_endpoints(nodes: &[TestNode]) -> Vec<String> {
+    nodes.iter().map(TestNode::get_endpoint).collect()
+}
+
+async fn write_value(client: &Client, value: &'static str) -> Result<(), Error> {
+    client.commit(create_commit("user", value.into())).await.map(drop)
+}
+
+async fn read_value(client: &Client) -> Result<Bytes, Error> {
+    Ok(client.group("user", "group").get("object").await?.unwrap())
+}
+
+/// Starts five nodes, and waits until a copy of their directories would recognize itself.
+async fn start_original(root: &Path) -> Vec<TestNode> {
+    let (nodes, client) = start_cluster(root).await;
+    let has_fingerprints = |node: &TestNode| {
+        let map = node.gateway.get_service().unwrap().get_map().unwrap();
+        tiermem_member::get_ownership(&map).fingerprints.len() == 5
+    };
+    wait_for_status(&client, |_| nodes.iter().all(has_fingerprints)).await;
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_of_a_stopped_original_refuse_a_drill_at_one_of_its_endpoints() {
+    let root = tempfile::tempdir().unwrap();
+    let nodes = start_original(root.path()).await;
+    let endpoints = list_endpoints(&nodes);
+    // The drill takes the first endpoint, which one client has only learned from the routing.
+    let clients = [&endpoints[..3], &endpoints[2..]].map(create_client);
+    for client in &clients {
+        write_value(client, "original").await.unwrap();
+    }
+    let originals = join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let mut copies = originals.iter().map(|options| ServerOptions {
+        seed_endpoints: endpoints[..1].to_vec(),
+        ..copy_directory(options, &format!("drill-{}", options.name))
+    });
+    let mut drill = vec![TestNode::start(copies.next().unwrap()).await.unwrap()];
+    for (options, endpoint) in copies.zip(&endpoints[1..]) {
+        let moved_from = Some(endpoint.clone());
+        drill.push(start_at_new_address(ServerOptions { moved_from, ..options }).await);
+    }
+    let drill_client = create_client(&list_endpoints(&drill));
+    write_value(&drill_client, "drill").await.unwrap();
+
+    // The first read of each new client goes to a random seed.
+    let new_clients = (0..20).map(|_| create_client(&endpoints[..3]));
+    let expect_refusal = async |client: Client| {
+        let client = client.with_timeout(Duration::from_secs(3));
+        assert_eq!(read_value(&client).await.unwrap_err().kind(), ErrorKind::Unavailable);
+        assert!(write_value(&client, "lost").await.is_err());
+    };
+    join_all(new_clients.chain(clients.clone()).map(expect_refusal)).await;
+    assert_eq!(read_value(&drill_client).await.unwrap(), "drill");
+
+    join_all(drill.into_iter().map(TestNode::stop)).await;
+    let _nodes = try_join_all(originals.into_iter().map(TestNode::start)).await.unwrap();
+    for client in &clients {
+        assert_eq!(read_value(client).await.unwrap(), "original");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_client_follows_a_move_of_three_nodes() {
+    let root = tempfile::tempdir().unwrap();
+    let nodes = start_original(root.path()).await;
+    let endpoints = list_endpoints(&nodes);
+    let client = create_client(&endpoints);
+    write_value(&client, "before").await.unwrap();
+    let mut unmoved = join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let moved = unmoved.split_off(2);
+    let mut nodes = try_join_all(unmoved.into_iter().map(TestNode::start)).await.unwrap();
+    for options in moved {
+        let seed_endpoints = endpoints[..2].to_vec();
+        nodes.push(start_at_new_address(ServerOptions { seed_endpoints, ..options }).await);
+    }
+    wait_for_status(&client, |status| status.healthy).await;
+    write_value(&client, "after").await.unwrap();
+    assert_eq!(read_value(&create_client(&list_endpoints(&nodes))).await.unwrap(), "after");
+}
