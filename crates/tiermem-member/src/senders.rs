@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{ClusterMap, StartVerdict};
-use tiermem_proto::codec::Extension;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_transport::{Sender, SenderExtension};
 
@@ -19,17 +18,16 @@ const WARNING_TTL: Duration = Duration::from_secs(60);
 
 impl Member {
     /// The last field of each message and call of this node.
-    pub fn get_sender_extension(&self) -> Extension<SenderExtension> {
-        SenderExtension { restore_id: Some(self.cluster.restore_id.unwrap_or(0)) }.into()
+    pub fn get_sender_extension(&self) -> SenderExtension {
+        SenderExtension { restore_id: self.cluster.restore_id }
     }
 
     /// Whether the same restore, or none, created the clusters of this node and of a sender.
     pub fn has_same_restore(&self, extension: SenderExtension) -> bool {
         match (extension.restore_id, self.cluster.restore_id) {
-            (Some(id), own_id) => id == own_id.unwrap_or(0),
-            (None, None) => true,
             // The sender may be a member that a rolling upgrade has not reached.
             (None, Some(_)) => self.get_map().extension.cluster_version < ClusterVersion::V5,
+            (id, own_id) => id == own_id,
         }
     }
 

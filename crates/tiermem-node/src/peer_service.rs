@@ -32,7 +32,7 @@ impl NodeService {
             )));
         }
         // The reply to a heartbeat has the map.
-        if !node.member.accept_sender(from, *request.extension)
+        if !node.member.accept_sender(from, request.extension)
             || node.member.cluster.history.is_sender_behind(from)
                 && request.decode_call::<Heartbeat>().is_some()
         {

@@ -81,7 +81,7 @@ impl ReplicaHost {
     pub fn receive_raft(&self, mut batch: RaftBatch) {
         let (member, Route { cluster_id, from, to }) = (&self.member, batch.route);
         if (cluster_id, to) == (member.cluster.cluster_id, member.id)
-            && member.accept_sender(from, *batch.extension)
+            && member.accept_sender(from, batch.extension)
         {
             if !member.cluster.history.may_run_data_shards() {
                 batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);

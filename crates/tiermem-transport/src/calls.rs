@@ -11,7 +11,6 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::Extension;
 use tiermem_proto::{Error, Result, codec};
 
 use crate::messages::{Lane, Route, SenderExtension};
@@ -49,7 +48,7 @@ pub struct PeerRequest {
     name: Cow<'static, str>,
     arguments: Bytes,
     /// Completes the sender in `route`.
-    pub extension: Extension<SenderExtension>,
+    pub extension: SenderExtension,
 }
 
 impl PeerRequest {
@@ -61,7 +60,7 @@ impl PeerRequest {
             reply_bytes: call.estimate_reply_bytes(),
             name: C::NAME.into(),
             arguments: encode_value(call),
-            extension: Extension::default(),
+            extension: SenderExtension::default(),
         }
     }
 

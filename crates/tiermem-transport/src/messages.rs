@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::Envelope;
 use tiermem_control::NodeHistory;
-use tiermem_proto::codec::Extension;
 use tiermem_proto::{BootId, NodeId, ShardId};
 use tiermem_storage::scheduler::Priority;
 use xxhash_rust::xxh3::xxh3_64;
@@ -56,13 +55,28 @@ impl Sender {
     }
 }
 
-/// The fields of [`Sender`] that cluster version 4 lacks. They end a message or a call.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+/// What [`Sender`] lacks in cluster version 4. It ends a message or a call, as one integer: the field
+/// names of an `Extension` would take a noticeable share of a slow link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SenderExtension {
-    /// The ID of the restore that created the cluster of the sender, or 0. `None` means that its build
-    /// does not send it.
+    /// The ID of the restore that created the cluster of the sender. `None` takes no byte, and so
+    /// is also the value of a build that lacks this field.
     pub restore_id: Option<u64>,
+}
+
+impl Serialize for SenderExtension {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.restore_id {
+            Some(id) => serializer.serialize_u64(id),
+            None => serializer.serialize_unit(),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for SenderExtension {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self { restore_id: u64::deserialize(deserializer).ok() })
+    }
 }
 
 /// The header of traffic between the members of one cluster. A node refuses it unless it is the
@@ -100,7 +114,7 @@ pub struct RaftBatch {
     /// In the order in which the replicas have produced them.
     pub messages: Vec<(ShardId, Envelope)>,
     /// Completes the sender in `route`.
-    pub extension: Extension<SenderExtension>,
+    pub extension: SenderExtension,
 }
 
 impl RaftBatch {
@@ -120,5 +134,22 @@ impl RaftBatch {
     pub fn select_lane(&self) -> Lane {
         let has_appends = self.messages.iter().any(|(_, envelope)| envelope.is_append());
         if has_appends { Lane::Raft } else { Lane::Control }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_proto::codec::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn sender_extension_is_optional_for_both_ends() {
+        for restore_id in [None, Some(u64::MAX)] {
+            let message = (7u8, SenderExtension { restore_id });
+            assert_eq!(decode(&encode(&message)), Ok(message));
+            assert_eq!(decode(&encode(&message)), Ok(7u8));
+        }
+        assert_eq!(decode(&[7]), Ok((7u8, SenderExtension { restore_id: None })));
     }
 }

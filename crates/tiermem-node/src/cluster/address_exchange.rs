@@ -24,7 +24,6 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::NodeInfo;
 use tiermem_member::MAX_LEADER_SILENCE;
-use tiermem_proto::codec::Extension;
 use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender, SenderExtension};
@@ -55,7 +54,7 @@ pub(crate) struct AddressReport {
     leader_address: Option<String>,
     /// Each with its remaining lifetime.
     addresses: Vec<(NodeId, String, Duration)>,
-    extension: Extension<SenderExtension>,
+    extension: SenderExtension,
 }
 
 impl PeerCall for AddressReport {
@@ -107,7 +106,7 @@ fn check_cluster(node: &Node, report: &AddressReport) -> Result<()> {
     if cluster_id != node.member.cluster.cluster_id {
         return Err(Error::unavailable(format!("node {name:?} is not in cluster {cluster_id}")));
     }
-    if !node.member.has_same_restore(*report.extension) {
+    if !node.member.has_same_restore(report.extension) {
         let message = format!("node {name:?} is in another restore of cluster {cluster_id}");
         return Err(Error::unavailable(message));
     }
