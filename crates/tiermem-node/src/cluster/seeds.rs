@@ -65,7 +65,12 @@ impl NodeService {
     async fn find_member(&self, probed_address: &str, attempt_index: usize) -> Option<Answer> {
         // While a node waits for `init`, each attempt is one call.
         if self.heartbeat_sender.lock().is_none() {
-            self.fetch_description(probed_address).await.ok()?.map?;
+            let description = self.fetch_description(probed_address).await.ok()?;
+            if description.genesis.iter().any(|genesis| genesis.boots.contains(&self.options.boot))
+            {
+                return Some((probed_address.to_owned(), description));
+            }
+            description.map?;
         }
         let options = &self.options;
         if let Some(seed) =

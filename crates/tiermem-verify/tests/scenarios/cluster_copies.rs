@@ -1,6 +1,7 @@
 //! Copies of a whole cluster that run before, after and beside their original.
 
 mod identities;
+mod known_issues;
 mod mixed_nodes;
 mod restarts;
 mod unnoticed;

@@ -1,0 +1,72 @@
+//! Cases in which no node can tell a copy from its original. The README lists them as known issues.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the original has the deletion of the snapshot")]
+fn original_refuses_a_node_of_an_identical_snapshot_that_was_killed_early() {
+    for seed in 0..4 {
+        let result = run_script_with_options(ClusterOptions::new(seed), async |scenario| {
+            let cluster = &scenario.cluster;
+            archive_groups(scenario, 0..1).await?;
+            sleep_seconds(10).await;
+            cluster.power_off_all();
+            let copy = cluster.create_copy(CopyKind::Identical);
+            copy.heal();
+            let workload = Workload::new(scenario.workload.options.clone());
+            let deletion = Commit { deletes_group: true, ..Commit::default() };
+            workload.commit(&SimulatedClient::new(copy.clone()), 0, deletion).await;
+            copy.power_off_all();
+            cluster.set_foreign_machine(Some(0));
+            cluster.take_disk(0, &copy);
+            cluster.heal();
+            let version = scenario.read(0).await?.version;
+            ensure!(version > 0, "the original has the deletion of the snapshot");
+            Ok(())
+        });
+        result.unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the original has deleted a pack of the copy")]
+fn copy_that_has_not_run_keeps_its_packs_after_the_restart_hold() {
+    let result = run_script(async |scenario| {
+        archive_groups(scenario, 0..2).await?;
+        scenario.cluster.power_off_all();
+        let _copy = scenario.cluster.create_copy(CopyKind::Files);
+        let packs = scenario.list_stored_packs();
+        start_cluster(&scenario.cluster).await?;
+        scenario.delete_group(1).await?;
+        sleep_seconds(COLLECTION_SECONDS).await;
+        let has_packs = scenario.list_stored_packs().is_superset(&packs);
+        ensure!(has_packs, "the original has deleted a pack of the copy");
+        Ok(())
+    });
+    result.unwrap();
+}
+
+/// Restarts a twin of the original with one disk of a drill. Only a twin tolerates the exit of a node.
+async fn restart_with_drilled_node(scenario: &Scenario) -> Result<Arc<Cluster>> {
+    let copy = run_drill(scenario, CopyKind::Files, false).await?;
+    let twin = scenario.cluster.create_copy(CopyKind::Identical);
+    twin.set_foreign_machine(Some(0));
+    twin.take_disk(0, &copy);
+    twin.heal();
+    sleep_seconds(20).await;
+    Ok(twin)
+}
+
+#[test]
+#[should_panic(expected = "the data shard has no leader")]
+fn four_nodes_resume_beside_a_drilled_node() {
+    let result = run_script(async |scenario| {
+        let twin = restart_with_drilled_node(scenario).await?;
+        let conditions = twin.collect_statuses().into_iter().skip(1).flat_map(|s| s.conditions);
+        let is_reported =
+            { conditions }.any(|c| c.code == "foreign_node" && c.cause.contains("node-0"));
+        ensure!(is_reported, "no node reports the drilled directory");
+        twin.find_leader(1).context("the data shard has no leader").map(drop)
+    });
+    result.unwrap();
+}
