@@ -70,9 +70,9 @@ Three further changes shrink or expose what is left:
 - The packs of a copy have the suffix `-copy`. Format 3 ignores a name that it would not format itself, so its sweep
   leaves them alone. Giving all packs the suffix would cost four bytes in each payload row, for the ordinal that encodes it.
 
-## Open: needless exits
+## Needless exits
 
-Seven of 101,000 seeds fail at commit 82f9740.
+Seven of 101,000 seeds fail at commit 82f9740. `bug-copy-4-stale-start-report.md` and `bug-copy-7-name-runs-in-original.md` have the fixes.
 
 - In 28565, 36949, 63732, 70034, 71092 and 80404, a node exits because its directory "has run in a copy", although five of them
   have no copy at all. Each has at least two power losses of all nodes, and a slow or unreliable network. The likely cause, which is not
