@@ -28,3 +28,8 @@ In `crates/tiermem-verify/tests/scenarios/cluster_copies/identities.rs`: `wiped_
 ## Cost
 
 In a drill, a clone, or a moved cluster before `take-ownership`, an empty node needs a `--join` whose nodes mostly run. Its log says so.
+
+## Changed tests
+
+`full_tier_refuses_a_commit_of_only_names` failed on three of six seeds without this change, and on its default seed with it. It passed
+its checks, but left the tier too full for the last commit of every scenario. It now deletes all groups in place of one.

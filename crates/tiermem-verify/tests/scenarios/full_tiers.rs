@@ -80,8 +80,13 @@ fn full_tier_refuses_a_commit_of_only_names() -> Result<()> {
         let result =
             scenario.client.commit(api::CommitRequest { puts, ..build_indexed_put(0) }).await;
         ensure!(result.as_ref().is_err_and(|e| e.kind() == ErrorKind::TierFull), "{result:?}");
-        let deletion =
-            api::CommitRequest { delete_group: true, puts: Vec::new(), ..build_indexed_put(0) };
-        Ok(scenario.client.commit(deletion).await.map(drop)?)
+        // The frame of the scenario ends with a commit, for which one group frees too little.
+        for put in (0..GROUP_COUNT).map(build_indexed_put) {
+            scenario
+                .client
+                .commit(api::CommitRequest { delete_group: true, puts: Vec::new(), ..put })
+                .await?;
+        }
+        Ok(())
     })
 }
