@@ -106,3 +106,56 @@ pub async fn can_catch_up(network: &Arc<dyn Network>, name: &str, addresses: &[S
         members.values().filter(|shards| shards.contains(shard)).count() > VOTER_COUNT / 2
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use tiermem_control::{ClusterMap, Founder, NodeInfo};
+    use tiermem_proto::BootId;
+    use tiermem_proto::codec::version::get_supported_versions;
+    use tiermem_transport::{CallRouter, PeerRequest, PeerResponse, RaftBatch};
+
+    use super::*;
+
+    /// Members of the previous release, which answer only `Describe`.
+    struct ReleasedPeers(ClusterMap);
+
+    fn create_founder(name: &str) -> Founder {
+        let (endpoint, peer_address) = (format!("{name}:7400"), name.to_owned());
+        let info = NodeInfo { name: name.into(), zone: String::new(), endpoint, peer_address };
+        Founder { info, boot: BootId([name.as_bytes()[0]; 16]) }
+    }
+
+    #[async_trait::async_trait]
+    impl Network for ReleasedPeers {
+        fn send_raft(&self, _: &str, _: RaftBatch) {}
+
+        async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
+            let mut versions = get_supported_versions();
+            versions.max = versions.min;
+            let description = Arc::new(Description {
+                identity: create_founder(address),
+                map: Some(self.0.clone()),
+                genesis: None,
+                archive_url: String::new(),
+                policy: Default::default(),
+                wall_time_us: 0,
+                versions,
+            });
+            let calls = CallRouter::default();
+            calls.register(&description, |description, Describe| async move {
+                Ok((*description).clone())
+            });
+            calls.serve_request(request).await
+        }
+    }
+
+    #[tokio::test]
+    async fn three_released_peers_can_replace_the_metadata() {
+        let names = ["a", "b", "c", "d", "e"].map(String::from);
+        let founders = names.each_ref().map(|name| create_founder(name));
+        let map = ClusterMap::create(BootId::default(), &founders, 2, 0, 1.0).unwrap();
+        let network: Arc<dyn Network> = Arc::new(ReleasedPeers(map));
+        assert!(can_catch_up(&network, "a", &names[2..]).await);
+        assert!(!can_catch_up(&network, "a", &names[3..]).await);
+    }
+}

@@ -1,0 +1,53 @@
+"""Commits end with an unknown outcome instead of TIER_FULL when other files fill the disks at once.
+
+Promise: B5. A full tier refuses new writes with an explicit error.
+
+Trigger: the file systems of all nodes lose their free space at the same moment. Forty commits of 100 kB follow before
+the nodes have measured it, and exceed the preallocated end of the Raft log.
+
+Expected: each commit succeeds or fails with TIER_FULL.
+
+With --control, the commits follow 3 s later. The script needs root for its mounts.
+"""
+
+import os
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from _cluster import Cluster, run_checked, run_main
+
+import tiermem
+
+COMMIT_COUNT = 40
+
+
+def remove_free_space(node):
+    size = (1024 << 20) - node.get_free_bytes() + (64 << 10)
+    run_checked("mount", "-o", f"remount,size={size}", node.mount_point)
+
+
+def main(is_control):
+    with Cluster() as cluster, ThreadPoolExecutor(COMMIT_COUNT) as executor:
+        for node in cluster.nodes:
+            node.create_tmpfs(1024)
+        cluster.start()
+        client = tiermem.Client(cluster.endpoints)
+
+        def commit_value(index, size=100_000):
+            try:
+                client.group(f"user-{index}", "files").commit(puts={"file": os.urandom(size)})
+                return "ok"
+            except tiermem.TiermemError as error:
+                return type(error).__name__
+
+        assert all(commit_value(index, 1) == "ok" for index in range(COMMIT_COUNT))
+        time.sleep(3)
+        list(executor.map(remove_free_space, cluster.nodes))
+        time.sleep(3 if is_control else 0)
+        results = Counter(executor.map(commit_value, range(COMMIT_COUNT)))
+        print(f"expected: only ok and TierFullError\nactual:   {dict(results)}")
+        return "OutcomeUnknownError" in results
+
+
+run_main(main)
