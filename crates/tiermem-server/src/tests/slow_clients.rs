@@ -184,14 +184,14 @@ async fn connection_that_does_not_read_its_refusals_is_closed() {
     // HPACK for `POST http://a/` with an `origin`, which the authentication refuses.
     let headers = b"\x83\x86\x84\x01\x01a\x00\x06origin\x01a";
     let send_calls = async {
-        for stream_id in (1u32..).step_by(2) {
+        for stream_id in (1u32..).step_by(2).take(2_000_000) {
             let prefix = [0, 0, headers.len() as u8, 1, 5];
             let frame = [&prefix[..], &stream_id.to_be_bytes(), headers].concat();
             if socket.write_all(&frame).await.is_err() {
                 return stream_id / 2;
             }
         }
-        unreachable!()
+        panic!("the node keeps receiving calls")
     };
     let call_count = timeout(TIMEOUT, send_calls).await.unwrap();
     assert!(call_count > 1000, "call_count: {call_count}");
