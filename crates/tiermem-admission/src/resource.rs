@@ -27,6 +27,8 @@ pub enum Resource {
     Backups,
     /// The bytes of request messages, from their length prefix until their call ends.
     RequestMemory,
+    /// The bytes of decoded metadata maps. One request can fill it, so other requests do not need it.
+    MetadataMemory,
     /// The slots of calls that this node passes to a leader. They are separate from [`Self::Calls`],
     /// because two nodes that forward to each other would otherwise wait for each other.
     Forwards,
@@ -65,9 +67,10 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Backups,
         Self::RequestMemory,
+        Self::MetadataMemory,
         Self::Forwards,
         Self::Calls,
         Self::CallMemory,
@@ -90,6 +93,7 @@ impl Resource {
         match self {
             Self::Backups => "backups",
             Self::RequestMemory => "request_memory",
+            Self::MetadataMemory => "metadata_memory",
             Self::Forwards => "forwards",
             Self::Calls => "calls",
             Self::CallMemory => "call_memory",
@@ -128,7 +132,7 @@ impl Resource {
                 max_delay: Duration::from_secs(3),
                 is_late_work_useful: false,
             },
-            Self::RequestMemory | Self::ResponseMemory => {
+            Self::RequestMemory | Self::MetadataMemory | Self::ResponseMemory => {
                 Limits { min_share: 16 * MIB, hard_limit: 640 * MIB, ..Limits::new(384 * MIB) }
             }
             Self::StreamBuffers | Self::StalledMemory => {

@@ -99,7 +99,11 @@ impl Caller {
             match next {
                 Some((_, Ok(PipelineRequest { call: None, confirmation: Some(_), .. }))) => {}
                 Some((slot, Ok(request))) => {
-                    calls.push(async move { slot.send(Ok(self.answer_request(request).await)) })
+                    let metadata_charge = self.account.metadata_charge.lock().take();
+                    calls.push(async move {
+                        slot.send(Ok(self.answer_request(request).await));
+                        drop(metadata_charge);
+                    })
                 }
                 Some((slot, Err(status))) => break Some((slot, status)),
                 None => break None,

@@ -13,9 +13,16 @@ use tonic::Extensions;
 pub(crate) const UNCOUNTED_MESSAGE_BYTES: usize = 4 << 10;
 /// Smaller messages have a share of their own, so that the large ones of a tenant do not keep them out.
 pub(crate) const LARGE_MESSAGE_BYTES: usize = 2 * BULK_STEP_BYTES as usize;
+/// The memory of a decoded map entry beside its text, in the two copies that a commit holds.
+const METADATA_KEY_BYTES: u64 = 160;
+const UNCOUNTED_METADATA_KEY_COUNT: u64 = 400;
 /// The resources that a stream can hold while it waits for its client.
-const CLIENT_RESOURCES: [Resource; 3] =
-    [Resource::RequestMemory, Resource::CallMemory, Resource::ResponseMemory];
+const CLIENT_RESOURCES: [Resource; 4] = [
+    Resource::RequestMemory,
+    Resource::MetadataMemory,
+    Resource::CallMemory,
+    Resource::ResponseMemory,
+];
 
 /// The account of one stream. It lives until the response has been sent.
 pub(crate) struct StreamAccount {
@@ -26,6 +33,8 @@ pub(crate) struct StreamAccount {
     charged_bytes: Arc<AtomicU64>,
     /// The charge for the latest request message.
     pub request_charge: Mutex<Option<Charge>>,
+    /// The charge for its decoded metadata.
+    pub metadata_charge: Mutex<Option<Charge>>,
 }
 
 /// Memory of a stream, which is released when this is dropped.
@@ -47,13 +56,14 @@ pub(crate) fn is_saturated(admission: &Admission, resource: Resource) -> bool {
 
 impl StreamAccount {
     pub fn new(admission: Result<Admission>, tenant: &str, connection: ConnectionHandle) -> Self {
-        let (charged_bytes, request_charge) = Default::default();
+        let (charged_bytes, request_charge, metadata_charge) = Default::default();
         Self {
             admission,
             flow: FlowId::of_tenant(tenant),
             connection,
             charged_bytes,
             request_charge,
+            metadata_charge,
         }
     }
 
@@ -66,6 +76,17 @@ impl StreamAccount {
             self.select_flow(bytes),
             bytes as u64,
         )?))
+    }
+
+    /// Admits the decoding of a request with `key_count` metadata keys.
+    pub fn admit_metadata(&self, key_count: u64) -> Result<()> {
+        if key_count > UNCOUNTED_METADATA_KEY_COUNT {
+            let (admission, resource) = (self.admission.clone()?, Resource::MetadataMemory);
+            // A higher charge would leave no room for other tenants.
+            let bytes = admission.get_status(resource).capacity.min(key_count * METADATA_KEY_BYTES);
+            *self.metadata_charge.lock() = Some(self.try_charge(resource, bytes as usize)?);
+        }
+        Ok(())
     }
 
     /// Charges the `bytes` of a response that cannot be refused any more.

@@ -22,19 +22,31 @@ enum MessageType {
     ReadRequest,
 }
 
+#[derive(Default)]
+struct Totals {
+    element_count: u64,
+    metadata_key_count: u64,
+}
+
 /// Fails with `LimitExceeded` if `message` has more elements than any valid request of `method`.
-pub(super) fn check_element_count(method: DataMethod, message: &[u8]) -> Result<()> {
+/// Returns the number of its metadata keys.
+pub(super) fn check_element_count(method: DataMethod, message: &[u8]) -> Result<u64> {
     let message_type = match method {
         DataMethod::Commit => MessageType::CommitRequest,
         DataMethod::CommitStream => MessageType::CommitPart,
         DataMethod::Read => MessageType::ReadRequest,
         DataMethod::Pipeline => MessageType::PipelineRequest,
-        DataMethod::GetRouting | DataMethod::Other => return Ok(()),
+        DataMethod::GetRouting | DataMethod::Other => return Ok(0),
     };
-    count_elements(message_type, message, &mut 0)
+    let mut totals = Totals::default();
+    count_elements(message_type, message, &mut totals).map(|()| totals.metadata_key_count)
 }
 
-fn count_elements(message_type: MessageType, mut message: &[u8], count: &mut u64) -> Result<()> {
+fn count_elements(
+    message_type: MessageType,
+    mut message: &[u8],
+    totals: &mut Totals,
+) -> Result<()> {
     use MessageType::*;
     let mut metadata_key_count = 0;
     while let Some((field_number, value)) = read_field(&mut message) {
@@ -52,18 +64,19 @@ fn count_elements(message_type: MessageType, mut message: &[u8], count: &mut u64
             }
             _ => continue,
         };
-        *count += u64::from(is_element);
-        let exceeded_limit = if *count > MAX_ELEMENT_COUNT {
+        totals.element_count += u64::from(is_element);
+        let exceeded_limit = if totals.element_count > MAX_ELEMENT_COUNT {
             format!("{MAX_OPERATION_COUNT} operations or selections")
         } else if metadata_key_count > MAX_METADATA_BYTES {
             format!("{MAX_METADATA_BYTES} bytes of metadata for an object")
         } else {
-            value_type.map_or(Ok(()), |value_type| count_elements(value_type, value, count))?;
+            value_type.map_or(Ok(()), |value_type| count_elements(value_type, value, totals))?;
             continue;
         };
         let message = format!("the request exceeds the limit of {exceeded_limit}");
         return Err(Error::new(ErrorKind::LimitExceeded, message));
     }
+    totals.metadata_key_count += metadata_key_count;
     Ok(())
 }
 

@@ -33,19 +33,31 @@ pub(crate) struct RequestBody {
     /// The rest of the latest frame of `inner`.
     unparsed: Bytes,
     /// The bytes of the current message that the decoder has not got: an incomplete prefix, or a
-    /// large message whose elements have not been counted.
+    /// message whose elements have not been counted.
     withheld: BytesMut,
     /// The length of the current or latest message.
     message_bytes: Option<usize>,
     /// The bytes that the current message lacks; 0 between two messages.
     missing_bytes: usize,
+    /// Whether the elements of the current message are counted before it is decoded.
+    needs_counting: bool,
     timer: Option<StallTimer>,
 }
 
 impl RequestBody {
     pub fn new(inner: Body, method: DataMethod, account: Arc<StreamAccount>) -> Self {
         let (unparsed, withheld, message_bytes, missing_bytes, timer) = Default::default();
-        Self { inner, method, account, unparsed, withheld, message_bytes, missing_bytes, timer }
+        Self {
+            inner,
+            method,
+            account,
+            unparsed,
+            withheld,
+            message_bytes,
+            missing_bytes,
+            needs_counting: false,
+            timer,
+        }
     }
 
     /// Consumes bytes of `unparsed` that belong to one message, and returns those for the decoder.
@@ -60,23 +72,29 @@ impl RequestBody {
             let length = prefix.get_u32() as usize;
             self.missing_bytes = PREFIX_BYTES + length - self.withheld.len();
             self.admit_message(length)?;
+            let is_data_part =
+                self.method == DataMethod::CommitStream && self.message_bytes.is_some();
+            let min_bytes =
+                if is_data_part { LARGE_MESSAGE_BYTES } else { UNCOUNTED_MESSAGE_BYTES };
+            self.needs_counting = (min_bytes..=MAX_MESSAGE_BYTES).contains(&length);
             self.message_bytes = Some(length);
         }
-        let data = self.unparsed.split_to(self.missing_bytes.min(self.unparsed.len()));
+        let mut data = self.unparsed.split_to(self.missing_bytes.min(self.unparsed.len()));
         self.missing_bytes -= data.len();
-        let is_large = matches!(self.message_bytes, Some(LARGE_MESSAGE_BYTES..=MAX_MESSAGE_BYTES));
-        if !is_large && self.withheld.is_empty() {
-            return Ok(Some(data));
+        let is_incomplete = self.needs_counting && self.missing_bytes > 0;
+        if is_incomplete || !self.withheld.is_empty() {
+            self.withheld.extend_from_slice(&data);
+            if is_incomplete {
+                self.withheld.reserve(self.missing_bytes);
+                return Ok(None);
+            }
+            data = std::mem::take(&mut self.withheld).freeze();
         }
-        self.withheld.extend_from_slice(&data);
-        if is_large && self.missing_bytes > 0 {
-            self.withheld.reserve(self.missing_bytes);
-            return Ok(None);
+        if self.needs_counting {
+            self.account
+                .admit_metadata(check_element_count(self.method, &data[PREFIX_BYTES..])?)?;
         }
-        if is_large {
-            check_element_count(self.method, &self.withheld[PREFIX_BYTES..])?;
-        }
-        Ok(Some(std::mem::take(&mut self.withheld).freeze()))
+        Ok(Some(data))
     }
 
     fn admit_message(&mut self, length: usize) -> Result<()> {

@@ -179,12 +179,13 @@ async fn large_requests_are_admitted_and_counted_before_they_are_decoded() {
 async fn connection_that_does_not_read_its_refusals_is_closed() {
     let root = tempfile::tempdir().unwrap();
     let nodes = start_nodes(root.path(), 1).await;
-    let mut socket = tokio::net::TcpStream::connect(nodes[0].get_endpoint()).await.unwrap();
+    let socket = tokio::net::TcpStream::connect(nodes[0].get_endpoint()).await.unwrap();
+    let mut socket = tokio::io::BufWriter::new(socket);
     socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
     // HPACK for `POST http://a/` with an `origin`, which the authentication refuses.
     let headers = b"\x83\x86\x84\x01\x01a\x00\x06origin\x01a";
     let send_calls = async {
-        for stream_id in (1u32..).step_by(2).take(2_000_000) {
+        for stream_id in (1u32..).step_by(2).take(4_000_000) {
             let prefix = [0, 0, headers.len() as u8, 1, 5];
             let frame = [&prefix[..], &stream_id.to_be_bytes(), headers].concat();
             if socket.write_all(&frame).await.is_err() {
@@ -212,4 +213,22 @@ async fn long_range_deletions_run_one_at_a_time() {
     assert_overloaded(&stub.commit(create_deletion(1000)).await.unwrap_err(), "deletion_scans");
     drop(permit);
     stub.commit(create_deletion(1000)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_metadata_keys_are_admitted_before_they_are_decoded() {
+    let fixture = Fixture::start(1).await;
+    let node = &fixture.nodes[0];
+    let mut stub = MemoryClient::new(node.connect().await);
+    for data_bytes in [0, MIB, 3 * MIB] {
+        let mut commit = create_commit("agent", vec![0; data_bytes].into());
+        let flow = FlowId::of_tenant("other");
+        let permit = node.get_admission().force_admit(Resource::MetadataMemory, flow, 1 << 30);
+        stub.commit(commit.clone()).await.unwrap();
+        commit.puts[0].metadata = (0..1000).map(|key| (key.to_string(), String::new())).collect();
+        assert_overloaded(&stub.commit(commit.clone()).await.unwrap_err(), "metadata_memory");
+        drop(permit);
+        stub.commit(commit).await.unwrap();
+    }
+    wait_until("nothing is charged", || node.get_used_bytes(Resource::MetadataMemory) == 0).await;
 }
