@@ -55,6 +55,8 @@ pub(crate) struct Limits {
     pub min_share: u64,
     /// A flow below its share is admitted while the total cost is below this.
     pub hard_limit: u64,
+    /// This much above `hard_limit` is only for work with which its flow stays within `min_share`.
+    pub reserve: u64,
     /// Beyond this cost of all waiters, only a flow below an equal part of it may wait.
     pub max_queued_cost: u64,
     /// The longest time for which a new call waits.
@@ -71,6 +73,7 @@ impl Limits {
             capacity,
             min_share: 0,
             hard_limit: 0,
+            reserve: 0,
             max_queued_cost,
             max_delay,
             is_late_work_useful: false,
@@ -208,7 +211,7 @@ impl<W> Queue<W> {
                     && self.has_room(flow.used_cost)
             }
         };
-        is_admitted.then(|| self.grant(request, now))
+        (is_admitted || self.fits_reserve(request)).then(|| self.grant(request, now))
     }
 
     /// Queues `request`, and returns the ticket with which it can be removed.
@@ -327,6 +330,12 @@ impl<W> Queue<W> {
         let QueueStatus { capacity, used_cost, .. } = self.status;
         let get_share = || (capacity / self.flows.len().max(1) as u64).max(self.limits.min_share);
         used_cost < capacity || used_cost < self.limits.hard_limit && flow_cost < get_share()
+    }
+
+    fn fits_reserve(&self, Request { flow, cost, .. }: Request) -> bool {
+        let Limits { reserve, hard_limit, min_share, .. } = self.limits;
+        let flow_cost = self.flows.get(&flow).map_or(0, |flow| flow.used_cost);
+        reserve > 0 && flow_cost + cost <= min_share && self.status.used_cost < hard_limit + reserve
     }
 
     /// Admits `request`, whether or not there is room.

@@ -119,6 +119,7 @@ impl Resource {
                 capacity: 512,
                 min_share: 48,
                 hard_limit: 2048,
+                reserve: 0,
                 max_queued_cost: 8192,
                 max_delay: Duration::from_secs(1),
                 is_late_work_useful: false,
@@ -128,13 +129,17 @@ impl Resource {
                 capacity: 384 * MIB,
                 min_share: 16 * MIB,
                 hard_limit: 384 * MIB + MAX_READ_PLAN_BYTES,
+                reserve: 0,
                 max_queued_cost: 16_384 * MIB,
                 max_delay: Duration::from_secs(3),
                 is_late_work_useful: false,
             },
-            Self::RequestMemory | Self::MetadataMemory | Self::ResponseMemory => {
-                Limits { min_share: 16 * MIB, hard_limit: 640 * MIB, ..Limits::new(384 * MIB) }
-            }
+            Self::RequestMemory | Self::MetadataMemory | Self::ResponseMemory => Limits {
+                min_share: 16 * MIB,
+                hard_limit: 640 * MIB,
+                reserve: 256 * MIB,
+                ..Limits::new(384 * MIB)
+            },
             Self::StreamBuffers | Self::StalledMemory => {
                 Limits { hard_limit: 192 * MIB, ..Limits::new(128 * MIB) }
             }
@@ -144,6 +149,7 @@ impl Resource {
                 capacity: 64 * MIB,
                 min_share: 16 * MIB,
                 hard_limit: 128 * MIB,
+                reserve: 0,
                 max_queued_cost: 16_384 * MIB,
                 max_delay: Duration::from_secs(10),
                 is_late_work_useful: true,

@@ -158,3 +158,15 @@ async fn stalled_work_returns_its_permit() {
     let end_times = tokio::join!(biased; run_step(5 * SECOND), run_step(Duration::ZERO));
     assert_eq!(end_times, (5 * SECOND, MAX_HOLD_DURATION));
 }
+
+#[tokio::test]
+async fn small_messages_pass_the_hard_limit_within_the_reserve() {
+    const MIB: u64 = 1 << 20;
+    let (admission, resource) = (Admission::default(), Resource::ResponseMemory);
+    let admit = |cost| admission.admit_now(resource, FlowId::of_tenant("light"), cost);
+    let _permit = admission.force_admit(resource, FlowId::NODE, 700 * MIB);
+    assert!(admit(60 * MIB).is_err());
+    assert_eq!(Vec::from_iter((0..100).flat_map(|_| admit(MIB))).len(), 16);
+    let _permit = admission.force_admit(resource, FlowId::NODE, 200 * MIB);
+    assert!(admit(MIB).is_err());
+}
