@@ -19,6 +19,9 @@ checks it. Before that, the leader checks it directly before the proposal, which
 
 `import_sets_no_ttl_on_a_group_that_another_client_has_modified` in `crates/tiermem/tests/cluster/transfer.rs`.
 
+The script required the import to run until `set_ttl` had returned. The import now stops at the commit, so the script requires it to
+fail instead. Its check of the commit is unchanged.
+
 ## Cost
 
 Rust code that constructs `SetOverridesRequest` with all its fields needs the new one.

@@ -43,8 +43,8 @@ def reproduce_bug(is_control: bool) -> bool:
             importer.wait(60)
         group.commit(puts={"state": b"acknowledged"})
         group.set_ttl(timedelta(days=1))
-        if not is_control and importer.poll() is not None:
-            raise RuntimeError("the import ended before set_ttl")
+        if not is_control and importer.wait(60) == 0:
+            raise RuntimeError("the import ended before the commit")
         print(
             f"import: exit code {importer.wait(60)}; TTL: expected 1 day, actual {group.get_overrides().ttl}"
         )
