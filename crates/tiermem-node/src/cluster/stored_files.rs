@@ -140,6 +140,7 @@ mod tests {
                 policy: Default::default(),
                 wall_time_us: 0,
                 versions,
+                extension: Default::default(),
             });
             let calls = CallRouter::default();
             calls.register(&description, |description, Describe| async move {
