@@ -29,3 +29,6 @@ plain gRPC client sees the end of an unread download as a reset.
 
 With the fix, the script peaked at 470 MiB, and at 960 MiB with `--unary` (one run each, debug build). Unary responses up to
 4 KiB and the encoder buffer of an idle pipeline are not counted.
+
+The first version looked the admission control up once for each stream. A pipeline that was opened before its node had joined
+then failed every read above 4 KiB, which the chaos test showed. `pipeline_that_precedes_the_cluster_serves_large_reads` covers it.

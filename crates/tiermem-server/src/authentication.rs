@@ -54,8 +54,14 @@ fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<Accepte
     let connection = get_connection(request.extensions())?.clone();
     let guard = begin_call(&connection, method)?;
     let accounting = method.map(|method| {
-        let admission = service.get_admission().cloned();
-        let account = Arc::new(StreamAccount::new(admission, principal.get_tenant(), connection));
+        // A stream must not keep the files of a stopped boot open.
+        let service = Arc::downgrade(&service);
+        let get_admission = move || match service.upgrade() {
+            Some(service) => service.get_admission().cloned(),
+            None => Err(Error::unavailable("the node is stopping or restarting")),
+        };
+        let account =
+            Arc::new(StreamAccount::new(get_admission, principal.get_tenant(), connection));
         let body = RequestBody::new(std::mem::take(request.body_mut()), method, account.clone());
         *request.body_mut() = Body::new(body);
         request.extensions_mut().insert(account.clone());

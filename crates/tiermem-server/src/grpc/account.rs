@@ -26,8 +26,8 @@ const CLIENT_RESOURCES: [Resource; 4] = [
 
 /// The account of one stream. It lives until the response has been sent.
 pub(crate) struct StreamAccount {
-    /// An error until the node has joined a cluster.
-    admission: Result<Admission>,
+    /// It fails until the node has joined a cluster, which can happen while the stream is open.
+    get_admission: Box<dyn Fn() -> Result<Admission> + Send + Sync>,
     flow: FlowId,
     connection: ConnectionHandle,
     charged_bytes: Arc<AtomicU64>,
@@ -55,10 +55,14 @@ pub(crate) fn is_saturated(admission: &Admission, resource: Resource) -> bool {
 }
 
 impl StreamAccount {
-    pub fn new(admission: Result<Admission>, tenant: &str, connection: ConnectionHandle) -> Self {
+    pub fn new(
+        get_admission: impl Fn() -> Result<Admission> + Send + Sync + 'static,
+        tenant: &str,
+        connection: ConnectionHandle,
+    ) -> Self {
         let (charged_bytes, request_charge, metadata_charge) = Default::default();
         Self {
-            admission,
+            get_admission: Box::new(get_admission),
             flow: FlowId::of_tenant(tenant),
             connection,
             charged_bytes,
@@ -70,7 +74,7 @@ impl StreamAccount {
     /// Charges `bytes`, unless the tenant has used up its share. It never waits: a waiting request
     /// would fill the flow-control window of its connection, and a response already takes its memory.
     pub fn try_charge(&self, resource: Resource, bytes: usize) -> Result<Charge> {
-        let admission = self.admission.as_ref().map_err(Error::clone)?;
+        let admission = (self.get_admission)()?;
         Ok(self.create_charge(admission.admit_now(
             resource,
             self.select_flow(bytes),
@@ -81,7 +85,7 @@ impl StreamAccount {
     /// Admits the decoding of a request with `key_count` metadata keys.
     pub fn admit_metadata(&self, key_count: u64) -> Result<()> {
         if key_count > UNCOUNTED_METADATA_KEY_COUNT {
-            let (admission, resource) = (self.admission.clone()?, Resource::MetadataMemory);
+            let (admission, resource) = ((self.get_admission)()?, Resource::MetadataMemory);
             // A higher charge would leave no room for other tenants.
             let bytes = admission.get_status(resource).capacity.min(key_count * METADATA_KEY_BYTES);
             *self.metadata_charge.lock() = Some(self.try_charge(resource, bytes as usize)?);
@@ -91,7 +95,7 @@ impl StreamAccount {
 
     /// Charges the `bytes` of a response that cannot be refused any more.
     pub fn charge_response(&self, bytes: usize) -> Option<Charge> {
-        let (admission, flow) = (self.admission.as_ref().ok()?, self.flow.to_stream_flow());
+        let (admission, flow) = ((self.get_admission)().ok()?, self.flow.to_stream_flow());
         Some(self.create_charge(admission.force_admit(
             Resource::ResponseMemory,
             flow,
@@ -103,14 +107,15 @@ impl StreamAccount {
     pub fn try_admit_stall(&self) -> Option<Permit> {
         // An upload holds two parts that are not charged here.
         let bytes = self.charged_bytes.load(Relaxed).max(2 * BULK_STEP_BYTES);
-        let (admission, flow) = (self.admission.as_ref().ok()?, self.flow.to_stream_flow());
+        let (admission, flow) = ((self.get_admission)().ok()?, self.flow.to_stream_flow());
         admission.admit_now(Resource::StalledMemory, flow, bytes).ok()
     }
 
     /// Whether the node refuses or delays calls for lack of something that streams hold.
     pub fn is_node_saturated(&self) -> bool {
-        let lacks_memory = |admission| CLIENT_RESOURCES.iter().any(|r| is_saturated(admission, *r));
-        self.connection.is_at_active_limit() || self.admission.as_ref().is_ok_and(lacks_memory)
+        let lacks_memory =
+            |admission| CLIENT_RESOURCES.iter().any(|r| is_saturated(&admission, *r));
+        self.connection.is_at_active_limit() || (self.get_admission)().is_ok_and(lacks_memory)
     }
 
     fn select_flow(&self, bytes: usize) -> FlowId {

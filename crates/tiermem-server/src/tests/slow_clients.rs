@@ -232,3 +232,28 @@ async fn many_metadata_keys_are_admitted_before_they_are_decoded() {
     }
     wait_until("nothing is charged", || node.get_used_bytes(Resource::MetadataMemory) == 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pipeline_that_precedes_the_cluster_serves_large_reads() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, mut pipelines) = (start_nodes(root.path(), 5).await, Vec::new());
+    for node in &nodes {
+        let (sender, requests) = futures::channel::mpsc::unbounded();
+        let responses = PipelineClient::new(node.connect().await).run(requests).await.unwrap();
+        pipelines.push((sender, responses.into_inner()));
+    }
+    let client = init_cluster(&nodes).await;
+    client.commit(create_commit("agent", vec![7; 100_000].into())).await.unwrap();
+    let mut read_count = 0;
+    for (sender, mut responses) in pipelines {
+        let call = Some(pipeline_request::Call::Read(create_read()));
+        sender.unbounded_send(api::PipelineRequest { call, ..Default::default() }).unwrap();
+        match responses.message().await.unwrap().unwrap().result.unwrap() {
+            pipeline_response::Result::Failure(failure) => {
+                assert_eq!(Error::from(failure).kind(), ErrorKind::NotLeader)
+            }
+            _ => read_count += 1,
+        }
+    }
+    assert!(read_count > 0);
+}

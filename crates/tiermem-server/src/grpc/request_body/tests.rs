@@ -14,7 +14,8 @@ async fn create_account() -> Arc<StreamAccount> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let connection = LimitedListener::new(listener, 100).accept().await.1.get_handle();
-    Arc::new(StreamAccount::new(Ok(Admission::default()), "tenant", connection))
+    let admission = Admission::default();
+    Arc::new(StreamAccount::new(move || Ok(admission.clone()), "tenant", connection))
 }
 
 fn add_prefix(message: &[u8]) -> Vec<u8> {
