@@ -6,6 +6,6 @@ A model tester found it. A drained node that still ran the old build prevented t
 
 **Fix.** It is exempt once its moves have finished.
 
-**Test.** `old_build_prevents_the_activation_until_its_node_is_drained`.
+**Test.** `activation_waits_for_the_replacement_of_draining_and_lost_nodes`.
 
 **Cost.** None known.

@@ -22,6 +22,16 @@ pub fn compute_quorum_value(
     lost: &LostNodes,
     get_report: impl Fn(NodeId) -> Option<(Standing, u64)>,
 ) -> u64 {
+    compute_resuming_quorum_value(membership, lost, false, get_report)
+}
+
+/// As [`compute_quorum_value`]. With `is_resuming`, any number of voters may be empty or lost.
+pub(crate) fn compute_resuming_quorum_value(
+    membership: &Membership,
+    lost: &LostNodes,
+    is_resuming: bool,
+    get_report: impl Fn(NodeId) -> Option<(Standing, u64)>,
+) -> u64 {
     let compute_active_value = |half: &BTreeSet<NodeId>| {
         let mut values: Vec<u64> = (half.iter())
             .filter(|node| !lost.contains_key(node))
@@ -32,7 +42,7 @@ pub fn compute_quorum_value(
         values.get(half.len() / 2).copied().unwrap_or(0)
     };
     let compute_unanimous_value = |half: &BTreeSet<NodeId>| {
-        let (mut value, mut missing_count, mut is_loss_accepted) = (None, 0, false);
+        let (mut value, mut missing_count, mut is_loss_accepted) = (None, 0, is_resuming);
         for node in half {
             if let Some(accepted) = lost.get(node) {
                 missing_count += 1;

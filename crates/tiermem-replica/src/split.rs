@@ -38,6 +38,21 @@ pub(crate) struct CommittedSplit {
 
 impl EventLoop {
     pub(crate) fn split_replica(&mut self, id: ShardId, split: CommittedSplit) -> Result<()> {
+        self.create_child(id, split, true)
+    }
+
+    /// Gives `child` the keys from `key` on as the replica `id` has them, which keeps them too.
+    pub(crate) fn copy_to_child(&mut self, id: ShardId, child: ShardId, key: Bytes) -> Result<()> {
+        let applied = self.replicas[&id].row.applied.clone();
+        self.create_child(id, CommittedSplit { child, key, applied }, false)
+    }
+
+    fn create_child(
+        &mut self,
+        id: ShardId,
+        split: CommittedSplit,
+        narrows_parent: bool,
+    ) -> Result<()> {
         let CommittedSplit { child, key, applied } = split;
         let host = self.host.clone();
         let frozen = self.replicas[&id].row.layers.clone();
@@ -53,7 +68,10 @@ impl EventLoop {
             Ok(transaction.into_batch())
         };
         // A violated invariant must halt the parent before the child has changed.
-        let lower_writes = catch_violation(|| compute_writes(Half::Lower))?;
+        let lower_writes = match narrows_parent {
+            true => catch_violation(|| compute_writes(Half::Lower))?,
+            false => WriteBatch::new(),
+        };
         let upper_writes = catch_violation(|| compute_writes(Half::Upper))?;
         let mut batch = WriteBatch::new();
         let mut create_half = |event_loop: &mut Self, id, writes| {
@@ -94,8 +112,13 @@ impl EventLoop {
         if !self.replicas.contains_key(&child) {
             self.create_empty_replica(child);
         }
+        let resume_term = self.host.member.cluster.get_quorum_inputs(child).1.get_resume_term();
         let Some(hosted) = self.get_replica(child) else { return false };
-        hosted.row.applied.index == 0 && hosted.replica.install_snapshot(applied.clone())
+        // After an accepted loss, its vote may have elected a leader with another first state.
+        let has_voted = resume_term > 0 && hosted.replica.term() > resume_term;
+        hosted.row.applied.index == 0
+            && !has_voted
+            && hosted.replica.install_snapshot(applied.clone())
     }
 
     pub(crate) fn was_removed(&self, id: ShardId) -> bool {

@@ -70,7 +70,7 @@ impl EventLoop {
             let record =
                 query::get_shard(&snapshot.keyspace.open(host.member.environment.index.snapshot()));
             if let Some(record) = self.halt_on_violation(id, record)?
-                && !self.fetch_successors(id, record.range.end, Some(snapshot.source))
+                && !self.fetch_successors(id, record.range.end, Some(snapshot.source))?
             {
                 if let Some(replaced) = self.pending_snapshots.insert(id, snapshot) {
                     self.discard_keyspace(replaced.keyspace);
@@ -97,7 +97,7 @@ impl EventLoop {
     }
 
     /// Whether the replica `id` may be removed now. Otherwise it probes its peers again.
-    pub(crate) fn prepare_removal(&mut self, id: ShardId) -> bool {
+    pub(crate) fn prepare_removal(&mut self, id: ShardId) -> Result<bool> {
         let (map, members) =
             (self.host.member.get_map(), &self.replicas[&id].row.applied.membership.members);
         match map.shards.get(&id) {
@@ -105,13 +105,18 @@ impl EventLoop {
             Some(shard) if members.contains_key(&self.host.member.id) => {
                 self.fetch_successors(id, shard.range.end.clone(), None)
             }
-            _ => true,
+            _ => Ok(true),
         }
     }
 
     /// Returns whether the replica `id` may give up its keys from `key` on. Otherwise it starts the
     /// download of the first missing shard. The attempts begin with `source`.
-    fn fetch_successors(&mut self, id: ShardId, mut key: Bytes, source: Option<NodeId>) -> bool {
+    fn fetch_successors(
+        &mut self,
+        id: ShardId,
+        mut key: Bytes,
+        source: Option<NodeId>,
+    ) -> Result<bool> {
         let (member, parent) = (self.host.member.clone(), self.replicas[&id].shard.clone());
         while !key.is_empty() && parent.owns(&key) {
             if let Some(request) = member.get_map().split_requests.values().find(|r| r.key == key) {
@@ -120,9 +125,24 @@ impl EventLoop {
             let map = member.get_map();
             let child = map.find_shard(&key);
             let assignment = &map.shards[&child];
+            let (_, floor) = member.cluster.get_quorum_inputs(child);
+            if floor.is_resuming
+                && floor.losses.last().is_some_and(|loss| loss.survivors.contains(&member.id))
+                && assignment.range.start == key
+                && !self.was_removed(child)
+                && self.replicas.get(&child).is_none_or(|hosted| {
+                    !hosted.has_data() && hosted.replica.term() <= floor.get_resume_term()
+                })
+            {
+                // No replica of the child may be left. An election selects the newest of these states.
+                let result = self.copy_to_child(id, child, key.clone());
+                if self.halt_on_violation(id, result)?.is_none() {
+                    return Ok(false);
+                }
+            }
             key = match self.replicas.get(&child) {
                 // A heartbeat will bring the map with the child.
-                _ if assignment.range.start != key => return false,
+                _ if assignment.range.start != key => return Ok(false),
                 Some(hosted) if hosted.has_data() => hosted.shard.get_range().end,
                 _ if self.was_removed(child) => assignment.range.end.clone(),
                 hosted => {
@@ -135,10 +155,10 @@ impl EventLoop {
                         self.create_empty_replica(child);
                     }
                     self.start_download(child, source);
-                    return false;
+                    return Ok(false);
                 }
             };
         }
-        true
+        Ok(true)
     }
 }

@@ -7,7 +7,7 @@ use tiermem_proto::{BootId, NodeId, codec};
 use super::Replica;
 use crate::message::{Body, MessageKind, RaftMessage};
 use crate::peers::{Peer, Report};
-use crate::quorum::{MAX_MISSING_VOTERS, compute_quorum_value};
+use crate::quorum::{MAX_MISSING_VOTERS, compute_resuming_quorum_value};
 use crate::state::Rejoin;
 use crate::{Envelope, Standing, Tombstone};
 
@@ -172,12 +172,15 @@ impl Replica {
             return 0;
         }
         let own_report = (self.standing(), own_value);
-        compute_quorum_value(&self.applied.membership, &self.lost, |node| {
-            match node == self.options.node {
+        compute_resuming_quorum_value(
+            &self.applied.membership,
+            &self.lost,
+            self.floor.is_resuming,
+            |node| match node == self.options.node {
                 true => Some(own_report),
                 false => get_report(self.peers.get(&node)?).get(),
-            }
-        })
+            },
+        )
     }
 
     /// Whether `node` may be offered a snapshot. An empty replica needs a quorum that has followed

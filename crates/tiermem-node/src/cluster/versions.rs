@@ -88,14 +88,34 @@ pub(super) async fn run_activations(node: Arc<Node>) {
 /// Whether `id` is draining, and the moves of all its replicas and copies have finished. Such a node
 /// stays in the map after it has stopped.
 fn is_drained(map: &ClusterMap, id: NodeId) -> bool {
-    map.nodes[&id].state == NodeState::Draining
-        && map.shards.values().all(|shard| {
-            !shard.replicas.contains(&id) && shard.moves.iter().all(|change| change.source != id)
-        })
+    map.nodes[&id].state == NodeState::Draining && is_replaced(map, id)
+}
+
+fn is_replaced(map: &ClusterMap, id: NodeId) -> bool {
+    map.shards.values().all(|shard| {
+        !shard.replicas.contains(&id) && shard.moves.iter().all(|change| change.source != id)
+    })
+}
+
+/// Fails while a shard depends on a loss that was accepted at cluster version 4, which no commit
+/// floor records.
+fn check_accepted_losses(map: &ClusterMap) -> Result<()> {
+    let unreplaced = map.nodes.iter().find(|(id, node)| {
+        node.state == NodeState::Lost { accept_data_loss: true } && !is_replaced(map, **id)
+    });
+    match unreplaced.filter(|_| map.extension.cluster_version < ClusterVersion::V5) {
+        None => Ok(()),
+        Some((_, node)) => Err(Error::invalid_argument(format!(
+            "cannot activate a cluster version until the lost node {:?} is replaced; join other \
+             nodes, and wait until the cluster is healthy",
+            node.info.name
+        ))),
+    }
 }
 
 /// Returns the newest version that any of `nodes` supports, if all that are not drained support it.
 fn select_version(mut nodes: Vec<api::NodeVersions>, map: &ClusterMap) -> Result<ClusterVersion> {
+    check_accepted_losses(map)?;
     nodes.retain(|node| !map.find_node(&node.name).is_some_and(|id| is_drained(map, id)));
     let version = ClusterVersion(nodes.iter().map(|node| node.max_version).max().unwrap_or(0));
     let describe_obstacle = |node: &api::NodeVersions| {
@@ -165,7 +185,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn old_build_prevents_the_activation_until_its_node_is_drained() {
+    fn activation_waits_for_the_replacement_of_draining_and_lost_nodes() {
         let names = Vec::from_iter((1..=6).map(|number| format!("node-{number}")));
         let founders = Vec::from_iter(names.iter().cloned().map(|name| Founder {
             info: NodeInfo { name, ..NodeInfo::default() },
@@ -183,6 +203,12 @@ mod tests {
         let changes = map.shards.keys().map(|id| (*id, ShardChange::FinishMoves)).collect();
         map.apply(tiermem_control::Command::ChangeShards { map_version: map.version, changes })
             .unwrap();
-        assert_eq!(select_version(nodes, &map).unwrap(), ClusterVersion::V5);
+        assert_eq!(select_version(nodes.clone(), &map).unwrap(), ClusterVersion::V5);
+        map.apply(tiermem_control::Command::DeclareLost {
+            node: NodeId(3),
+            accept_data_loss: true,
+        })
+        .unwrap();
+        assert!(select_version(nodes, &map).unwrap_err().message.contains("node-3"));
     }
 }

@@ -170,6 +170,48 @@ fn accepted_loss_overrules_the_tombstone_of_a_lost_entry() -> Result<()> {
     })
 }
 
+/// Two voters stop, and miss the drains of `drain_count` others. Then all other voters of the shard
+/// with group 0 are destroyed.
+fn resume_from_outdated_voters(has_split: bool, drain_count: usize) -> Result<()> {
+    let mut options = ClusterOptions { node_count: 12, ..ClusterOptions::new(0) };
+    options.config.cluster.max_moves_per_node = 0;
+    options.config.cluster.failure_timeout = std::time::Duration::from_secs(600);
+    run_script_with_options(options, async |scenario| {
+        let (cluster, voters) = (&scenario.cluster, list_voters(scenario, DATA_SHARD)?);
+        let (survivors, others) = voters.split_at(2);
+        scenario.write_turn(0).await?;
+        scenario.move_group(0, tiermem_proto::Tier::Archive).await?;
+        sleep_seconds(6).await;
+        survivors.iter().for_each(|machine| cluster.power_off(*machine));
+        let (service, mut shard_id) = (scenario.get_service(others[0])?, DATA_SHARD);
+        if has_split {
+            let (namespace, _) = scenario.workload.name_group(0);
+            let request = api::SplitShardRequest { namespace, ..Default::default() };
+            shard_id = service.split_shard(&request).await?.shard_id;
+        }
+        for machine in &others[..drain_count] {
+            service.drain(&cluster.get_machine(*machine).name()).await?;
+            sleep_seconds(15).await;
+        }
+        let mut lost = list_voters(scenario, shard_id)?;
+        lost.retain(|machine| !survivors.contains(machine));
+        lost.iter().for_each(|machine| cluster.destroy(*machine));
+        cluster.heal();
+        sleep_seconds(5).await;
+        declare_lost(scenario, others[0], &lost, true).await
+    })
+}
+
+#[test]
+fn child_without_a_replica_resumes_from_outdated_replicas_of_its_parent() -> Result<()> {
+    resume_from_outdated_voters(true, 1)
+}
+
+#[test]
+fn shard_resumes_in_a_configuration_without_a_lost_voter() -> Result<()> {
+    resume_from_outdated_voters(false, 3)
+}
+
 #[test]
 fn control_group_keeps_the_newest_map_after_an_accepted_loss() -> Result<()> {
     run_with_spares(10, async |scenario, voters| {
