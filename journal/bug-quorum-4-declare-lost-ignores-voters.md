@@ -10,6 +10,8 @@ voters.
 reachable voter has the newest committed entry, it counts the desired replicas and the sources of their moves. Each node
 also reports the nodes of other running commands, which count as lost.
 
+[A later fix](bug-quorum-25-redirected-move-hides-voter.md) counts every lost node in that case.
+
 **Tests.** `third_voter_is_not_declared_lost_after_the_map_has_replaced_it`,
 `voter_is_not_declared_lost_beside_two_empty_ones` and `concurrent_declarations_count_each_other`.
 

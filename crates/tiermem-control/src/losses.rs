@@ -134,12 +134,15 @@ impl Declaration<'_> {
             let mut candidates = assignment.get_copyset();
             candidates.extend(assignment.moves.iter().map(|change| change.source));
             let is_target = |node| assignment.moves.iter().any(|change| change.target == node);
-            let is_missing =
-                |node: &&NodeId| self.is_lost(node) || is_empty(node) && !is_target(**node);
-            is_affected = !candidates.is_disjoint(self.named);
-            missing_count = candidates.iter().filter(is_missing).count();
-            candidates.retain(|node| !self.is_lost(node) && !self.reports.contains_key(node));
-            unreachable = candidates;
+            // The map forgets the target of a redirected move, so any node may be a voter.
+            let is_missing = |node: &&NodeId| {
+                self.is_lost(node)
+                    || candidates.contains(node) && is_empty(node) && !is_target(**node)
+            };
+            is_affected = true;
+            missing_count = self.map.nodes.keys().filter(is_missing).count();
+            let is_silent = |node: &NodeId| !self.is_lost(node) && !self.reports.contains_key(node);
+            unreachable = self.map.nodes.keys().copied().filter(is_silent).collect();
         }
         let is_current = current.is_some();
         Assessment { committed, newest, is_current, is_affected, missing_count, unreachable }
@@ -153,11 +156,13 @@ impl Declaration<'_> {
         let is_repeated = floor.is_resuming && is_current && self.named.is_subset(self.lost);
         let cause = match () {
             () if !is_affected || is_repeated => return Ok(floor),
-            () if missing_count > MAX_MISSING_COUNT => {
+            () if is_current && missing_count > MAX_MISSING_COUNT => {
                 format!("{missing_count} voters of shard {id} would be lost or empty")
             }
-            () if !is_current && assessment.unreachable.is_empty() => {
-                format!("no other voter of shard {id} has its log entry {}", committed.index)
+            () if !is_current
+                && (missing_count > MAX_MISSING_COUNT || assessment.unreachable.is_empty()) =>
+            {
+                format!("no reachable voter of shard {id} has its newest state")
             }
             () => return Ok(floor),
         };

@@ -124,6 +124,35 @@ fn last_holder_of_a_payload_is_not_declared_lost_after_its_replacement_as_a_vote
 }
 
 #[test]
+fn target_of_a_redirected_move_counts_as_a_voter() -> Result<()> {
+    let mut options = ClusterOptions { node_count: 12, ..ClusterOptions::new(0) };
+    options.config.cluster.max_moves_per_node = 0;
+    options.config.cluster.failure_timeout = std::time::Duration::from_secs(600);
+    run_script_with_options(options, async |scenario| {
+        let (cluster, voters) = (&scenario.cluster, list_voters(scenario, DATA_SHARD)?);
+        let service = scenario.get_service(voters[2])?;
+        // While two voters are down, no move finishes.
+        voters[..2].iter().for_each(|machine| cluster.power_off(*machine));
+        service.drain(&cluster.get_machine(voters[2]).name()).await?;
+        sleep_seconds(15).await;
+        let mut current_voters = list_voters(scenario, DATA_SHARD)?.into_iter();
+        let target =
+            current_voters.find(|voter| !voters.contains(voter)).context("no new voter")?;
+        cluster.power_off(target);
+        let name = cluster.get_machine(target).name();
+        wait_until("the drain starts", 10, async || service.drain(&name).await.is_ok()).await?;
+        voters[3..].iter().for_each(|machine| cluster.power_off(*machine));
+        voters[..2].iter().for_each(|machine| cluster.power_on(*machine));
+        sleep_seconds(5).await;
+        let result = declare_lost(scenario, voters[2], &voters[3..], true).await;
+        let error = result.err().context("the shard has resumed without an intact voter")?;
+        ensure!(error.to_string().contains("do not answer"), "error: {error}");
+        cluster.power_off(voters[2]);
+        ensure_refused(scenario, voters[0], &[voters[3], voters[4], target]).await
+    })
+}
+
+#[test]
 fn concurrent_declarations_count_each_other() -> Result<()> {
     run_with_spares(10, async |scenario, voters| {
         voters[..3].iter().for_each(|machine| scenario.cluster.power_off(*machine));
