@@ -63,14 +63,16 @@ impl NodeService {
     }
 
     async fn find_member(&self, probed_address: &str, attempt_index: usize) -> Option<Answer> {
-        // While a node waits for `init`, each attempt is one call.
-        if self.heartbeat_sender.lock().is_none() {
-            let description = self.fetch_description(probed_address).await.ok()?;
-            if description.genesis.iter().any(|genesis| genesis.boots.contains(&self.options.boot))
-            {
-                return Some((probed_address.to_owned(), description));
-            }
-            description.map?;
+        let caller = self.describe_caller().await;
+        // A node that waits for `init`, or that it has named, does not poll all its seeds.
+        let probed = self.fetch_description(probed_address).await.ok();
+        let probed = probed.filter(|description| description.map.is_some());
+        let genesis = probed.as_ref().and_then(|description| description.genesis.as_ref());
+        if genesis.is_some_and(|genesis| genesis.boots.contains(&self.options.boot)) {
+            return probed.map(|description| (probed_address.to_owned(), description));
+        }
+        if probed.is_none() && caller.is_none() {
+            return None;
         }
         let options = &self.options;
         if let Some(seed) =
@@ -86,9 +88,14 @@ impl NodeService {
         {
             return Some(peer);
         }
-        let caller = self.heartbeat_sender.lock().take()?;
-        let description = self.fetch_description(&caller).await.ok()?;
-        (is_listed(&description) && !description.may_be_copy()).then_some((caller, description))
+        caller.filter(|(_, description)| is_listed(description) && !description.may_be_copy())
+    }
+
+    /// Asks the sender of the latest heartbeat.
+    async fn describe_caller(&self) -> Option<Answer> {
+        let address = self.heartbeat_sender.lock().take()?;
+        let description = self.fetch_description(&address).await.ok()?;
+        Some((address, description))
     }
 
     /// Returns an eligible member of the cluster to which most of `addresses` belong.
