@@ -66,6 +66,13 @@ async fn declare_lost_resumes_shards_that_wait_for_lost_nodes() {
 async fn joined_nodes_take_replicas_leaders_and_payloads_under_load() {
     let mut cluster = TestCluster::start_uncached().await;
     let agents = create_agents(&cluster.client, 48).await;
+    // The commits of one moment share their holders. Over a second, each member gets copies, so
+    // every replica that moves has payloads to take along.
+    for _ in 0..20 {
+        let fresh_agents = agents.iter().step_by(3);
+        futures::future::join_all(fresh_agents.map(|agent| agent.commit_turn())).await;
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
     run_under_load(&agents[..3], async {
         for _ in 0..2 {
             cluster.add_node(NodeOptions::default()).await.unwrap();
