@@ -202,3 +202,27 @@ A second reading confirms the verdicts of the seventh review on `cost_stays_near
 `shared_pack_is_compacted_only_after_it_has_garbage`, `restarted_node_deletes_its_segments_without_unrelated_shards`,
 `skewed_bytes_and_load_are_balanced_after_the_interval`, `manifest_of_format_version_1_decodes` and
 `rejections_have_their_reason_and_leak_nothing`. The first two keep their assertions, but no longer run the default, which has backups.
+
+## The set-up of the test of joining nodes
+
+`joined_nodes_take_replicas_leaders_and_payloads_under_load` once timed out with `nvme_bytes = 0` on a new node. It exceeded 25 s in 2 of
+32 further runs, and in 2 of 50 with the logic of 86a5a7f. Its set-up wrote all payloads within one rotation of the holders, so the
+members that the new node replaced sometimes had no copy to pass on. The set-up now spreads further commits over a second, and 90 of 90
+runs pass. The conditions and the timeout are unchanged.
+
+`test_introductory_example` failed if the gRPC example of the manual had used its group on the same cluster. It now deletes that
+namespace first.
+
+## Scenarios that depend on their seed
+
+These pass at their own seed, but failed at others (`TIERMEM_SEED_OFFSET`), so a change of timing can make them fail.
+
+| Scenario | Failing offsets |
+|---|---|
+| `cluster_refuses_commits_while_all_disks_are_full_and_then_resumes` (SPACE-7) | 17 of 21 |
+| `warm_files_fill_nodes_in_proportion_to_their_capacity` | 10 of 12 |
+| `node_with_a_slow_link_is_evicted_and_returns` | 6 of 21 |
+| `lone_conditional_writer_never_conflicts_during_migrations` | 3 of 16; none before packs were read back |
+| `holder_without_a_replica_deletes_no_segment_without_a_release`, in its set-up | 4 of 24 |
+| `idle_nodes_fail_over_within_a_second_of_the_first_request` | 1 of 21 |
+| `data_path_works_while_the_control_group_is_down` | Offset 4 |
