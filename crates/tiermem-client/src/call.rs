@@ -41,6 +41,8 @@ pub(crate) struct Progress {
     pub is_incomplete: bool,
     /// The upload has replaced the request ID of its attempt.
     pub new_request_id: Option<RequestId>,
+    /// The source of the upload has replaced the request ID of the call.
+    pub source_request_id: Option<RequestId>,
 }
 
 /// One attempt of a call.
@@ -231,6 +233,9 @@ impl Client {
                 Err(failure) => failure,
             };
             state.request_id = attempt.progress.lock().new_request_id.or(state.request_id);
+            if let Some(id) = attempt.progress.lock().source_request_id {
+                state.adopt_request_id(&self.begin_write(Some(id)));
+            }
             if let Failure::Rejected(error) = &failure
                 && error.kind() == ErrorKind::NotLeader
             {

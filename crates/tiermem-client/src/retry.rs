@@ -92,6 +92,12 @@ impl RetryState {
         Self { semantics, request_id, may_be_applied, last_error: None, has_reply: false }
     }
 
+    /// Continues the call with the request ID and the semantics of `other`.
+    pub fn adopt_request_id(&mut self, other: &Self) {
+        (self.semantics, self.request_id) = (other.semantics, other.request_id);
+        self.may_be_applied |= other.may_be_applied;
+    }
+
     pub fn needs_request_id(&self) -> bool {
         self.semantics == Semantics::Write && self.request_id.is_none()
     }

@@ -33,6 +33,8 @@ struct Upload {
     retained: Option<Vec<Part>>,
     source: BoxStream<'static, Result<Part>>,
     source_bytes: usize,
+    /// The latest `NewRequestId` of the source. The client never replaces it.
+    source_request_id: Option<RequestId>,
     /// Takes `source_bytes`, and returns whether they are within the replay limit.
     may_retain: Box<dyn FnMut(usize) -> bool + Send>,
 }
@@ -45,6 +47,9 @@ impl Upload {
         }
         let Some(part) = self.source.next().await.transpose()? else { return Ok(None) };
         self.source_bytes += part.encoded_len();
+        if let Part::NewRequestId(id) = part {
+            self.source_request_id = Some(id);
+        }
         if self.retained.is_some() && !(self.may_retain)(self.source_bytes) {
             self.retained = None;
         }
@@ -108,7 +113,8 @@ impl Client {
         let header_limit = limits::MAX_MESSAGE_BYTES as u64 - 1024;
         limits::check_limit(quantity, header.encoded_len() as u64, header_limit)?;
         let (source, may_retain) = (source.fuse().boxed(), Box::new(may_retain));
-        let upload = Upload { retained, source, source_bytes: 0, may_retain };
+        let upload =
+            Upload { retained, source, source_bytes: 0, source_request_id: None, may_retain };
         let upload = Mutex::new(upload);
         let state = self.begin_write(header.request_id);
         self.call(Target::Key(key.as_bytes()), state, |attempt| {
@@ -149,7 +155,10 @@ async fn send_upload(
         let mut part = Part::Header(header);
         for index in 0.. {
             let is_end = matches!(part, Part::End(_));
-            if is_end && let Some(id) = renew_request_id(router, &attempt) {
+            if is_end
+                && upload.source_request_id.is_none()
+                && let Some(id) = renew_request_id(router, &attempt)
+            {
                 let Ok(()) = sender.send(CommitPart { part: Some(Part::NewRequestId(id)) }).await
                 else {
                     break;
@@ -163,6 +172,7 @@ async fn send_upload(
             }
             attempt.progress.lock().is_waiting_for_source = true;
             let next_part = upload.read_part(index).await;
+            attempt.progress.lock().source_request_id = upload.source_request_id;
             attempt.progress.lock().is_waiting_for_source = false;
             attempt.record_progress();
             part = match next_part {

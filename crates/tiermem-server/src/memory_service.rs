@@ -143,7 +143,13 @@ impl Memory for Gateway {
         let mut timer = self.request_metrics.start_timer(Operation::CommitStream);
         timer.check(self.access.admit(&service, &principal, Metering::for_commit(&header)))?;
         let parts = self.check_each_part(service.clone(), principal.clone(), parts);
-        let request_id = header.request_id;
+        let request_id = Arc::new(parking_lot::Mutex::new(header.request_id));
+        let latest_id = request_id.clone();
+        let parts = parts.inspect_ok(move |part| {
+            if let commit_part::Part::NewRequestId(id) = part {
+                *latest_id.lock() = Some(*id);
+            }
+        });
         let commit = async {
             let upload = timer.check(service.begin_commit(principal.get_caller(), &header));
             if may_forward && is_not_leader(&upload) {
@@ -158,7 +164,7 @@ impl Memory for Gateway {
             result
         };
         let result = run_until_stopped(&service, Effect::Possible, commit).await;
-        create_write_reply(result, request_id)
+        create_write_reply(result, *request_id.lock())
     }
 
     async fn read(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadResponse> {
