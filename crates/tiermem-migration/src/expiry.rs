@@ -1,6 +1,7 @@
 //! Proposes the deletion of groups whose TTL has ended. The shard decides: a commit or a change of
 //! the TTL that precedes the entry in the log keeps the group. A TTL that was copied from the first
-//! shard of a namespace deletes only after that shard has confirmed it.
+//! shard of a namespace deletes only after that shard has confirmed it, and a restored TTL only
+//! after all shards of the namespace have.
 
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::fault::reach_failpoint;
@@ -43,7 +44,7 @@ impl Engine {
     }
 
     /// Returns the groups of `page` with their versions, without those that inherit their TTL from a
-    /// namespace in `unconfirmed`. Adds each namespace whose first shard does not answer to that list.
+    /// namespace in `unconfirmed`. Adds each namespace whose TTL cannot be confirmed to that list.
     async fn confirm_ttls(
         &self,
         page: &[(AgingTime, GroupKey)],
@@ -55,14 +56,11 @@ impl Engine {
                 continue;
             };
             let address = OverrideAddress::of_namespace(group);
-            if record.overrides.own.ttl.is_none()
-                && !self.shard.owns(&address.encode_prefix())
-                && confirmed.as_ref() != Some(&address)
-            {
+            if record.overrides.own.ttl.is_none() && confirmed.as_ref() != Some(&address) {
                 if unconfirmed.contains(&address) {
                     continue;
                 }
-                if let Err(error) = self.refresh_override_copy(&address).await {
+                if let Err(error) = self.confirm_namespace_ttl(&address).await {
                     tracing::debug!(shard = %self.shard.id, %error, "cannot confirm a TTL");
                     unconfirmed.push(address);
                     continue;

@@ -15,8 +15,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_placement::reconciler::TaskReport;
+use tiermem_proto::boundary::resolve_in_namespace;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{Error, Result};
+use tiermem_proto::{AgingTime, Error, Result};
 use tiermem_shard::{
     Command, Outcome, OverrideAddress, OverrideChange, Overrides, RequestKey, Target, Ttl,
     WriteGuard, WriteOutcome, query,
@@ -41,6 +42,7 @@ impl PeerCall for ReadOverrides {
 }
 
 /// Replaces the TTL of a namespace in its first shard with `longer`, if it still is `restored`.
+/// The reply is false if a client has set `restored` since the restore, so that it stays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct ExtendRestoredTtl {
     address: OverrideAddress,
@@ -51,6 +53,15 @@ struct ExtendRestoredTtl {
 
 impl PeerCall for ExtendRestoredTtl {
     const NAME: &str = "ExtendRestoredTtl";
+    type Reply = bool;
+}
+
+/// Refreshes the copy of the overrides of a namespace in one of its shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RefreshOverrideCopy(OverrideAddress);
+
+impl PeerCall for RefreshOverrideCopy {
+    const NAME: &str = "RefreshOverrideCopy";
     type Reply = ();
 }
 
@@ -65,11 +76,22 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
         let engine = migrator.get_leadership(&shard)?.engine.clone();
         shard.take_owning_snapshot(&address.encode_prefix()).await?;
         if engine.get_stored_overrides(&address)?.ttl != Some(restored) {
-            return Ok(());
+            return Ok(true);
+        }
+        let client_times = *engine.task_states.client_ttl_times.lock();
+        if client_times.is_some_and(|(min, max)| (min..=max).contains(&restored.start_time)) {
+            return Ok(false);
         }
         let guard = WriteGuard { map_version, ..WriteGuard::default() };
-        engine.store_overrides(&address, None, longer, guard).await
+        engine.store_overrides(&address, None, longer, guard).await.map(|()| true)
     });
+    replicas.register_owner_call(
+        migrator,
+        |migrator, shard, RefreshOverrideCopy(address)| async move {
+            let engine = migrator.get_leadership(&shard)?.engine.clone();
+            engine.refresh_override_copy(&address, false).await.map(drop)
+        },
+    );
 }
 
 /// The refreshes of one term. Its lock orders them.
@@ -83,14 +105,28 @@ pub(crate) struct OverrideCopies {
 
 impl Leadership {
     /// Gives the namespace `address` every change that its first shard applied before this call.
-    pub async fn refresh_override_copy(&self, address: &OverrideAddress) -> Result<()> {
+    /// `is_ttl_change` means that a client has just set the TTL there, so that it is not a restored one.
+    pub async fn refresh_override_copy(
+        &self,
+        address: &OverrideAddress,
+        is_ttl_change: bool,
+    ) -> Result<()> {
         let refresh = async {
-            if self.engine.refresh_override_copy(address).await?.target == Some(Target::PinDram) {
+            let overrides = self.engine.refresh_override_copy(address, is_ttl_change).await?;
+            if overrides.target == Some(Target::PinDram) {
                 self.engine.reserve_pinned_groups(address).await?;
             }
             Ok(())
         };
         self.tasks.bind(refresh).await.unwrap_or_else(|| Err(Error::not_leader(None)))
+    }
+
+    /// Records that a client sets the TTL of a namespace. `start_time` precedes the time of the restored
+    /// backup if the clocks of its source were ahead.
+    pub fn record_client_ttl(&self, start_time: AgingTime) {
+        let mut times = self.engine.task_states.client_ttl_times.lock();
+        let (min, max) = times.unwrap_or((start_time, start_time));
+        *times = Some((min.min(start_time), max.max(start_time)));
     }
 
     /// Afterwards, no refresh that has read the first shard before this call proposes an entry.
@@ -118,15 +154,36 @@ impl Engine {
         let addresses = query::list_continued_namespaces(&self.shard.take_snapshot().rows);
         let addresses = self.member.check_index(addresses)?;
         for address in &addresses {
-            self.refresh_override_copy(address).await?;
+            self.refresh_override_copy(address, false).await?;
         }
         Ok(TaskReport::DONE.run_after((!addresses.is_empty()).then_some(REFRESH_INTERVAL)))
+    }
+
+    /// Gives this shard the TTL by which the groups of the namespace `address` may expire.
+    pub(crate) async fn confirm_namespace_ttl(&self, address: &OverrideAddress) -> Result<()> {
+        let ttl = self.refresh_override_copy(address, false).await?.ttl;
+        if ttl.zip(self.get_restored_backup_time()).is_none_or(|(ttl, time)| ttl.start_time > time)
+        {
+            return Ok(());
+        }
+        // Each shard with a longer restored TTL sets it in the first shard during its refresh.
+        let (prefix, range) = (Bytes::from(address.encode_prefix()), self.shard.get_range());
+        let find_next_key = |end: Bytes| resolve_in_namespace(&end, &prefix).map(|_| end);
+        let mut next_key =
+            if range.contains(&prefix) { find_next_key(range.end) } else { Some(prefix.clone()) };
+        while let Some(key) = next_key {
+            let call = RefreshOverrideCopy(address.clone());
+            let reply = self.migrator.replicas.call_owner(&key, call, CALL_TIMEOUT).await?;
+            next_key = find_next_key(reply.end);
+        }
+        self.refresh_override_copy(address, false).await.map(drop)
     }
 
     /// See [`Leadership::refresh_override_copy`]. Returns the overrides.
     pub(crate) async fn refresh_override_copy(
         &self,
         address: &OverrideAddress,
+        is_ttl_change: bool,
     ) -> Result<Overrides> {
         let OverrideAddress::Namespace { tenant, .. } = address else {
             return Err(Error::internal("the address of an override copy is not a namespace"));
@@ -150,12 +207,15 @@ impl Engine {
         let read = || replicas.call_owner(&prefix, ReadOverrides(address.clone()), CALL_TIMEOUT);
         let mut overrides = read().await?.result;
         while let Some(restored) = overrides.ttl
+            && !is_ttl_change
             && self.shortens_restored_ttl(address, restored).await?
         {
             let (longer, map_version) = (self.get_stored_overrides(address)?.ttl, map.version);
             let call =
                 ExtendRestoredTtl { address: address.clone(), restored, longer, map_version };
-            replicas.call_owner(&prefix, call, CALL_TIMEOUT).await?;
+            if !replicas.call_owner(&prefix, call, CALL_TIMEOUT).await?.result {
+                break;
+            }
             overrides = read().await?.result;
         }
         reach_failpoint(self.member.id, "OverrideCopy.after_read").await;
@@ -174,11 +234,15 @@ impl Engine {
         Ok(stored)
     }
 
+    /// The TTL time of the newest backup from which the cluster was restored.
+    fn get_restored_backup_time(&self) -> Option<AgingTime> {
+        let map = self.member.get_map();
+        Some(map.convert_to_ttl_time(map.extension.restore_origin.as_ref()?.backup_time_us))
+    }
+
     /// Whether `ttl` comes from a backup, and would shorten the life of groups that were restored here.
     async fn shortens_restored_ttl(&self, address: &OverrideAddress, ttl: Ttl) -> Result<bool> {
-        let map = self.member.get_map();
-        let Some(origin) = &map.extension.restore_origin else { return Ok(false) };
-        let backup_time = map.convert_to_ttl_time(origin.backup_time_us);
+        let Some(backup_time) = self.get_restored_backup_time() else { return Ok(false) };
         let stored = self.get_stored_overrides(address)?.ttl;
         if ttl.start_time > backup_time
             || stored.is_some_and(|stored| stored.duration <= ttl.duration)

@@ -62,11 +62,9 @@ pub(crate) async fn set_overrides(
         time: node.member.get_aging_time(),
     };
     let sets_value = change.target.flatten().is_some() || change.ttl.flatten().is_some();
-    let command = Command::SetOverridesAt {
-        change,
-        guard: guard.into(),
-        ttl_time: node.member.get_ttl_start_time().await?,
-    };
+    let sets_namespace_ttl = request.group.is_none() && change.ttl.flatten().is_some();
+    let ttl_time = node.member.get_ttl_start_time().await?;
+    let command = Command::SetOverridesAt { change, guard: guard.into(), ttl_time };
     let propose = async {
         if !checks_in_apply {
             let check = address.check_version(&shard.take_snapshot().rows, request.if_version);
@@ -84,6 +82,9 @@ pub(crate) async fn set_overrides(
         propose_write(node, &shard, id, &command).await.map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;
+    if sets_namespace_ttl {
+        leadership.record_client_ttl(ttl_time);
+    }
     let admit = async {
         node.check_pin_in_all_shards(&shard, &address, target.flatten()).await?;
         leadership.admit_target(&address, target.flatten(), propose).await

@@ -119,7 +119,9 @@ impl Node {
             Command::DeleteNamespace { .. } => self.propose_write(shard, command).await?,
             _ => WriteOutcome::Duplicate(Receipt::default()),
         };
-        leadership.refresh_override_copy(&address).await?;
+        let is_ttl_change =
+            matches!(command, Command::SetOverridesAt { change, .. } if change.ttl.is_some());
+        leadership.refresh_override_copy(&address, is_ttl_change).await?;
         Ok(outcome)
     }
 

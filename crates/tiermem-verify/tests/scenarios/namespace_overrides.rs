@@ -1,11 +1,12 @@
 //! Overrides and prefetches of a namespace that spans shards. Its groups are outside the history.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
-use tiermem_verify::simulation::{ClusterOptions, SimulatedClient};
+use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
 use tiermem_verify::workload::Store;
 
 use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
@@ -268,6 +269,15 @@ fn prefetch_selects_by_last_use_across_shards() -> Result<()> {
     })
 }
 
+/// Takes a backup, and restores it as a clone after `delay_seconds`.
+async fn restore_clone(scenario: &Scenario, delay_seconds: u64) -> Result<Arc<Cluster>> {
+    scenario.cluster.create_backup().await?;
+    let clone = scenario.cluster.create_empty_nodes(5, scenario.cluster.archive.fork(0));
+    sleep_seconds(delay_seconds).await;
+    clone.restore(api::RestoreRequest { is_clone: true, ..Default::default() }).await?;
+    Ok(clone)
+}
+
 #[test]
 fn restore_keeps_the_longest_ttl_of_the_shards() -> Result<()> {
     for is_ttl_in_first_shard in [true, false] {
@@ -279,9 +289,7 @@ fn restore_keeps_the_longest_ttl_of_the_shards() -> Result<()> {
                 set_ttl(scenario, None, 60).await?;
                 set_ttl_in_first_shard(scenario, 0).await?;
             }
-            scenario.cluster.create_backup().await?;
-            let clone = scenario.cluster.create_empty_nodes(5, scenario.cluster.archive.fork(0));
-            clone.restore(api::RestoreRequest { is_clone: true, ..Default::default() }).await?;
+            let clone = restore_clone(scenario, 0).await?;
             sleep_seconds(70).await;
             let client = SimulatedClient::new(clone.clone());
             ensure!(client.explain(NAMESPACE, GROUPS[1]).await?.expiry_delay_us.is_none());
@@ -297,4 +305,55 @@ fn restore_keeps_the_longest_ttl_of_the_shards() -> Result<()> {
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn restored_cluster_keeps_a_ttl_that_starts_before_its_backup() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.initial_clock_skews_us = vec![3_600_000_000; 5];
+    run_script_with_options(options, async |scenario| {
+        create_namespace(scenario).await?;
+        let clone = restore_clone(scenario, 0).await?;
+        sleep_seconds(5).await;
+        let client = SimulatedClient::new(clone.clone());
+        let (namespace, ttl_us) = (NAMESPACE.into(), Some(600_000_000));
+        let request = api::SetOverridesRequest { namespace, ttl_us, ..Default::default() };
+        client.set_overrides(request).await?;
+        sleep_seconds(70).await;
+        ensure!(client.get_overrides(NAMESPACE, None).await?.ttl_us == ttl_us);
+        clone.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn first_shard_expires_no_group_before_it_has_the_longest_restored_ttl() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        set_ttl_in_first_shard(scenario, 60).await?;
+        let clone = restore_clone(scenario, 70).await?;
+        sleep_seconds(40).await;
+        let client = SimulatedClient::new(clone.clone());
+        for group in GROUPS {
+            ensure!(client.explain(NAMESPACE, group).await?.expiry_delay_us.is_none());
+        }
+        clone.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn restored_ttl_of_all_shards_expires_their_groups() -> Result<()> {
+    run_script(async |scenario| {
+        create_namespace(scenario).await?;
+        set_ttl(scenario, None, 60).await?;
+        let clone = restore_clone(scenario, 70).await?;
+        sleep_seconds(40).await;
+        for group in GROUPS {
+            let result = SimulatedClient::new(clone.clone()).explain(NAMESPACE, group).await;
+            ensure!(result.is_err_and(|error| error.kind() == ErrorKind::NotFound));
+        }
+        clone.power_off_all();
+        Ok(())
+    })
 }
