@@ -1,6 +1,7 @@
 """Downloads into unusual files, forks during uploads, and the data commands under faults."""
 
 import asyncio
+import io
 import json
 import os
 import signal
@@ -55,6 +56,20 @@ def test_retry_may_list_its_operations_in_another_order(client, group):
         for names in ("abc", "cba")
     ]
     assert results[0] == results[1]
+
+
+def test_commit_reads_files_in_the_order_of_puts(group):
+    stream = io.BytesIO(b"HEADbody data")
+
+    class LimitedReader:
+        def __init__(self, end_offset):
+            self.end_offset = end_offset
+
+        def read(self, size):
+            return stream.read(max(0, min(size, self.end_offset - stream.tell())))
+
+    group.commit({"header": LimitedReader(4), "flag": b"1", "body": tiermem.Put(LimitedReader(13))})
+    assert [group.get(name) for name in ("header", "flag", "body")] == [b"HEAD", b"1", b"body data"]
 
 
 def test_trace_is_not_read_as_an_empty_value(group):

@@ -108,6 +108,14 @@ def convert_put(
     return (name, source, KINDS.index(kind), metadata, bool(options.if_absent))
 
 
+def convert_puts(
+    puts: Mapping[str, object] | None, uploads: list[tuple[_native.Upload, Readable]]
+) -> list[_native.Put]:
+    """Sort the puts of bytes by name. Files keep their order, because they may share a stream."""
+    converted = [convert_put(name, value, uploads) for name, value in check_mapping("puts", puts)]
+    return sorted(converted, key=lambda put: (0, put[0]) if isinstance(put[1], bytes) else (1, ""))
+
+
 def convert_records(name: str, records: Iterable[object]) -> list[bytes]:
     parameter = f"appends[{name!r}]"
     if records is None:

@@ -94,7 +94,7 @@ def commit(
     """Apply all operations atomically. The order is conditions, deletes, puts, appends, trims.
 
     Args:
-        puts: Values by object name. A binary file is streamed in bounded memory.
+        puts: Values by object name. Binary files are streamed in bounded memory, in this order.
         appends: Records by trace name.
         deletes: The names of objects and traces to delete.
         if_version: The expected group version; 0 requires that the group is absent.
@@ -120,10 +120,7 @@ def commit(
     uploads: list[tuple[_native.Upload, Readable]] = []
     # A retry must have the same order, also in a process whose sets iterate in another one.
     request: _native.CommitArguments = {
-        "puts": [
-            arguments.convert_put(name, value, uploads)
-            for name, value in arguments.sort_mapping("puts", puts)
-        ],
+        "puts": arguments.convert_puts(puts, uploads),
         "appends": [
             (name, arguments.convert_records(name, records))
             for name, records in arguments.sort_mapping("appends", appends)
