@@ -12,11 +12,20 @@ from typing import Annotated, TypedDict
 from unittest import mock
 
 import pytest
-from chat_graphs import CONFIG, append_batches, create_chat, join_texts, read_questions, run_turn
+from chat_graphs import (
+    CONFIG,
+    append_batches,
+    create_chat,
+    create_state_type,
+    join_texts,
+    read_questions,
+    run_turn,
+)
 from cluster import run_command
 from langchain_core.messages import AIMessage, HumanMessage
 from langgraph.channels.delta import DeltaChannel
 from langgraph.graph import START, StateGraph, add_messages
+from langgraph.runtime import RunControl
 from langgraph.types import Command, Send, interrupt
 from test_langgraph_saver import create_config, put_values, read_stored_bytes
 from test_langgraph_threads import shift_clock
@@ -132,6 +141,47 @@ def test_old_run_stores_nothing_after_a_deletion(
     with pytest.raises(ConflictError, match="was deleted"):
         run_turn(graph, "b", thread_id=thread_id, durability="sync")
     assert [group.stat().version] == versions
+
+
+@pytest.mark.parametrize("mode", ["sync", "thread", "async", "timeout"])
+def test_subgraph_of_an_old_run_is_fenced_with_a_shared_run_control(create_saver, mode):
+    saver, control, subgraph = create_saver(), RunControl(), create_chat(True)
+    entered, released = ({text: threading.Event() for text in "bn"} for _ in range(2))
+
+    def wait_for_release(state):
+        if (text := state["messages"][-1].content) in entered:
+            entered[text].set()
+            assert released[text].wait(60)
+
+    def invoke_in_thread(state, config):
+        with ThreadPoolExecutor(1) as executor:
+            return executor.submit(subgraph.invoke, state, config).result()
+
+    builder = StateGraph(create_state_type("plain")).add_node("wait", wait_for_release)
+    node = invoke_in_thread if mode == "thread" else subgraph
+    builder.add_node("agent", node, timeout=60 if mode == "timeout" else None)
+    graph = builder.add_edge(START, "wait").add_edge("wait", "agent").compile(saver)
+
+    def invoke_graph(text):
+        state = {"messages": [HumanMessage(text, id=text)]}
+        if mode in ("sync", "thread"):
+            return graph.invoke(state, CONFIG, control=control)
+        return asyncio.run(graph.ainvoke(state, CONFIG, control=control))
+
+    invoke_graph("a")
+    with ThreadPoolExecutor(2) as executor:
+        old_run = executor.submit(invoke_graph, "b")
+        assert entered["b"].wait(60)
+        saver.delete_thread("thread")
+        new_run = executor.submit(invoke_graph, "n")
+        assert entered["n"].wait(60)
+        released["b"].set()
+        error = old_run.exception()
+        released["n"].set()
+    assert isinstance(error, ConflictError)
+    assert join_texts(new_run.result()) == "nN"
+    stored = {join_texts(entry.checkpoint["channel_values"]) for entry in saver.list(CONFIG)}
+    assert stored == {"", "n", "nN"}
 
 
 def test_existing_thread_is_not_reported_as_deleted(create_saver):

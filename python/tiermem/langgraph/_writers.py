@@ -7,6 +7,7 @@ an object that lives as long as the run, and no cache evicts it.
 from __future__ import annotations
 
 import enum
+import inspect
 import threading
 import weakref
 from collections import OrderedDict
@@ -26,6 +27,9 @@ from ._order import Pointer, ThreadState
 
 _RUNTIME_KEY, _TASK_KEY = "__pregel_runtime", "__pregel_task_id"
 """LangGraph adds the first key to the config of a run, and both to that of a node or subgraph."""
+
+_CALL_KEY = "__pregel_call"
+"""In the config of a node, a `partial` whose first argument is a weak reference to its task."""
 
 _MAX_ENTRY_COUNT = 1 << 15
 _MAX_LOCAL_ENTRY_COUNT = 8
@@ -187,10 +191,14 @@ class WriterRegistry:
 
     def _get_run_writer(self, fields: dict[str, Any], address: Address) -> Writer:
         """Return the writer of an enclosing graph on the same thread, or else a new one."""
-        # A subgraph inherits `control` from its parent.
+        # A subgraph inherits `control` from its parent, but concurrent runs may share one too.
+        anchor = _find_parent_anchor(fields)
+        parent = self._runs.get(anchor) if anchor else None
         control, thread_id = getattr(fields[_RUNTIME_KEY], "control", None), address[0]
         enclosing = ["", *(fields.get("checkpoint_map") or ())] if _TASK_KEY in fields else []
         for checkpoint_ns in [] if _is_foreign_thread(fields, thread_id) else enclosing[::-1]:
+            if parent and (context := parent.current.get((thread_id, checkpoint_ns))):
+                return context.writer
             if writer := self._run_writers.get((id(control), (thread_id, checkpoint_ns))):
                 return writer
         writer = self._run_writers[id(control), address] = Writer(Origin.GRAPH, control)
@@ -250,6 +258,16 @@ class WriterRegistry:
                 # Other reads have displaced that of the update.
                 context = Context(Writer(Origin.GRAPH), read_time=self._start_time)
         return context if context and context.read_time <= checkpoint["ts"] else None
+
+
+def _find_parent_anchor(fields: dict[str, Any]) -> object:
+    """Return the `stream_writer` of the run whose task has called the subgraph of `fields`."""
+    call = fields.get(_CALL_KEY)
+    while inspect.isfunction(call):  # The timeout of a node wraps it in a closure.
+        call = inspect.getclosurevars(call).nonlocals.get("call")
+    reference = next(iter(getattr(call, "args", ())), None)
+    task = reference() if isinstance(reference, weakref.ref) else None
+    return task.config["configurable"][_RUNTIME_KEY].stream_writer if task else None
 
 
 def _is_foreign_thread(fields: dict[str, Any], thread_id: str) -> bool:
