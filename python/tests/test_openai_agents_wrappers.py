@@ -208,6 +208,9 @@ class ForwardingSession:
             for session in self.list_sessions():
                 await session.add_items([item])
 
+    async def pop_item(self):
+        return await self.list_sessions()[0].pop_item()
+
     async def clear_session(self):
         for session in self.list_sessions():
             await session.clear_session()
@@ -256,3 +259,35 @@ def test_compaction_that_is_not_atomic_keeps_a_concurrent_item(session):
     with pytest.raises(ConflictError, match="during the compaction"):
         asyncio.run(compacting.run_compaction({"force": True}))
     assert asyncio.run(wrapper.get_items()) == [ITEM] * 2
+
+
+@pytest.mark.parametrize("change", ["append", "pop", "clear"])
+@pytest.mark.parametrize("case", ["subclass", "session per call"])
+def test_refused_compaction_keeps_the_changes_of_another_writer(client, namespace, case, change):
+    late_item = {"role": "user", "content": "added before the rollback"}
+
+    class RacingSession(TiermemSession):
+        async def clear_session(self):
+            try:
+                await super().clear_session()
+            finally:
+                await asyncio.create_task(other.add_items([late_item]))
+
+    def create_session(session_type):
+        if case == "subclass":
+            return session_type("chat", client, namespace=namespace)
+        wrapper = ForwardingSession(lambda: [session_type("chat", client, namespace=namespace)])
+        return EncryptedSession("chat", wrapper, encryption_key="key")
+
+    async def compact(**arguments):
+        removals = {"pop": other.pop_item, "clear": other.clear_session}
+        await asyncio.create_task(removals.get(change, lambda: other.add_items([ITEM]))())
+        return SimpleNamespace(output=[SUMMARY], usage=None)
+
+    other, compacting = create_session(TiermemSession), wrap_session(create_session(RacingSession))
+    compacting.client.responses.compact = compact
+    asyncio.run(other.add_items([ITEM] * 2))
+    with pytest.raises(ConflictError, match="during the compaction"):
+        asyncio.run(compacting.run_compaction({"force": True}))
+    item_count = {"append": 3, "pop": 1, "clear": 0}[change]
+    assert asyncio.run(other.get_items()) == [ITEM] * item_count + [late_item]

@@ -50,6 +50,11 @@ def is_restoring_items() -> bool:
     return bool(_find_compaction_step(_RESTORE_STEP))
 
 
+def is_undoing_failed_clear() -> bool:
+    """Return whether a compaction is in the rollback that follows an error of `clear_session`."""
+    return bool(_find_compaction_step(f"{_RESTORE_STEP}_after_failed_clear"))
+
+
 def has_only_sdk_wrappers(session: object) -> bool:
     """Return whether each call of a replacement or its rollback becomes one call of `session`."""
     step = _find_compaction_step(_REPLACE_STEP) or _find_compaction_step(_RESTORE_STEP)

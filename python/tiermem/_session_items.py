@@ -224,7 +224,7 @@ def clear_items(group: GroupBase, expected_version: int | None) -> Operation[Non
         ConflictError: The group no longer has `expected_version`, at which a compaction read it.
     """
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
-    while version := (yield from _group.stat(group)).version:
+    while (version := (yield from _group.stat(group)).version) or expected_version:
         if expected_version not in (None, version):
             raise ConflictError(
                 f"another writer changed {group!r} during the compaction, so it is not stored"

@@ -20,6 +20,7 @@ from . import _session_callers as callers
 from . import _session_items as session_items
 from ._adapter import Namespace
 from ._client import AsyncClient, Client
+from ._errors import ConflictError
 from ._operation import Operation, run_async
 
 __all__ = ["TiermemSession"]
@@ -35,6 +36,9 @@ _compaction_input = ContextVar("compaction_input", default=None)
 
 _deferred_clear: ContextVar[TiermemSession | None] = ContextVar("deferred_clear", default=None)
 """The session whose next `add_items` of a compaction also replaces the items, in one commit."""
+
+_refused_clear: ContextVar[tuple[object, ...] | None] = ContextVar("refused_clear", default=None)
+"""The address of the session, if the last clear of this task has raised `ConflictError`."""
 
 
 class TiermemSession(SessionABC):
@@ -55,6 +59,9 @@ class TiermemSession(SessionABC):
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         """Return the newest `limit` items, oldest first. A negative `limit` returns all."""
+        if _refused_clear.get() == self._get_address() and callers.is_undoing_failed_clear():
+            # The SDK would undo the changes of other writers. It skips that if this read fails.
+            raise ConflictError(f"the refused compaction of {self._group!r} needs no rollback")
         limit = resolve_session_limit(limit, self.session_settings)
         # The runner needs the applied limit to drop a tool output whose call was cut off.
         if history_window := self._take_history_window():
@@ -89,11 +96,28 @@ class TiermemSession(SessionABC):
         elif replacement is not None:
             await self._atomic_replace_items([])
         elif not self._is_undoing_replacement():
-            read, version = _compaction_input.get(), None
-            if read and read[0] is self and callers.find_replacement_items() is not None:
-                _compaction_input.set(None)
-                version = read[1].version
+            await self._clear_items()
+
+    async def _clear_items(self) -> None:
+        """Delete all items. In a compaction, that requires the version that it has read."""
+        tail, version = self._get_compaction_input(), None
+        if tail and callers.find_replacement_items() is not None:
+            _compaction_input.set(None)
+            version = tail.version
+        _refused_clear.set(None)
+        try:
             await self._run_mutation(session_items.clear_items(self._group, version))
+        except ConflictError:
+            _refused_clear.set(self._get_address())
+            raise
+
+    def _get_address(self) -> tuple[object, ...]:
+        """Identify the stored session, for which a wrapper may create an instance in each call."""
+        return self._client._endpoints, self._group.namespace, self._group.name
+
+    def _get_compaction_input(self) -> session_items.Tail | None:
+        read = _compaction_input.get()
+        return read[1] if read and read[0]._get_address() == self._get_address() else None
 
     def _is_undoing_replacement(self) -> bool:
         """A replacement is atomic, so its rollback could only remove the items of other writers."""
@@ -141,8 +165,7 @@ class TiermemSession(SessionABC):
         if self._has_custom_storage():
             return False
         values = session_items.encode_items(items)
-        read = _compaction_input.get()
-        tail = read[1] if read and read[0] is self else None
+        tail = self._get_compaction_input()
         await self._run_mutation(session_items.replace_values(self._group, values, tail))
         return True
 
