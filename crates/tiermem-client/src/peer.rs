@@ -4,6 +4,7 @@
 //! node that was never reachable causes no unknown outcome.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_proto::api::memory_client::MemoryClient;
@@ -66,7 +67,7 @@ struct PeerState {
     /// Replaced together with `channel`.
     pipeline: Arc<Pipeline>,
     generation: u64,
-    /// Set from a failure, or from the first probe, until a probe is answered.
+    /// Set from a failure, or from the first probe, until the selected cluster answers a probe.
     unreachable_since: Option<Instant>,
     probe_start: Option<Instant>,
     is_probing: bool,
@@ -74,8 +75,12 @@ struct PeerState {
     silences: Option<(u32, Instant)>,
     round_trip_time: Option<Duration>,
     last_error: Option<String>,
-    /// The identity of the cluster in the answer to the latest probe.
+    /// The identity of the cluster in the answer to the latest probe, or 0 if that routing had none.
     cluster_identity: Option<u64>,
+    /// When `cluster_identity` last changed.
+    identity_change_time: Option<Instant>,
+    /// The start of the latest probe that has ended.
+    finished_probe_start: Option<Instant>,
     /// How the latest probe was refused, and when it started.
     denial: Option<(Error, Instant)>,
     /// Why the latest probe got no answer, and when it started.
@@ -143,6 +148,32 @@ impl Peer {
 
     pub fn get_cluster_identity(&self) -> Option<u64> {
         self.state.lock().cluster_identity
+    }
+
+    /// Whether the answer to the latest probe had another identity than the selected one.
+    pub fn has_foreign_identity(&self) -> bool {
+        self.is_foreign_identity(self.get_cluster_identity())
+    }
+
+    fn is_foreign_identity(&self, id: Option<u64>) -> bool {
+        id.is_some_and(|id| id != 0 && id != self.channels.cluster_identity.load(Ordering::Relaxed))
+    }
+
+    /// Whether the peer is in another cluster than the selected one, or has failed a probe that
+    /// started after `reporter` changed its identity.
+    pub fn has_left_cluster(&self, reporter: &Peer) -> bool {
+        let change_time = reporter.state.lock().identity_change_time;
+        let state = self.state.lock();
+        self.is_foreign_identity(state.cluster_identity)
+            || state.cluster_identity.is_none() && state.finished_probe_start > change_time
+    }
+
+    /// Lets calls use the peer if its latest answer had the newly selected `cluster_identity`.
+    pub fn record_selection(&self, cluster_identity: u64) {
+        let mut state = self.state.lock();
+        if state.cluster_identity == Some(cluster_identity) {
+            (state.unreachable_since, state.last_error) = (None, None);
+        }
     }
 
     pub fn get_unreachable_duration(&self) -> Duration {
@@ -236,10 +267,12 @@ impl Probe {
             }
         };
         let mut state = peer.state.lock();
-        state.cluster_identity = result
-            .as_ref()
-            .ok()
-            .and_then(|response| Some(response.get_ref().identity.as_ref()?.id));
+        let routing = result.as_ref().ok().map(tonic::Response::get_ref);
+        let id = routing.map(|routing| routing.identity.as_ref().map_or(0, |identity| identity.id));
+        if state.cluster_identity != id {
+            (state.cluster_identity, state.identity_change_time) = (id, Some(Instant::now()));
+        }
+        state.finished_probe_start = Some(start);
         state.last_error = result.as_ref().err().map(describe_status);
         let error = result.as_ref().err().map(Error::from_status);
         let denial = error.clone().flatten().filter(|e| e.kind() == ErrorKind::PermissionDenied);
@@ -263,8 +296,9 @@ impl Probe {
         }
         let elapsed = start.elapsed();
         state.round_trip_time = Some(state.round_trip_time.map_or(elapsed, |t| t.min(elapsed)));
-        state.channel = Some(channel);
-        (state.unreachable_since, state.probe_failure) = (None, None);
+        (state.channel, state.probe_failure) = (Some(channel), None);
+        state.unreachable_since =
+            peer.is_foreign_identity(id).then(|| state.unreachable_since.unwrap_or(start));
         result.ok().map(tonic::Response::into_inner)
     }
 }

@@ -265,7 +265,11 @@ impl Router {
         let Some(probe) = peer.begin_probe(interval) else { return };
         let router = self.clone();
         tokio::spawn(async move {
-            let known_version = router.state.read().map.get_known_version(Instant::now());
+            // The selection of another identity needs a complete routing.
+            let known_version = match probe.0.has_foreign_identity() {
+                true => 0,
+                false => router.state.read().map.get_known_version(Instant::now()),
+            };
             if let Some(routing) = probe.fetch_routing(known_version).await {
                 router.merge_routing(&probe.0, &routing);
             }

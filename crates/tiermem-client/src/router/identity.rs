@@ -1,8 +1,11 @@
 //! Selects the one cluster that a client calls.
 //!
 //! A drill, a clone or a restored cluster may run at an endpoint that its source has given up. Each
-//! call names the selected cluster, and a node of another one refuses it. Invariant: only the answer of
-//! a seed changes the selection, and a minority of the seeds never leads into a copy.
+//! call names the selected cluster, and a node of another one refuses it. Invariants:
+//!
+//! - Only the answer of a seed leads into another cluster.
+//! - A minority of the seeds never leads a new client into a copy.
+//! - A client does not leave its cluster for a copy while a node of its routing answers from there.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -22,6 +25,16 @@ fn is_majority<'a>(
     predicate: impl Fn(&Peer) -> bool,
 ) -> bool {
     peers.len() < 2 * peers.filter(|peer| predicate(peer)).count()
+}
+
+/// Whether `routing` lists `reporter`, and has each node at the endpoint that the client knows.
+fn has_known_nodes(state: &RouterState, reporter: &Peer, routing: &Routing) -> bool {
+    let mut nodes = routing.nodes.iter().filter(|node| !node.endpoint.is_empty());
+    nodes.clone().any(|node| node.endpoint == *reporter.address)
+        && nodes.all(|node| {
+            let peer = state.peers_by_node.get(&node.node_id);
+            peer.is_some_and(|peer| *peer.address == node.endpoint)
+        })
 }
 
 impl Router {
@@ -47,7 +60,8 @@ impl Router {
         // The map versions of two clusters are not comparable.
         state.map = ShardMap::default();
         for peer in &state.peers {
-            if peer.get_cluster_identity().is_some_and(|id| id != identity.id) {
+            peer.record_selection(identity.id);
+            if peer.has_foreign_identity() {
                 peer.record_failure(REFUSAL);
             }
         }
@@ -61,22 +75,37 @@ impl Router {
         identity: &Identity,
         routing: &Routing,
     ) -> bool {
+        let selected_id = self.channels.cluster_identity.load(Ordering::Relaxed);
+        // Once a node knows whether it runs in a copy, its provisional ID is among the previous ones.
+        let is_provisional = identity.previous_ids.is_empty();
+        // A rolling upgrade has reached the reporter before the nodes that have sent the routing.
+        if selected_id == 0 && !is_provisional && has_known_nodes(state, reporter, routing) {
+            return true;
+        }
         let seeds = &state.peers[..self.seed_count];
         if !seeds.iter().any(|seed| seed.address == reporter.address) {
             return false;
         }
-        let has_reported = |peer: &Peer| peer.get_cluster_identity() == Some(identity.id);
-        let is_member = |peer: &Peer| {
-            has_reported(peer) || routing.nodes.iter().any(|node| node.endpoint == *peer.address)
-        };
-        match self.channels.cluster_identity.load(Ordering::Relaxed) {
-            0 => !identity.may_be_copy || is_majority(seeds.iter(), is_member),
-            // The selected cluster has moved around the reporter, or has been replaced in place.
-            selected_id => {
-                identity.previous_ids.contains(&selected_id)
-                    || is_majority(seeds.iter(), has_reported)
-                    || is_majority(state.peers_by_node.values(), has_reported)
-            }
+        // The reporter accepts the calls of this client, as when the cluster has moved around it.
+        if selected_id == 0 && !identity.may_be_copy || identity.previous_ids.contains(&selected_id)
+        {
+            return true;
         }
+        let has_reported = |peer: &Peer| peer.get_cluster_identity() == Some(identity.id);
+        if selected_id == 0 && state.peers_by_node.is_empty() {
+            return is_majority(seeds.iter(), |peer| {
+                has_reported(peer)
+                    || routing.nodes.iter().any(|node| node.endpoint == *peer.address)
+            });
+        }
+        // Another cluster may have replaced the selected one at its endpoints.
+        let nodes = state.peers_by_node.values();
+        let has_ended = nodes.clone().all(|peer| peer.has_left_cluster(reporter));
+        let has_most_nodes = is_majority(nodes, has_reported);
+        !is_provisional
+            && match has_ended {
+                true => has_most_nodes || is_majority(seeds.iter(), has_reported),
+                false => has_most_nodes && !identity.may_be_copy,
+            }
     }
 }

@@ -3,6 +3,7 @@
 mod degraded_nodes;
 mod failover;
 mod first_read;
+mod identity;
 mod mock;
 mod proxy;
 mod streaming;

@@ -11,7 +11,7 @@ use tiermem_client::api::memory_server::{Memory, MemoryServer};
 use tiermem_client::api::pipeline_server::{Pipeline, PipelineServer};
 use tiermem_client::api::*;
 use tiermem_client::{Bytes, Client, ClientOptions, Error};
-use tiermem_proto::{DIRECT_METADATA_KEY, NodeId};
+use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, DIRECT_METADATA_KEY, NodeId};
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
@@ -44,6 +44,10 @@ pub struct State {
     pub empty_node_id: u32,
     /// This node has an unconfirmed time, which is far ahead.
     pub unconfirmed_node_id: u32,
+    /// The identities in the routing of nodes 1, 2 and 3.
+    pub identities: [Option<routing::Identity>; 3],
+    /// The cluster identity in the latest call that was no probe, and not in a pipeline.
+    pub expected_identity: u64,
     pub faults: VecDeque<Fault>,
     /// For each call that reached the leader, whether it was direct.
     pub calls: Vec<bool>,
@@ -118,6 +122,9 @@ impl MockNode {
         }
         if is_direct && state.leader_id != self.node_id {
             return Err(Error::not_leader(Some(NodeId(state.leader_id))).into());
+        }
+        if let Some(identity) = request.metadata().get(CLUSTER_IDENTITY_METADATA_KEY) {
+            state.expected_identity = identity.to_str().unwrap().parse().unwrap();
         }
         state.calls.push(is_direct);
         Ok(state.faults.pop_front())
@@ -203,7 +210,9 @@ impl Memory for MockNode {
         let shards =
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
         let nodes = nodes.collect();
+        let identity = self.cluster.state.lock().identities[self.node_id as usize - 1].clone();
         Ok(Response::new(Routing {
+            identity,
             map_version: 1,
             cluster_time_us: time_us,
             unix_time_us: time_us,
