@@ -16,6 +16,7 @@ use tiermem_control::{
     ArchiveOwnership, ClusterMap, ClusterPolicy, ControlBackup, Founder, RestoreOrigin,
 };
 use tiermem_member::get_ownership;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, PackBuilder, PackStore};
@@ -67,6 +68,8 @@ pub struct Founders {
     pub default_config: Config,
     /// The median of their wall clocks.
     pub time_us: u64,
+    /// The newest cluster version that all of them and this node support.
+    pub cluster_version: ClusterVersion,
 }
 
 impl RestorePlan {
@@ -189,6 +192,9 @@ pub async fn create_plan(
         counter += COUNTER_STEP / 2 + time_us.saturating_sub(backup_time_us);
     }
     let mut map = state.assign_to_founders(nodes, counter)?;
+    // Below version 5, the cluster would accept the nodes of a source that send no restore ID.
+    let min_version = founders.cluster_version.min(ClusterVersion::V5);
+    map.extension.cluster_version = map.extension.cluster_version.max(min_version);
     let RestoreOptions { is_clone, .. } = options;
     let mut ownership =
         ArchiveOwnership { claim: Some(claim_id), is_copy: is_clone, ..Default::default() };

@@ -290,16 +290,19 @@ impl NodeService {
         shard_count: u32,
         init_token: Option<u64>,
     ) -> Result<Genesis> {
-        let mut cluster_version = get_supported_versions().max;
         for description in descriptions {
             if let Some(map) = &description.map {
                 return Err(create_membership_error(&description.identity.info.name, map));
             }
             self.check_archive_url(description)?;
-            cluster_version = cluster_version.min(description.versions.max);
         }
-        let Founders { nodes: founders, policy: cluster_policy, time_us: now_us, .. } =
-            describe_founders(descriptions);
+        let Founders {
+            nodes: founders,
+            policy: cluster_policy,
+            time_us: now_us,
+            cluster_version,
+            ..
+        } = describe_founders(descriptions);
         let boots: Vec<_> = founders.iter().map(|founder| founder.boot).collect();
         let cluster_id = boots.iter().copied().min().unwrap_or_default();
         let policy = &self.config().policy;
@@ -322,7 +325,9 @@ pub(crate) fn describe_founders(descriptions: &[Description]) -> Founders {
     if let Some(command) = policy.plan_adoption(&votes, votes.len()) {
         policy.apply(command);
     }
+    let max_versions = descriptions.iter().map(|node| node.versions.max);
     Founders {
+        cluster_version: max_versions.fold(get_supported_versions().max, Ord::min),
         nodes: descriptions.iter().map(|node| node.identity.clone()).collect(),
         policy,
         default_config: Default::default(),

@@ -19,7 +19,7 @@ use tiermem_security::Credentials;
 
 use self::addresses::Addresses;
 use self::expected::{Expected, ExpectedGroup};
-use crate::support::command::expect_failure;
+use crate::support::command::{expect_failure, expect_success, run_command};
 use crate::support::workload::{Agent, commit_turns, verify_all};
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -149,6 +149,34 @@ async fn format_3_fixture_is_readable_and_writable() {
 #[tokio::test]
 async fn format_4_fixture_is_readable_and_writable() {
     verify_fixture(4, async |_, _| {}).await;
+}
+
+/// At cluster version 4, it would accept the nodes of its source, which name no restore.
+#[tokio::test]
+async fn restore_of_a_version_4_backup_activates_version_5() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    run_tar(directory, &get_fixture_path(4), &["--extract"]);
+    let addresses = Addresses::rewrite_layout(directory);
+    let mut cluster = start_cluster(directory, &addresses, |options| options.config = None).await;
+    let agents = Agent::create_all(&cluster.client, 8);
+    commit_turns(&agents, 2).await;
+    let command_line = cluster.create_command_line();
+    let run_admin_command = async |arguments: &[&str]| {
+        let mut command = command_line.create_command(arguments);
+        command.env("TIERMEM_CREDENTIALS", directory.join(CREDENTIALS_DIRECTORY));
+        run_command(command, b"").await
+    };
+    // The extracted directories are a copy, which writes no backups.
+    expect_success(run_admin_command(&["archive", "take-ownership"]).await);
+    let create_backup = async || run_admin_command(&["backup"]).await;
+    wait_until("a backup succeeds", create_backup, |output| output.status.success()).await;
+    (0..MIN_NODE_COUNT).for_each(|index| cluster.node_mut(index).erase().unwrap());
+    cluster.launch().await.unwrap();
+    expect_success(run_admin_command(&["restore"]).await);
+    verify_all(&agents).await;
+    commit_turns(&agents, 2).await;
+    assert_eq!(cluster.client.get_versions().await.unwrap().active_version, 5);
 }
 
 #[tokio::test]
