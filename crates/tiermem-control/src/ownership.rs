@@ -105,6 +105,13 @@ impl ArchiveOwnership {
         [self.claim, self.published_claim].contains(&Some(id)) || self.replaced_claims.contains(&id)
     }
 
+    /// The known predecessors of `published_claim`. An archive with only these is an outdated copy.
+    pub fn list_outdated_claims(&self) -> Vec<u64> {
+        let claims = self.replaced_claims.iter().copied().chain(self.claim);
+        let index = claims.clone().position(|id| Some(id) == self.published_claim);
+        claims.take(index.unwrap_or(0)).collect()
+    }
+
     /// Applies `command`.
     pub fn apply(&mut self, command: OwnershipCommand) {
         match command {

@@ -70,15 +70,15 @@ pub(crate) async fn run_device_checks(store: Arc<PayloadStore>) {
 async fn check_service_count(store: &PayloadStore) {
     let count @ 1.. = store.member.environment.archive_service_count else { return };
     let expected_count = loop {
-        match store.packs.read_service_count().await {
-            Ok(expected_count) => break expected_count,
+        match store.packs.find_unmet_service_count().await {
+            Ok(expected_count) => break expected_count.unwrap_or(0),
             Err(_) => tokio::time::sleep(IDLE_PROBE_INTERVAL).await,
         }
     };
     if count < expected_count {
         store.member.tasks.fail(StorageError::Fatal(format!(
             "--archive names {count} of the {expected_count} archive services that have the packs of \
-             this cluster; list all of them"
+             this cluster; list all of them, or copy all objects of the others to a listed one"
         )));
     }
 }

@@ -64,12 +64,19 @@ impl PayloadStore {
         let member = replicas.member.clone();
         let (archive, admission) = (member.environment.archive.clone(), Admission::default());
         let owner = member.clone();
-        let get_published_claim =
-            move || owner.get_map().extension.ownership.as_ref()?.published_claim;
+        let get_published_claim = move || {
+            let map = owner.get_map();
+            let ownership = map.extension.ownership.as_ref()?;
+            Some((ownership.published_claim?, ownership.list_outdated_claims()))
+        };
         Arc::new(Self {
             packs: PackStore::with_admission(archive, member.cluster.cluster_id, admission.clone())
                 .with_scheduler(segments.scheduler().clone())
-                .with_identity(member.environment.archive_service_count, get_published_claim),
+                .with_identity(
+                    member.environment.archive_service_count,
+                    member.boot,
+                    get_published_claim,
+                ),
             member,
             replicas,
             dram,

@@ -260,7 +260,8 @@ impl Engine {
     /// Empties `packs`, and returns once they are deleted.
     ///
     /// The packs of one request become empty together, and the free space of the archive is unknown. So
-    /// their live payloads must fit one new pack, whose upload empties all of them or none.
+    /// their live payloads must fit one new pack, whose upload empties all of them or none. After a
+    /// refusal for space, a request has one pack, and each success doubles its size.
     async fn evacuate_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
         let (mut emptied, mut is_archive_full) = (Vec::new(), false);
         // When each request is repeated, and the pause after that.
@@ -268,19 +269,22 @@ impl Engine {
         let mut remaining =
             BTreeMap::from_iter(packs.into_iter().map(|pack| (pack, first_request)));
         let mut progress_time = Instant::now();
+        let mut max_bytes = PACK_BYTES;
         while !remaining.is_empty() {
             self.report_activity(format!("{} must be rewritten or deleted", remaining.len()));
             let mut due_packs = Vec::new();
             let failure = self.store.packs.get_health().get_failure(ArchiveOperation::Write);
-            is_archive_full |= matches!(failure, Some(StorageError::Full(_)));
+            if matches!(failure, Some(StorageError::Full(_))) {
+                (is_archive_full, max_bytes) = (true, 0);
+            }
             // Backups pin the emptied packs, so only a lack of space justifies an early wait for them.
-            if is_archive_full && !emptied.is_empty() {
+            if max_bytes < PACK_BYTES && !emptied.is_empty() {
                 self.wait_for_deletion(range, std::mem::take(&mut emptied), true).await?;
                 progress_time = Instant::now();
             }
             let first_packs = Vec::from_iter(remaining.keys().copied().take(MAX_RUNNING_COUNT));
             let sizes = self.migrator.sum_pack_rows(range, &first_packs).await?;
-            let (max_bytes, mut total_bytes) = (if is_archive_full { 0 } else { PACK_BYTES }, 0);
+            let mut total_bytes = 0;
             for (size, pack) in BTreeSet::from_iter(sizes.into_iter().zip(&first_packs)) {
                 let Some((time, interval)) = remaining.get_mut(pack) else { continue };
                 if *interval <= MAX_EXCLUSIVE_INTERVAL || *time <= Instant::now() {
@@ -312,6 +316,7 @@ impl Engine {
                 }
             }
             if remaining.len() < previous_count {
+                max_bytes = (2 * max_bytes.max(total_bytes)).min(PACK_BYTES);
                 progress_time = Instant::now();
             }
         }

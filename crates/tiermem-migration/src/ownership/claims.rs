@@ -102,6 +102,12 @@ fn may_include_owner(claims: &[Option<Claim>]) -> bool {
     claims.iter().any(|claim| claim.as_ref().is_none_or(|claim| !claim.is_copy))
 }
 
+/// Whether `listed` is empty, or has only predecessors of the published claim.
+fn lacks_current_claim(ownership: &ArchiveOwnership, listed: &[u64]) -> bool {
+    let outdated_claims = ownership.list_outdated_claims();
+    listed.iter().all(|id| outdated_claims.contains(id))
+}
+
 fn report_missing_claims(manager: &ClaimManager) -> ClaimError {
     let (packs, operation) = (&manager.store.packs, ArchiveOperation::Read);
     let _ = packs.record_blocked_request::<()>(operation, packs.create_missing_claim_error());
@@ -115,8 +121,9 @@ async fn adopt_archive(manager: &ClaimManager) -> Result<(), StorageError> {
         return Ok(());
     }
     packs.register_services(manager.member.environment.archive_service_count).await?;
-    match get_ownership(manager).published_claim {
-        Some(id) if packs.list_claims().await?.is_empty() => {
+    let ownership = get_ownership(manager);
+    match ownership.published_claim {
+        Some(id) if lacks_current_claim(&ownership, &packs.list_claims().await?) => {
             packs.write_claim(id, describe_cluster(&manager.member.get_map())).await
         }
         _ => Ok(()),
@@ -153,9 +160,10 @@ impl ClaimKeeper {
     async fn reconcile_claims(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
         let mut listed = manager.store.packs.list_claims().await?;
+        manager.store.packs.require_all_services().await?;
         let previous = get_ownership(manager);
         let is_required = previous.published_claim.is_some();
-        if is_required && listed.is_empty() {
+        if is_required && lacks_current_claim(&previous, &listed) {
             return Err(report_missing_claims(manager));
         }
         let own_count = listed.iter().filter(|id| previous.has_claim(**id)).count();
@@ -189,9 +197,16 @@ impl ClaimKeeper {
                 Err(error) => return Err(error.into()),
                 // Of two clusters that write and then list, at least one sees the other.
                 Ok(()) => {
+                    // A claim on a service without its volume must not replace its predecessor.
+                    manager.store.packs.require_all_services().await?;
                     listed = manager.store.packs.list_claims().await?;
+                    let other_claims =
+                        Vec::from_iter(listed.iter().copied().filter(|id| *id != claim));
                     // Another archive has taken the address since the first listing.
-                    if is_required && listed == [claim] {
+                    if is_required
+                        && listed.contains(&claim)
+                        && lacks_current_claim(&previous, &other_claims)
+                    {
                         manager.store.packs.delete_claim(claim).await?;
                         return Err(report_missing_claims(manager));
                     }

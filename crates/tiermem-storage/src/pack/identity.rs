@@ -3,27 +3,46 @@
 //! A service on an unmounted volume, a wrong endpoint and an incomplete list of services all answer
 //! correctly. But their uploads are lost later, their deletions erase nothing, and their `NotFound`
 //! proves no loss. So such a result counts only between two successful checks of these invariants:
-//! - Once a cluster has published a claim, the archive has a claim of it or of a copy.
-//! - If `services/count` says N, then N services have `services/one-of-N`. A node with more
-//!   services writes the latter to all of them, and then raises the former.
+//! - Once a cluster has published a claim, the archive has that one, a later one, or one of a copy.
+//! - If `services/count` says `N-ID`, then the N markers `services/N-ID/INDEX` exist. A node with a
+//!   new service writes one marker to each service, and then replaces `services/count` on all. A
+//!   marker is copied together with the packs of its service, so services can be merged.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{TryFutureExt, TryStreamExt};
 use object_store::{ObjectStoreExt, PutOptions, PutPayload, path::Path};
 use parking_lot::Mutex;
+use tiermem_proto::BootId;
 use tokio::time::Instant;
 
-use super::striped::AllServices;
+use super::striped::{AllServices, ServiceIndex};
 use super::{ArchiveOperation, Claim, PackStore};
 use crate::{Result, StorageError};
 
 /// A request needs no check before it if one has succeeded this recently.
 const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
 
+/// The ID of the published claim, and the IDs of its predecessors.
+type ClaimHistory = (u64, Vec<u64>);
+
+/// What a node finds of the latest registration of the services. All 0 if there has only been one.
+#[derive(Default)]
+struct ServiceCounts {
+    /// The services over which the packs may be spread.
+    expected_count: usize,
+    /// Those of them whose marker is reachable.
+    found_count: usize,
+    /// The services of this node that have `services/count`.
+    registered_count: usize,
+}
+
 /// What a node expects of its archive.
 pub(super) struct ArchiveIdentity {
-    get_published_claim: Box<dyn Fn() -> Option<u64> + Send + Sync>,
+    get_published_claim: Box<dyn Fn() -> Option<ClaimHistory> + Send + Sync>,
+    /// Separates the markers of nodes that list the services in different orders.
+    boot_id: BootId,
     service_count: usize,
     /// The end and the success of the latest check.
     last_check: Mutex<Option<(Instant, bool)>>,
@@ -34,10 +53,12 @@ impl PackStore {
     pub fn with_identity(
         mut self,
         service_count: usize,
-        get_published_claim: impl Fn() -> Option<u64> + Send + Sync + 'static,
+        boot_id: BootId,
+        get_published_claim: impl Fn() -> Option<ClaimHistory> + Send + Sync + 'static,
     ) -> Self {
         let (get_published_claim, last_check) = (Box::new(get_published_claim), Default::default());
-        self.identity = Some(ArchiveIdentity { get_published_claim, service_count, last_check });
+        self.identity =
+            Some(ArchiveIdentity { get_published_claim, boot_id, service_count, last_check });
         self
     }
 
@@ -89,8 +110,8 @@ impl PackStore {
         let Some(identity) = &self.identity else { return Ok(()) };
         let check = async {
             let claim = self.check_claim((identity.get_published_claim)());
-            match futures::try_join!(claim, self.check_services(identity.service_count))? {
-                ((), recorded_count) if recorded_count >= identity.service_count => Ok(()),
+            match futures::try_join!(claim, self.check_services())? {
+                ((), true) => Ok(()),
                 _ => match self.register_services(identity.service_count).await {
                     // Only deletions make space in a full archive.
                     Err(StorageError::Full(_)) if operation != ArchiveOperation::Write => Ok(()),
@@ -106,19 +127,21 @@ impl PackStore {
     /// The error for an archive without any claim, after this cluster has published one.
     pub fn create_missing_claim_error(&self) -> StorageError {
         StorageError::Unavailable(format!(
-            "the archive has no claim of cluster {}, so it is not the archive with its packs; mount \
-             the volume of the archive service, or correct archive.endpoint or --archive. If the \
-             packs are lost for good, run `tiermem archive take-ownership`",
+            "the archive has no claim of cluster {}, or only an outdated one, so it is not the \
+             archive with its packs; mount the volume of the archive service, or correct \
+             archive.endpoint or --archive. If the packs are lost for good, run \
+             `tiermem archive take-ownership`",
             self.cluster_id
         ))
     }
 
-    async fn check_claim(&self, published_claim: Option<u64>) -> Result<()> {
-        let Some(id) = published_claim else { return Ok(()) };
+    async fn check_claim(&self, published_claim: Option<ClaimHistory>) -> Result<()> {
+        let Some((id, outdated_claims)) = published_claim else { return Ok(()) };
+        let is_current = |id: &u64| !outdated_claims.contains(id);
         // A proxy may answer every GET with one page. A listing can miss a claim that is being replaced.
         if self.read_claim(id).await?.is_some_and(|claim| claim != Claim::default())
-            || !self.list_claims().await?.is_empty()
-            || !self.list_claims().await?.is_empty()
+            || self.list_claims().await?.iter().any(is_current)
+            || self.list_claims().await?.iter().any(is_current)
         {
             return Ok(());
         }
@@ -129,31 +152,51 @@ impl PackStore {
         format!("{}/services/{name}", self.cluster_id).into()
     }
 
-    /// The number of services over which the packs may be spread, or 0 if there has only been one.
-    pub async fn read_service_count(&self) -> Result<usize> {
+    async fn count_services(&self) -> Result<ServiceCounts> {
         let path = self.format_service_path("count");
         let get = || self.client.store.get(&path).and_then(|response| response.bytes());
-        match self.run_claim_request(ArchiveOperation::Read, &path, get).await {
-            Err(StorageError::NotFound(_)) => Ok(0),
-            body => String::from_utf8_lossy(&body?).parse().map_err(|error| {
-                StorageError::Unavailable(format!("archive object {path} is not a number: {error}"))
-            }),
-        }
-    }
-
-    /// Returns the recorded number of services, if this node reaches all of them.
-    async fn check_services(&self, service_count: usize) -> Result<usize> {
-        let expected_count = if service_count == 0 { 0 } else { self.read_service_count().await? };
-        if expected_count == 0 {
-            return Ok(0);
-        }
-        let [prefix, marker] =
-            ["", &format!("one-of-{expected_count}")].map(|name| self.format_service_path(name));
+        let body = match self.run_claim_request(ArchiveOperation::Read, &path, get).await {
+            Err(StorageError::NotFound(_)) => return Ok(ServiceCounts::default()),
+            body => body?,
+        };
+        let registration = String::from_utf8_lossy(&body);
+        let count = registration.split_once('-').and_then(|(count, _)| count.parse().ok());
+        let expected_count = count.ok_or_else(|| {
+            StorageError::Unavailable(format!("archive object {path} does not contain COUNT-ID"))
+        })?;
+        let [prefix, markers] = ["", &registration].map(|name| self.format_service_path(name));
         let list = || self.client.store.list(Some(&prefix)).try_collect::<Vec<_>>();
         let objects = self.run_claim_request(ArchiveOperation::List, &prefix, list).await?;
-        let found_count = objects.iter().filter(|object| object.location == marker).count();
+        let paths = objects.iter().map(|object| &object.location);
+        let found_markers = paths.clone().filter(|listed| listed.prefix_matches(&markers));
+        Ok(ServiceCounts {
+            expected_count,
+            found_count: BTreeSet::from_iter(found_markers).len(),
+            registered_count: paths.filter(|listed| **listed == path).count(),
+        })
+    }
+
+    /// The recorded number of services, unless this node reaches the objects of all of them.
+    pub async fn find_unmet_service_count(&self) -> Result<Option<usize>> {
+        let ServiceCounts { expected_count, found_count, .. } = self.count_services().await?;
+        Ok((found_count < expected_count).then_some(expected_count))
+    }
+
+    /// Fails, and reports reads as failing, unless this node reaches the objects of all services.
+    pub async fn require_all_services(&self) -> Result<()> {
+        let result = self.check_services().await.map(drop);
+        result.or_else(|error| self.record_blocked_request(ArchiveOperation::Read, error))
+    }
+
+    /// Fails if a marker is missing. Returns `false` if this node has to register its services.
+    async fn check_services(&self) -> Result<bool> {
+        let Some(ArchiveIdentity { service_count: service_count @ 1.., .. }) = self.identity else {
+            return Ok(true);
+        };
+        let ServiceCounts { expected_count, found_count, registered_count } =
+            self.count_services().await?;
         if found_count >= expected_count {
-            return Ok(expected_count);
+            return Ok([expected_count, registered_count] == [service_count; 2]);
         }
         Err(StorageError::Unavailable(format!(
             "the packs are spread over {expected_count} archive services, but --archive leads to \
@@ -164,15 +207,20 @@ impl PackStore {
 
     /// Records the `service_count` services of this node as those of the cluster.
     pub async fn register_services(&self, service_count: usize) -> Result<()> {
-        if service_count < 2 {
+        let Some(identity) = self.identity.as_ref().filter(|_| service_count > 1) else {
             return Ok(());
+        };
+        let registration = format!("{service_count}-{}", identity.boot_id);
+        let mut objects = Vec::new();
+        for index in 0..service_count {
+            let mut options = PutOptions::default();
+            options.extensions.insert(ServiceIndex(index));
+            objects.push((format!("{registration}/{index}"), PutPayload::new(), options));
         }
         let mut options = PutOptions::default();
         options.extensions.insert(AllServices);
-        for (name, body) in [
-            (format!("one-of-{service_count}"), PutPayload::new()),
-            ("count".to_owned(), service_count.to_string().into()),
-        ] {
+        objects.push(("count".to_owned(), registration.into(), options));
+        for (name, body, options) in objects {
             let path = self.format_service_path(&name);
             let put = || self.client.store.put_opts(&path, body.clone(), options.clone());
             self.run_claim_request(ArchiveOperation::Write, &path, put).await?;
@@ -186,7 +234,7 @@ mod tests {
     use std::sync::Arc;
 
     use object_store::{ObjectStore, memory::InMemory};
-    use tiermem_proto::{BootId, Epoch, PackId, ShardId};
+    use tiermem_proto::{Epoch, PackId, ShardId};
 
     use super::super::{PackBuilder, stripe_stores};
     use super::*;
@@ -203,21 +251,52 @@ mod tests {
             (&[2, 1, 0], true),
             (&[0, 1], false),
         ];
-        for (ordinal, (indexes, expected)) in (0..).zip(cases) {
+        check_service_lists(&stores, 0, &cases).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn merged_services_are_accepted_and_can_be_extended() {
+        let stores = [(); 4].map(|()| Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+        check_service_lists(&stores, 0, &[(&[0, 1], true)]).await;
+        for (index, source) in stores[..2].iter().enumerate() {
+            for object in source.list(None).try_collect::<Vec<_>>().await.unwrap() {
+                let body = source.get(&object.location).await.unwrap().bytes().await.unwrap();
+                stores[2].put(&object.location, body.into()).await.unwrap();
+            }
+            check_service_lists(&stores, 1, &[(&[2], index == 1)]).await;
+        }
+        check_service_lists(&stores, 2, &[(&[2, 3], true), (&[2], false)]).await;
+    }
+
+    /// Starts a node for each case, which has indexes of `stores` and the expected success.
+    async fn check_service_lists(
+        stores: &[Arc<dyn ObjectStore>],
+        first_ordinal: u8,
+        cases: &[(&[usize], bool)],
+    ) {
+        for (ordinal, &(indexes, expected)) in (first_ordinal..).zip(cases) {
             let store = stripe_stores(indexes.iter().map(|index| stores[*index].clone()).collect());
-            let packs =
-                PackStore::new(store, BootId::default()).with_identity(indexes.len(), || None);
-            let pack =
-                PackId { shard: ShardId(1), epoch: Epoch(1), boot: BootId::default(), ordinal };
+            let packs = PackStore::new(store, BootId::default()).with_identity(
+                indexes.len(),
+                BootId([ordinal; 16]),
+                || None,
+            );
+            let pack = PackId {
+                shard: ShardId(1),
+                epoch: Epoch(1),
+                boot: BootId::default(),
+                ordinal: ordinal.into(),
+            };
             let results = [
                 packs.upload(pack, PackBuilder::default()).await.is_ok(),
                 packs.list_packs(pack.shard).await.is_ok(),
                 packs.replace_with_tombstone(pack).await.is_ok(),
                 packs.delete(pack).await.is_ok(),
                 packs.fetch_size(pack).await.is_ok(),
+                packs.require_all_services().await.is_ok(),
                 matches!(packs.read_directory(pack).await, Err(StorageError::NotFound(_))),
             ];
-            assert_eq!(results, [expected; 6], "indexes={indexes:?}");
+            assert_eq!(results, [expected; 7], "indexes={indexes:?}");
         }
     }
 }

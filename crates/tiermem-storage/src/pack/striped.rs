@@ -24,6 +24,10 @@ use super::retry::is_empty_object_error;
 #[derive(Clone)]
 pub(super) struct AllServices;
 
+/// An extension of `PutOptions` that sends the object only to the service with this index.
+#[derive(Clone)]
+pub(super) struct ServiceIndex(pub usize);
+
 /// Presents `stores`, of which there is at least one, as one store.
 pub fn stripe_stores(stores: Vec<Arc<dyn ObjectStore>>) -> Arc<dyn ObjectStore> {
     match &stores[..] {
@@ -64,6 +68,9 @@ impl fmt::Display for StripedStore {
 #[async_trait]
 impl ObjectStore for StripedStore {
     async fn put_opts(&self, path: &Path, data: PutPayload, opts: PutOptions) -> Result<PutResult> {
+        if let Some(&ServiceIndex(index)) = opts.extensions.get() {
+            return self.0[index].put_opts(path, data, opts).await;
+        }
         if data.content_length() > 0 && opts.extensions.get::<AllServices>().is_none() {
             return self.rank_stores(path)[0].put_opts(path, data, opts).await;
         }

@@ -53,6 +53,21 @@ fn archive_without_its_volume_takes_no_pack() -> Result<()> {
 }
 
 #[test]
+fn outdated_copy_of_the_archive_takes_no_pack_until_it_is_adopted() -> Result<()> {
+    run_script(async |scenario| {
+        sleep_seconds(10).await;
+        let outdated_volume = scenario.cluster.archive.objects().fork();
+        // The claim is replaced after 300 s.
+        sleep_seconds(360).await;
+        scenario.write_turns().await?;
+        replace_volume(scenario, &outdated_volume).await?;
+        check_refused_move(scenario, 0).await?;
+        scenario.get_service(0)?.take_archive_ownership().await?;
+        scenario.move_group(1, Tier::Archive).await
+    })
+}
+
+#[test]
 fn operator_can_adopt_an_empty_archive() -> Result<()> {
     run_script(async |scenario| {
         scenario.write_turns().await?;

@@ -327,3 +327,23 @@ fn erasure_under_random_load_loses_nothing() -> Result<()> {
         wait_for_erasure(scenario).await
     })
 }
+
+#[test]
+fn erasure_rewrites_many_packs_at_once_after_the_archive_was_full() -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
+        for _ in 0..100 {
+            futures::try_join!(scenario.write_turn(0), scenario.write_turn(1))?;
+            sleep_seconds(4).await;
+        }
+        let pack_count = scenario.list_stored_packs().len();
+        ensure!(pack_count >= 50, "pack_count={pack_count}");
+        scenario.delete_group(0).await?;
+        let archive = &scenario.cluster.archive;
+        archive.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+        let is_rewriting = async || poll_erasure(scenario).await.concat().contains("be rewritten");
+        wait_until("packs are rewritten", 60, is_rewriting).await?;
+        sleep_seconds(10).await;
+        archive.set_faults(ArchiveFaults::default());
+        erase_group(scenario, 0).await
+    })
+}
