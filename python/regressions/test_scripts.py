@@ -3,6 +3,7 @@
 A script starts its own cluster from `TIERMEM_BINARY`, and exits with 1 if its bug shows, with 0 if
 not, and with 2 if its set-up failed. With `--control`, it leaves the trigger out. Scripts use fixed
 ports, mount file systems and add firewall rules, so they must run in their own namespaces.
+The scripts of upgrades also need another build; each names its environment variable.
 """
 
 import os
