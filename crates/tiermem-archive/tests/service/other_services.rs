@@ -152,7 +152,9 @@ async fn removal_of_a_pack_leaves_no_version_with_its_bytes() {
                 [traffic.get_requests - 2 + traffic.list_requests, traffic.delete_requests],
                 counts
             );
-            assert!(is_versioned || keeps_name || traffic.list_requests == 0, "{traffic:?}");
+            // Each deletion asks once for the versioning state.
+            let is_minimal = traffic.list_requests == 0 && counts[0] <= 2;
+            assert!(is_versioned || keeps_name || is_minimal, "{traffic:?}");
         }
     }
 }

@@ -387,9 +387,11 @@ fn copy_of_the_directories_writes_backups_only_as_the_owner() -> Result<()> {
         let actual = list_backup_objects(source);
         ensure!(objects.iter().all(|object| actual.contains(object)), "an object has changed");
         // The source may still back up a repair. Each name has the boot ID of its writer.
-        for service in copy.list_machines().iter().filter_map(|machine| machine.get_service()) {
-            let boot = service.options.boot.to_string();
-            ensure!(actual.iter().all(|(path, _)| !path.contains(&boot)), "actual={actual:?}");
+        let services =
+            source.list_machines().into_iter().filter_map(|machine| machine.get_service());
+        let boots: Vec<_> = services.map(|service| service.options.boot.to_string()).collect();
+        for (path, _) in actual.iter().filter(|object| !objects.contains(object)) {
+            ensure!(boots.iter().any(|boot| path.contains(boot)), "{path} is not from the source");
         }
         check_backup(scenario, &read_groups(scenario, source).await?).await?;
 
