@@ -34,7 +34,9 @@ def reproduce_bug(is_control: bool) -> bool:
         group.delete()
 
         importer = subprocess.Popen(
-            [BINARY, "import", export_directory, "--endpoints", cluster.endpoints]
+            [BINARY, "import", export_directory, "--endpoints", cluster.endpoints],
+            stderr=subprocess.PIPE,
+            text=True,
         )
         deployment.processes.append(importer)
         while group.read([]).version == 0 and importer.poll() is None:
@@ -43,8 +45,10 @@ def reproduce_bug(is_control: bool) -> bool:
             importer.wait(60)
         group.commit(puts={"state": b"acknowledged"})
         group.set_ttl(timedelta(days=1))
-        if not is_control and importer.wait(60) == 0:
-            raise RuntimeError("the import ended before the commit")
+        stderr = importer.communicate(timeout=60)[1]
+        has_conflict = importer.returncode == 1 and "another client wrote to" in stderr
+        if not is_control and not has_conflict:
+            raise RuntimeError(f"the import did not report the commit: stderr={stderr!r}")
         print(
             f"import: exit code {importer.wait(60)}; TTL: expected 1 day, actual {group.get_overrides().ttl}"
         )
