@@ -13,7 +13,7 @@ use tiermem_proto::{
     ShardId, VOTER_COUNT,
 };
 
-use crate::{ClusterMap, NodeState, ShardAssignment};
+use crate::{ClusterMap, ShardAssignment};
 
 const MAX_MISSING_COUNT: usize = VOTER_COUNT / 2;
 /// After an accepted loss, terms and map versions continue this far above all known ones, and so
@@ -167,7 +167,7 @@ impl Declaration<'_> {
             () => return Ok(floor),
         };
         self.require_acceptance(&cause)?;
-        self.require_answers(id, &assessment.unreachable)?;
+        self.require_answers(id)?;
         if let Some(ReplicaSummary { applied, membership, .. }) = newest {
             let is_ahead = |node: &NodeId| {
                 let replica = self.reports.get(node).and_then(|replicas| replicas.get(&id));
@@ -214,12 +214,13 @@ impl Declaration<'_> {
     }
 
     /// The group `id` may have moved to nodes behind a partition, and would then get two quorums.
-    fn require_answers(&self, id: ShardId, unreachable: &BTreeSet<NodeId>) -> Result<(), Error> {
-        let required = self.map.nodes.iter().filter(|(node, record)| {
-            (record.state == NodeState::Up || unreachable.contains(node))
-                && !self.is_lost(node)
-                && !self.reports.contains_key(node)
-        });
+    /// That includes nodes that are `Down`, because the map may be outdated.
+    fn require_answers(&self, id: ShardId) -> Result<(), Error> {
+        let required = self
+            .map
+            .nodes
+            .iter()
+            .filter(|(node, _)| !self.is_lost(node) && !self.reports.contains_key(node));
         let names = Vec::from_iter(required.map(|(_, record)| &record.info.name));
         // A build of cluster version 4 sends no report.
         if names.is_empty() || self.map.extension.cluster_version < ClusterVersion::V5 {
@@ -248,5 +249,43 @@ impl ClusterMap {
         self.extension.resume_term = term;
         self.version += RESUME_STEP;
         self.record_first_version();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_proto::BootId;
+
+    use super::*;
+    use crate::{Founder, NodeInfo, NodeState};
+
+    #[test]
+    fn accepted_loss_needs_an_answer_from_a_node_that_is_marked_down() {
+        let founders = [1, 2, 3, 4, 5, 6].map(|index| {
+            let name = format!("node-{index}");
+            let (endpoint, peer_address) = (name.clone(), name.clone());
+            let info = NodeInfo { name, endpoint, peer_address, zone: String::new() };
+            Founder { info, boot: BootId([index; 16]) }
+        });
+        let mut map = ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap();
+        map.extension.cluster_version = ClusterVersion::V5;
+        map.nodes.get_mut(&NodeId(6)).unwrap().state = NodeState::Down;
+        let mut membership = Membership::default();
+        membership.voters.extend((1..=5).map(NodeId));
+        let applied = LogPosition { term: 2, index: 9 };
+        let membership = Arc::new(membership);
+        let replica =
+            ReplicaSummary { applied, last_entry: applied, membership, ..Default::default() };
+        let replicas = BTreeMap::from_iter(map.shards.keys().map(|id| (*id, replica.clone())));
+        let reports = &[1, 2].map(|id| (NodeId(id), replicas.clone())).into();
+        let declaration = Declaration {
+            map: &map,
+            named: &[3, 4, 5].map(NodeId).into(),
+            lost: &BTreeSet::new(),
+            accept_data_loss: true,
+            first_reports: reports,
+            reports,
+        };
+        assert!(declaration.plan_floors().unwrap_err().message.contains("node-6"));
     }
 }
