@@ -6,8 +6,10 @@ higher term replaced the log of the majority.
 
 **Cause.** The command required answers only from nodes that its own, outdated map listed as `up`.
 
-**Fix.** Every node that is not lost must answer before a loss is accepted.
+**Fix.** No loss is accepted while three nodes that are not lost stay silent, whatever their state, since they could be a quorum.
 
-**Cost.** A stopped node that was replaced or drained must be named in the command too.
+**Rejected.** Requiring every node to answer refused the recovery of QUORUM-6, in which two replaced voters are cut off.
 
-**Test.** `accepted_loss_needs_an_answer_from_a_node_that_is_marked_down`.
+**Cost.** With three or more stopped nodes that were replaced or drained, those must be named in the command too.
+
+**Test.** `accepted_loss_needs_answers_from_three_nodes_that_are_marked_down`.

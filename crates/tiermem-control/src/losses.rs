@@ -13,7 +13,7 @@ use tiermem_proto::{
     ShardId, VOTER_COUNT,
 };
 
-use crate::{ClusterMap, ShardAssignment};
+use crate::{ClusterMap, NodeState, ShardAssignment};
 
 const MAX_MISSING_COUNT: usize = VOTER_COUNT / 2;
 /// After an accepted loss, terms and map versions continue this far above all known ones, and so
@@ -135,8 +135,10 @@ impl Declaration<'_> {
             candidates.extend(assignment.moves.iter().map(|change| change.source));
             let is_target = |node| assignment.moves.iter().any(|change| change.target == node);
             // The map forgets the target of a redirected move, so any node may be a voter.
+            // At cluster version 4, healthy voters may send no report, so only the map counts.
+            let has_reports = self.map.extension.cluster_version >= ClusterVersion::V5;
             let is_missing = |node: &&NodeId| {
-                self.is_lost(node)
+                self.is_lost(node) && (has_reports || candidates.contains(node))
                     || candidates.contains(node) && is_empty(node) && !is_target(**node)
             };
             is_affected = true;
@@ -167,7 +169,7 @@ impl Declaration<'_> {
             () => return Ok(floor),
         };
         self.require_acceptance(&cause)?;
-        self.require_answers(id)?;
+        self.require_answers(id, &assessment.unreachable)?;
         if let Some(ReplicaSummary { applied, membership, .. }) = newest {
             let is_ahead = |node: &NodeId| {
                 let replica = self.reports.get(node).and_then(|replicas| replicas.get(&id));
@@ -214,13 +216,14 @@ impl Declaration<'_> {
     }
 
     /// The group `id` may have moved to nodes behind a partition, and would then get two quorums.
-    /// That includes nodes that are `Down`, because the map may be outdated.
-    fn require_answers(&self, id: ShardId) -> Result<(), Error> {
-        let required = self
-            .map
-            .nodes
-            .iter()
+    /// The map may be outdated, so nodes that are `Down` count too if they could be a quorum.
+    fn require_answers(&self, id: ShardId, unreachable: &BTreeSet<NodeId>) -> Result<(), Error> {
+        let silent = (self.map.nodes.iter())
             .filter(|(node, _)| !self.is_lost(node) && !self.reports.contains_key(node));
+        let may_be_quorum = silent.clone().count() > MAX_MISSING_COUNT;
+        let required = silent.filter(|(node, record)| {
+            may_be_quorum || record.state == NodeState::Up || unreachable.contains(node)
+        });
         let names = Vec::from_iter(required.map(|(_, record)| &record.info.name));
         // A build of cluster version 4 sends no report.
         if names.is_empty() || self.map.extension.cluster_version < ClusterVersion::V5 {
@@ -257,19 +260,39 @@ mod tests {
     use tiermem_proto::BootId;
 
     use super::*;
-    use crate::{Founder, NodeInfo, NodeState};
+    use crate::{Founder, NodeInfo};
 
-    #[test]
-    fn accepted_loss_needs_an_answer_from_a_node_that_is_marked_down() {
-        let founders = [1, 2, 3, 4, 5, 6].map(|index| {
+    fn create_map() -> ClusterMap {
+        let founders = [1, 2, 3, 4, 5, 6, 7, 8].map(|index| {
             let name = format!("node-{index}");
             let (endpoint, peer_address) = (name.clone(), name.clone());
             let info = NodeInfo { name, endpoint, peer_address, zone: String::new() };
             Founder { info, boot: BootId([index; 16]) }
         });
-        let mut map = ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap();
+        ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap()
+    }
+
+    #[test]
+    fn third_retired_node_needs_no_accepted_loss_during_an_upgrade() {
+        let mut map = create_map();
+        map.extension.cluster_version = ClusterVersion(4);
+        map.shards.values_mut().for_each(|shard| shard.replicas = (1..=5).map(NodeId).collect());
+        let declaration = Declaration {
+            map: &map,
+            named: &[NodeId(8)].into(),
+            lost: &[6, 7].map(NodeId).into(),
+            accept_data_loss: false,
+            first_reports: &ReplicaReports::new(),
+            reports: &ReplicaReports::new(),
+        };
+        declaration.plan_floors().unwrap();
+    }
+
+    #[test]
+    fn accepted_loss_needs_answers_from_three_nodes_that_are_marked_down() {
+        let mut map = create_map();
         map.extension.cluster_version = ClusterVersion::V5;
-        map.nodes.get_mut(&NodeId(6)).unwrap().state = NodeState::Down;
+        map.nodes.values_mut().skip(5).for_each(|node| node.state = NodeState::Down);
         let mut membership = Membership::default();
         membership.voters.extend((1..=5).map(NodeId));
         let applied = LogPosition { term: 2, index: 9 };
