@@ -92,7 +92,8 @@ def main(is_control):
             stub.CommitStream(generate_parts(), timeout=40)
             assert IS_FORWARDED, "the commit succeeded without a quorum"
         except grpc.RpcError as error:
-            assert error.code() == grpc.StatusCode.UNKNOWN, error
+            if error.code() != grpc.StatusCode.UNKNOWN:
+                raise
             retry_id = api.ErrorDetail.FromString(
                 dict(error.trailing_metadata())["tiermem-error-bin"]
             ).request_id

@@ -61,7 +61,10 @@ def main(is_control):
         for node in lost_nodes:
             node.destroy()
         expected = {b"new": len(GROUPS)}
-        read_values = lambda: count_values(join_endpoints(majority_nodes), "bela", GROUPS)
+
+        def read_values():
+            return count_values(join_endpoints(majority_nodes), "bela", GROUPS)
+
         assert wait_until(lambda: read_values() == expected, 10), "the majority does not serve"
         if not is_control:
             arguments = [

@@ -36,7 +36,10 @@ def main(is_control):
             node.stop()
         for node in drained_nodes:
             cluster.run_checked_command("node", "drain", node.name, "--no-wait")
-        is_replaced = lambda: set(cluster.get_voters().get(1, [])) == {*survivors, *successors}
+
+        def is_replaced():
+            return set(cluster.get_voters().get(1, [])) == {*survivors, *successors}
+
         assert wait_until(is_replaced, 40), "the drained voters were not replaced"
         time.sleep(5)
         for node in survivors:

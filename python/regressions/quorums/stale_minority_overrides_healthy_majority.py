@@ -44,13 +44,17 @@ def main(is_control):
         )
         for node in retired_nodes:
             cluster.run_checked_command("node", "drain", node.name, "--no-wait")
-            is_removed = lambda: (
-                [len(v) == 5 and node not in v for v in cluster.get_voters().values()] == [True] * 2
-            )
+
+            def is_removed():
+                return [len(v) == 5 and node not in v for v in cluster.get_voters().values()] == [
+                    True
+                ] * 2
+
             assert wait_until(is_removed, 15), f"{node.name} was not replaced"
-        is_moved = lambda: (
-            set().union(*cluster.get_voters().values()) == set(stale_nodes + new_nodes)
-        )
+
+        def is_moved():
+            return set().union(*cluster.get_voters().values()) == set(stale_nodes + new_nodes)
+
         assert wait_until(is_moved, 10), "the voters were not replaced"
         time.sleep(2)
         for node in retired_nodes:
@@ -77,7 +81,10 @@ def main(is_control):
         for node in new_nodes if is_outage else []:
             node.start()
         expected = {b"new": len(GROUPS)}
-        read_values = lambda: count_values(join_endpoints(new_nodes), "bela", GROUPS)
+
+        def read_values():
+            return count_values(join_endpoints(new_nodes), "bela", GROUPS)
+
         wait_until(lambda: b"old" in read_values(), 12)
         time.sleep(5)
         actual = read_values()

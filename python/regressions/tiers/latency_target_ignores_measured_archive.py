@@ -6,8 +6,8 @@ is adopted after ten minutes.
 
 Trigger: the archive answers in 600 to 700 ms. After 12 minutes of measurements, a new group gets a
 target of 300 ms. With `--control` the archive has its default latency of 100 to 200 ms, and there
-is no wait. `--no-wait` skips the 12 minutes, which shows the same result but leaves no time for the
-adoption.
+is no wait. Only `--wait` includes the 12 minutes. The result is the same without them, but a fix may
+need them for the adoption.
 
 Expected: the median read of the group takes less than its target.
 """
@@ -36,7 +36,7 @@ def check_target(is_control):
         probe = cluster.client.group("app", "probe")
         probe.commit({"file": b"value"})
         probe.move("archive")
-        end_time = time.monotonic() + (0 if is_control or "--no-wait" in sys.argv else 720)
+        end_time = time.monotonic() + (0 if is_control or "--wait" not in sys.argv else 720)
         while time.monotonic() < end_time:
             measure_read(probe)
 
