@@ -12,7 +12,7 @@ The client sorted the puts by name, and so the reads.
 
 ## Fix
 
-It sorts only the puts of bytes. Files follow in the caller's order.
+Puts keep the caller's order. A first fix still sorted the puts of bytes, which caused CLIENT-15.
 
 ## Test
 

@@ -4,9 +4,9 @@
 
 **Cause.** The digest of a request covers the order of its operations, which has no meaning in Python.
 
-**Fix.** The Python client sorts all operations and conditions by name, except puts of files (CLIENT-14). The digest is a stored format, and stays.
+**Fix.** The Python client sorts `deletes` and `delete_ranges` if they are sets. The digest is a stored format, and stays.
 
-**Cost.** `CommitResult.skipped` is in name order, with files last. A retry must list its files in the same order. A retry across the upgrade of
-the package is refused if its operations were not in name order.
+**Failed attempts.** Sorting all operations caused CLIENT-14, and sorting all but files CLIENT-15. A dict or a list in another order is
+therefore still refused (CLIENT-16). That needs a digest that ignores the order.
 
-**Test.** `test_retry_may_list_its_operations_in_another_order`.
+**Test.** `test_retry_may_iterate_over_a_set_in_another_order`.

@@ -42,6 +42,29 @@ def test_running_commit_holds_no_python_object(cluster, namespace):
     assert reference_counts[0] == reference_counts[1]
 
 
+def test_retry_may_iterate_over_a_set_in_another_order(client, group):
+    class ReversedSet(set):
+        def __iter__(self):
+            return reversed(list(super().__iter__()))
+
+    request_id, names = client.create_request_id(), list("abcdefgh")
+    results = [
+        group.commit(appends={"log": [b"record"]}, deletes=set_type(names), request_id=request_id)
+        for set_type in (set, ReversedSet)
+    ]
+    assert results[0] == results[1]
+
+
+def test_retry_may_pass_a_file_in_place_of_bytes(client, group):
+    request_id = client.create_request_id()
+    results = [
+        group.commit({"a": value_type(b"first"), "b": b"second"}, request_id=request_id)
+        for value_type in (bytes, io.BytesIO)
+    ]
+    assert results[0] == results[1]
+
+
+@pytest.mark.xfail(strict=True, raises=tiermem.InvalidArgumentError, reason="CLIENT-16")
 def test_retry_may_list_its_operations_in_another_order(client, group):
     request_id = client.create_request_id()
     results = [

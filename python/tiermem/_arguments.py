@@ -67,8 +67,9 @@ def check_mapping(parameter: str, value: Mapping[str, _Item] | None) -> list[tup
     return [(check_string(f"a key of {parameter}", key), item) for key, item in value.items()]
 
 
-def sort_mapping(parameter: str, value: Mapping[str, _Item] | None) -> list[tuple[str, _Item]]:
-    return sorted(check_mapping(parameter, value), key=lambda entry: entry[0])
+def sort_if_set(value: Iterable[_Item] | None) -> Iterable[_Item] | None:
+    """A retry must have the same order, also in a process with another hash seed."""
+    return sorted(value, key=repr) if isinstance(value, (set, frozenset)) else value
 
 
 def convert_bytes(parameter: str, value: Any) -> bytes:
@@ -108,14 +109,6 @@ def convert_put(
     return (name, source, KINDS.index(kind), metadata, bool(options.if_absent))
 
 
-def convert_puts(
-    puts: Mapping[str, object] | None, uploads: list[tuple[_native.Upload, Readable]]
-) -> list[_native.Put]:
-    """Sort the puts of bytes by name. Files keep their order, because they may share a stream."""
-    converted = [convert_put(name, value, uploads) for name, value in check_mapping("puts", puts)]
-    return sorted(converted, key=lambda put: (0, put[0]) if isinstance(put[1], bytes) else (1, ""))
-
-
 def convert_records(name: str, records: Iterable[object]) -> list[bytes]:
     parameter = f"appends[{name!r}]"
     if records is None:
@@ -127,7 +120,7 @@ def convert_records(name: str, records: Iterable[object]) -> list[bytes]:
 def convert_integers(parameter: str, value: Mapping[str, int] | None) -> list[tuple[str, int]]:
     return [
         (name, check_integer(f"{parameter}[{name!r}]", integer))
-        for name, integer in sort_mapping(parameter, value)
+        for name, integer in check_mapping(parameter, value)
     ]
 
 

@@ -118,24 +118,28 @@ def commit(
     if not isinstance(delete_group, bool):
         raise arguments.create_type_error("delete_group", "bool", delete_group)
     uploads: list[tuple[_native.Upload, Readable]] = []
-    # A retry must have the same order, also in a process whose sets iterate in another one.
     request: _native.CommitArguments = {
-        "puts": arguments.convert_puts(puts, uploads),
+        "puts": [
+            arguments.convert_put(name, value, uploads)
+            for name, value in arguments.check_mapping("puts", puts)
+        ],
         "appends": [
             (name, arguments.convert_records(name, records))
-            for name, records in arguments.sort_mapping("appends", appends)
+            for name, records in arguments.check_mapping("appends", appends)
         ],
         "initial_offsets": arguments.convert_integers("initial_offsets", initial_offsets),
         "trim_before": arguments.convert_integers("trim_before", trim_before),
         "trim_to_last": arguments.convert_integers("trim_to_last", trim_to_last),
-        "deletes": sorted(
+        "deletes": [
             arguments.check_string("an item of deletes", name)
-            for name in arguments.check_list("deletes", deletes)
-        ),
-        "delete_ranges": sorted(
+            for name in arguments.check_list("deletes", arguments.sort_if_set(deletes))
+        ],
+        "delete_ranges": [
             arguments.convert_delete_range(name_range)
-            for name_range in arguments.check_list("delete_ranges", delete_ranges)
-        ),
+            for name_range in arguments.check_list(
+                "delete_ranges", arguments.sort_if_set(delete_ranges)
+            )
+        ],
         "delete_group": delete_group,
         "if_version": arguments.check_optional_integer("if_version", if_version),
         "if_object_versions": arguments.convert_integers("if_object_versions", if_object_versions),
