@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from datetime import timedelta
 from types import SimpleNamespace
 from typing import Any
@@ -291,3 +291,35 @@ def test_refused_compaction_keeps_the_changes_of_another_writer(client, namespac
         asyncio.run(compacting.run_compaction({"force": True}))
     item_count = {"append": 3, "pop": 1, "clear": 0}[change]
     assert asyncio.run(other.get_items()) == [ITEM] * item_count + [late_item]
+
+
+@pytest.mark.parametrize("case", ["read in clear", "second session", "repeated clear"])
+def test_further_calls_of_a_subclass_do_not_unfence_a_compaction(client, namespace, case):
+    def create_session(name, session_type=TiermemSession):
+        return session_type(name, client, namespace=namespace)
+
+    class CustomSession(TiermemSession):
+        async def get_items(self, limit=None):
+            items = await super().get_items(limit)
+            if case == "second session":
+                await create_session("profile").get_items()
+            return items
+
+        async def clear_session(self):
+            if case == "read in clear":
+                await self.get_items()
+            if case == "repeated clear":
+                with suppress(ConflictError):
+                    await super().clear_session()
+            await super().clear_session()
+
+    async def compact(**arguments):
+        await asyncio.create_task(other.add_items([ITEM]))
+        return SimpleNamespace(output=[SUMMARY], usage=None)
+
+    other, compacting = create_session("chat"), wrap_session(create_session("chat", CustomSession))
+    compacting.client.responses.compact = compact
+    asyncio.run(other.add_items([ITEM]))
+    with suppress(ConflictError):
+        asyncio.run(compacting.run_compaction({"force": True}))
+    assert asyncio.run(other.get_items())[-1:] == [ITEM]

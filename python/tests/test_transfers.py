@@ -58,7 +58,9 @@ def test_retry_may_iterate_over_a_set_in_another_order(client, group):
 def test_retry_may_pass_a_file_in_place_of_bytes(client, group):
     request_id = client.create_request_id()
     results = [
-        group.commit({"a": value_type(b"first"), "b": b"second"}, request_id=request_id)
+        group.commit(
+            {"a": tiermem.Put(value_type(b"first"), "blob"), "b": b"second"}, request_id=request_id
+        )
         for value_type in (bytes, io.BytesIO)
     ]
     assert results[0] == results[1]

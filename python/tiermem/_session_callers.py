@@ -36,8 +36,8 @@ def find_pop_validator() -> Callable[[Any], None] | None:
 
 def is_reading_compaction_input() -> bool:
     """Return whether a compaction is reading the items that its output will replace."""
-    is_rollback_read = _find_compaction_step("_read_rollback_items")
-    return bool(_find_compaction_step("_run_compaction_locked")) and not is_rollback_read
+    is_later_read = any(map(_find_compaction_step, ("_read_rollback_items", _REPLACE_STEP)))
+    return bool(_find_compaction_step("_run_compaction_locked")) and not is_later_read
 
 
 def find_replacement_items() -> list[Any] | None:

@@ -27,12 +27,14 @@ __all__ = ["TiermemSession"]
 
 _Result = TypeVar("_Result")
 
+_MAX_INPUT_COUNT = 16
+
 _mutation_locks: weakref.WeakValueDictionary[tuple[object, ...], asyncio.Lock]
 _mutation_locks = weakref.WeakValueDictionary()
 
-_compaction_input: ContextVar[tuple[TiermemSession, session_items.Tail] | None]
-_compaction_input = ContextVar("compaction_input", default=None)
-"""The end of the items that the last compaction of this task has read."""
+_compaction_input: ContextVar[tuple[tuple[object, session_items.Tail | None], ...]]
+_compaction_input = ContextVar("compaction_input", default=())
+"""The end of the items that compactions of this task have read last, by session address."""
 
 _deferred_clear: ContextVar[TiermemSession | None] = ContextVar("deferred_clear", default=None)
 """The session whose next `add_items` of a compaction also replaces the items, in one commit."""
@@ -71,7 +73,7 @@ class TiermemSession(SessionABC):
         item_count = None if limit is None or limit < 0 else limit
         tail = await run_async(session_items.read_tail(self._group, item_count))
         if callers.is_reading_compaction_input():
-            _compaction_input.set((self, tail._replace(names=tail.names[-1:], items=[])))
+            self._set_compaction_input(tail._replace(names=tail.names[-1:], items=[]))
         return tail.items
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
@@ -102,7 +104,6 @@ class TiermemSession(SessionABC):
         """Delete all items. In a compaction, that requires the version that it has read."""
         tail, version = self._get_compaction_input(), None
         if tail and callers.find_replacement_items() is not None:
-            _compaction_input.set(None)
             version = tail.version
         _refused_clear.set(None)
         try:
@@ -110,14 +111,19 @@ class TiermemSession(SessionABC):
         except ConflictError:
             _refused_clear.set(self._get_address())
             raise
+        if version is not None:
+            self._set_compaction_input(None)
 
     def _get_address(self) -> tuple[object, ...]:
         """Identify the stored session, for which a wrapper may create an instance in each call."""
         return self._client._endpoints, self._group.namespace, self._group.name
 
     def _get_compaction_input(self) -> session_items.Tail | None:
-        read = _compaction_input.get()
-        return read[1] if read and read[0]._get_address() == self._get_address() else None
+        return dict(_compaction_input.get()).get(self._get_address())
+
+    def _set_compaction_input(self, tail: session_items.Tail | None) -> None:
+        entries = (*_compaction_input.get(), (self._get_address(), tail))
+        _compaction_input.set(entries[-_MAX_INPUT_COUNT:])
 
     def _is_undoing_replacement(self) -> bool:
         """A replacement is atomic, so its rollback could only remove the items of other writers."""

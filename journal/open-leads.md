@@ -1,0 +1,25 @@
+# Leads that nobody has tried
+
+Model testers and the authors of the fixes reported these from reading the code, unless a run is named.
+
+| Section | Lead |
+|---|---|
+| QUORUM | Between `Resume` and a repeated split, a parent may delete the packs of its intact child. One attempt did not show it. |
+| QUORUM | `is_drained` may overlook the target of a redirected move. The script of QUORUM-21 failed in 1 of 9 runs. |
+| QUORUM | `shard repair` ignores the outgoing half of a joint configuration, and does not rebuild the tag index. |
+| QUORUM | With an unchanged `--join`, the script of QUORUM-29 with `--outage --control` once stayed unavailable. |
+| ARCHIVE | A node may keep the old endpoint after a bucket move. A copy that has published no claim accepts any archive. |
+| ARCHIVE | After service A is copied into B and loses its volume, the nodes may register the empty A again. |
+| ARCHIVE | Under 503 answers, the scrub once called intact packs damaged, and advised deleting their groups. |
+| ERASE | `erase --max-wait 60s` timed out under load in a debug build, also without faults. |
+| ERASE | After `declare-lost`, superseded backups may keep a group that exists only in the dropped history. |
+| EXPORT | A drill shares the `source_id` of its original, so an export may resume against it. |
+| SPACE | One stuck evacuation may keep others from being admitted. A write-back does not pin its copies. |
+| SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
+| SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
+| NAMESPACE | Two concurrent pins can both pass the space check of a later shard. |
+| STATUS | `healthy` may be true while a learner that holds copies is dead. |
+| ADAPTER | If a clear through a wrapper fails with another error than `ConflictError`, the rollback of the SDK may pop foreign items. |
+| CLIENT | After an error, a Rust `Download` reports the end of its stream, so a later `write_to` returns 0. |
+
+No history has been recorded under network delay.
