@@ -144,8 +144,12 @@ def test_old_run_stores_nothing_after_a_deletion(
 
 
 @pytest.mark.parametrize("mode", ["sync", "thread", "async", "timeout"])
-def test_subgraph_of_an_old_run_is_fenced_with_a_shared_run_control(create_saver, mode):
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_subgraph_of_an_old_run_is_fenced_with_a_shared_run_control(create_saver, mode, is_nested):
     saver, control, subgraph = create_saver(), RunControl(), create_chat(True)
+    if is_nested:
+        wrapper = StateGraph(create_state_type("plain")).add_node("chat", create_chat(None))
+        subgraph = wrapper.add_edge(START, "chat").compile(checkpointer=False)
     entered, released = ({text: threading.Event() for text in "bn"} for _ in range(2))
 
     def wait_for_release(state):

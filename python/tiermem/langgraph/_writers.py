@@ -11,6 +11,7 @@ import inspect
 import threading
 import weakref
 from collections import OrderedDict
+from collections.abc import Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
@@ -192,8 +193,8 @@ class WriterRegistry:
     def _get_run_writer(self, fields: dict[str, Any], address: Address) -> Writer:
         """Return the writer of an enclosing graph on the same thread, or else a new one."""
         # A subgraph inherits `control` from its parent, but concurrent runs may share one too.
-        anchor = _find_parent_anchor(fields)
-        parent = self._runs.get(anchor) if anchor else None
+        # A graph with `checkpointer=False` has no entry in `_runs`.
+        parent = next(filter(None, map(self._runs.get, _iterate_parent_anchors(fields))), None)
         control, thread_id = getattr(fields[_RUNTIME_KEY], "control", None), address[0]
         enclosing = ["", *(fields.get("checkpoint_map") or ())] if _TASK_KEY in fields else []
         for checkpoint_ns in [] if _is_foreign_thread(fields, thread_id) else enclosing[::-1]:
@@ -260,14 +261,15 @@ class WriterRegistry:
         return context if context and context.read_time <= checkpoint["ts"] else None
 
 
-def _find_parent_anchor(fields: dict[str, Any]) -> object:
-    """Return the `stream_writer` of the run whose task has called the subgraph of `fields`."""
+def _iterate_parent_anchors(fields: dict[str, Any]) -> Iterator[object]:
+    """Yield the `stream_writer` of each run that encloses that of `fields`, innermost first."""
     call = fields.get(_CALL_KEY)
     while inspect.isfunction(call):  # The timeout of a node wraps it in a closure.
         call = inspect.getclosurevars(call).nonlocals.get("call")
     reference = next(iter(getattr(call, "args", ())), None)
-    task = reference() if isinstance(reference, weakref.ref) else None
-    return task.config["configurable"][_RUNTIME_KEY].stream_writer if task else None
+    if task := reference() if isinstance(reference, weakref.ref) else None:
+        yield task.config["configurable"][_RUNTIME_KEY].stream_writer
+        yield from _iterate_parent_anchors(task.config["configurable"])
 
 
 def _is_foreign_thread(fields: dict[str, Any], thread_id: str) -> bool:
