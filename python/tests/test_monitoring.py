@@ -7,6 +7,7 @@ import signal
 import ssl
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
@@ -257,6 +258,8 @@ def test_dashboard_follows_nodes_that_stop_restart_and_join(page: Page) -> None:
             wait_until(lambda: send_request(f"{health_url}/live")[0] == 200)
             expected = (503, "the node belongs to no cluster yet\n")
             assert send_request(f"{health_url}/ready") == expected
+            metrics = send_request(f"http://127.0.0.1:{port + 2}/metrics")[1]
+            assert 'tiermem_condition{code="no_cluster",kind="problem"} 1' in metrics
             wait_until(lambda: send_request(f"{cluster.dashboard_urls[4]}health/ready")[0] == 200)
             expect(page.locator("#health")).to_have_text("Healthy")
 
@@ -299,6 +302,34 @@ def test_dashboard_and_status_agree_without_an_archive_and_without_a_quorum(page
         report = json.loads(run_command(*status, "--json"))
         assert (report["health"], report["conditions"][0]["code"]) == ("unavailable", "no_quorum")
         expect(page.locator("#problems li").first).to_have_text(report["problems"][0])
+
+
+def test_dashboard_is_available_after_a_split() -> None:
+    with run_cluster() as cluster:
+        connection = ["--endpoints", cluster.endpoints, "--timeout", 60]
+        for index in range(3):
+            time.sleep(2)  # The node caches its overview for that long.
+            run_command("shard", "split", "--at", f"user-{index}", *connection)
+            wait_until(lambda: json.loads(run_command("status", "--json", *connection))["healthy"])
+            overview = json.loads(send_request(f"{cluster.dashboard_urls[0]}api/overview")[1])
+            assert overview["health"] != "unavailable", overview["problems"]
+
+
+def test_monthly_cost_includes_the_backups() -> None:
+    with run_cluster() as cluster:
+        connection = ["--endpoints", cluster.endpoints, "--timeout", 60]
+        run_command("put", "bela/trip/state", "--value", "Lisbon", *connection)
+        run_command("backup", *connection)
+
+        def are_costs_equal() -> bool:
+            expected = json.loads(run_command("status", "--json", *connection))["monthly_cost"]
+            totals = json.loads(send_request(f"{cluster.dashboard_urls[0]}api/overview")[1])["totals"]
+            dashboard_cost = sum(totals["monthly_costs"]) + totals["backup_monthly_cost"]
+            actual = [sum_metric(cluster, "tier_monthly_cost_dollars"), dashboard_cost]
+            return actual == pytest.approx([expected] * 2)
+
+        assert sum_metric(cluster, "tier_monthly_cost_dollars", tier="backups") > 0
+        wait_until(are_costs_equal)
 
 
 def test_credentials_require_tls_and_an_admin_login(page: Page, tmp_path: Path) -> None:

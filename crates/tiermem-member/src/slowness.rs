@@ -104,7 +104,7 @@ impl Member {
         let log_sync_start = *monitor.log_sync_start.lock();
         let mut detector = monitor.detector.lock();
         if let Some(start_time) = log_sync_start {
-            detector.record_latency(LatencySignal::LogSync, None, start_time.elapsed());
+            detector.record_running_sync(start_time.elapsed());
         }
         let slowness = detector.close_window(&WindowContext {
             now,

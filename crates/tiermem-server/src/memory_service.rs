@@ -60,6 +60,7 @@ impl Gateway {
         let (service, principal) = timer.check(self.authorize(&request, metering).await)?;
         let deadline = parse_deadline(request.metadata());
         let (may_forward, message) = (allows_forwarding(&request), request.into_inner());
+        timer.may_forward = may_forward;
         let tenant = principal.get_tenant();
         let call =
             run_with_deadline(deadline, run_locally(&service, principal.get_caller(), &message));
@@ -141,6 +142,7 @@ impl Memory for Gateway {
             );
         };
         let mut timer = self.request_metrics.start_timer(Operation::CommitStream);
+        timer.may_forward = may_forward;
         timer.check(self.access.admit(&service, &principal, Metering::for_commit(&header)))?;
         let parts = self.check_each_part(service.clone(), principal.clone(), parts);
         let request_id = Arc::new(parking_lot::Mutex::new(header.request_id));

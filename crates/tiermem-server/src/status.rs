@@ -298,6 +298,14 @@ mod tests {
     }
 
     #[test]
+    fn one_member_without_its_metadata_leaves_the_cluster_available() {
+        let mut nodes = create_nodes();
+        let problem = tiermem_member::Warning::new("no_cluster", "cause", "").mark_unhealthy();
+        (nodes[4].replicas, nodes[4].conditions) = (Vec::new(), vec![problem.into()]);
+        assert_eq!(summarize(nodes).health, "degraded");
+    }
+
+    #[test]
     fn warning_of_several_nodes_takes_one_line_and_permits_restarts() {
         let mut nodes = create_nodes();
         for node in &mut nodes[1..4] {

@@ -156,6 +156,11 @@ impl SlownessDetector {
         }
     }
 
+    /// Records at the end of a window that an fsync of the Raft log has been running for `duration`.
+    pub fn record_running_sync(&mut self, duration: Duration) {
+        self.histories.entry(LatencySignal::LogSync).or_default().record_running_duration(duration);
+    }
+
     /// Whether the node should probe all its peers at once instead of in turn. Only many samples
     /// tell a single stall from the loss of a few percent of the packets.
     pub fn needs_more_samples(&self) -> bool {

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use tiermem_proto::NodeId;
 
+use super::SLOWNESS_WINDOW;
+
 pub(super) const WINDOW_COUNT: usize = 10;
 /// The score is a latency that this many of the windows reach.
 const RECURRENCE_COUNT: usize = 4;
@@ -17,11 +19,17 @@ const RECURRENCE_COUNT: usize = 4;
 struct Window {
     total: Duration,
     sample_count: u32,
+    /// The duration so far of an operation that was running at the end of the window.
+    running_duration: Option<Duration>,
+    /// The completed operations that took longer than a window.
+    stall_count: u32,
 }
 
 impl Window {
-    fn compute_mean(&self) -> Option<Duration> {
-        self.total.checked_div(self.sample_count)
+    fn compute_mean(&self, includes_running: bool) -> Option<Duration> {
+        let running = self.running_duration.filter(|_| includes_running);
+        let total = self.total.saturating_add(running.unwrap_or_default());
+        total.checked_div(self.sample_count + u32::from(running.is_some()))
     }
 }
 
@@ -34,6 +42,11 @@ impl LatencyHistory {
         let window = &mut self.0.entry(peer).or_default()[0];
         window.total = window.total.saturating_add(latency);
         window.sample_count += 1;
+        window.stall_count += u32::from(latency >= SLOWNESS_WINDOW);
+    }
+
+    pub fn record_running_duration(&mut self, duration: Duration) {
+        self.0.entry(None).or_default()[0].running_duration = Some(duration);
     }
 
     pub fn start_window(&mut self) {
@@ -54,7 +67,7 @@ impl LatencyHistory {
     pub fn compute_score(&self, is_excluded: impl Fn(NodeId) -> bool) -> Option<Duration> {
         let included = self.0.iter().filter(|(peer, _)| !peer.is_some_and(&is_excluded));
         let mut rows: Vec<_> =
-            included.map(|(_, windows)| windows.each_ref().map(Window::compute_mean)).collect();
+            included.map(|(_, windows)| compute_window_means(windows)).collect();
         if rows.len() < 2 && !self.0.contains_key(&None) {
             return None;
         }
@@ -69,6 +82,13 @@ impl LatencyHistory {
         let recurring_latency = find_nth_highest(window_maxima, RECURRENCE_COUNT)?;
         Some(recurring_latency.min(find_nth_highest(peer_maxima, rows.len() / 2 + 1)?))
     }
+}
+
+/// A stall counts in each window that it spans, unless it has ended and is the only one.
+fn compute_window_means(windows: &[Window; WINDOW_COUNT]) -> [Option<Duration>; WINDOW_COUNT] {
+    let includes_running = windows[0].running_duration >= Some(SLOWNESS_WINDOW)
+        || windows.iter().map(|window| window.stall_count).sum::<u32>() > 1;
+    windows.each_ref().map(|window| window.compute_mean(includes_running))
 }
 
 /// A `rank` of 1 is the maximum.

@@ -13,6 +13,8 @@ const PROBES_PER_WINDOW: usize = 10;
 struct Condition {
     delay_ms: u64,
     sync_ms: u64,
+    /// The fsync has not ended after `sync_ms`.
+    is_sync_running: bool,
     /// Every packet with a multiple of this number takes a retransmission timeout.
     loss_period: Option<u64>,
     load: f32,
@@ -20,7 +22,7 @@ struct Condition {
 }
 
 const DELAY: Condition =
-    Condition { delay_ms: 50, sync_ms: 0, loss_period: None, load: 0.0, is_substitute: false };
+    Condition { delay_ms: 50, sync_ms: 0, is_sync_running: false, loss_period: None, load: 0.0, is_substitute: false };
 const SLOW_DISK: Condition = Condition { delay_ms: 0, sync_ms: 80, ..DELAY };
 const LOSS: Condition = Condition { delay_ms: 0, loss_period: Some(19), ..DELAY };
 
@@ -92,7 +94,10 @@ impl Model {
         for (node, detector) in &mut self.detectors {
             let Condition { sync_ms, load, is_substitute, .. } = get_condition(*node);
             let latency = Duration::from_millis(1 + sync_ms);
-            detector.record_latency(LatencySignal::LogSync, None, latency);
+            match get_condition(*node).is_sync_running {
+                true => detector.record_running_sync(latency),
+                false => detector.record_latency(LatencySignal::LogSync, None, latency),
+            }
             for &peer in &self.peers[node] {
                 let latency = Duration::from_millis(3 + get_condition(peer).sync_ms);
                 detector.record_latency(LatencySignal::Append, Some(peer), latency);
@@ -153,6 +158,19 @@ fn single_stalls_make_no_node_slow_even_beside_a_slow_one() {
         model.run_windows(10, &[(1, DELAY)]);
     }
     assert_eq!((model.slow_nodes, model.change_times.len()), ([1].into(), 1));
+}
+
+#[test]
+fn fsync_that_spans_windows_makes_a_node_slow_only_if_it_hangs_or_recurs() {
+    for (window_count, stall_count, expected) in [(5, 1, false), (8, 1, true), (3, 3, true)] {
+        let mut model = Model::new(5);
+        for index in (0..stall_count).flat_map(|_| 0..=window_count) {
+            let (sync_ms, is_sync_running) = (250 + 500 * index, index < window_count);
+            model.run_windows(1, &[(2, Condition { sync_ms, is_sync_running, ..SLOW_DISK })]);
+        }
+        model.run_windows(6, &[]);
+        assert_eq!(model.slow_nodes.contains(&2), expected, "window_count={window_count}");
+    }
 }
 
 #[test]

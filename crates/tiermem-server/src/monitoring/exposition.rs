@@ -95,6 +95,7 @@ impl Families {
         let conditions = list_node_conditions(status);
         let labels: BTreeSet<_> = (conditions.iter())
             .map(|c| [&*c.code, if c.is_problem { "problem" } else { "warning" }])
+            .chain(status.cluster_id.is_empty().then_some(["no_cluster", "problem"]))
             .collect();
         if !labels.is_empty() {
             self.add_series(
@@ -119,9 +120,9 @@ impl Families {
             tiers.into_iter().zip([status.dram_capacity_bytes, status.nvme_capacity_bytes]),
         );
         self.add_series(
-            ("tier_monthly_cost_dollars", "Rent of tiermem_tier_bytes."),
+            ("tier_monthly_cost_dollars", "Rent of tiermem_tier_bytes and of the backups."),
             ["tier"],
-            label_by_tier(gauges.monthly_costs),
+            label_by_tier(gauges.monthly_costs).chain([(["backups"], gauges.backup_monthly_cost)]),
         );
         self.add_series(
             ("tier_latency_target_seconds", "Default p99 target of the reads that a tier serves."),

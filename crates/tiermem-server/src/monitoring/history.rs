@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::sample::{Counters, Gauges, NodeHealth, Sample};
@@ -33,9 +32,9 @@ pub(super) type Series = BTreeMap<u64, Point>;
 pub(super) struct NodeReport {
     pub name: String,
     pub cluster_id: String,
-    /// From the latest sample; absent before the first.
+    /// From a sample at the time of the request. A node of format 4 may have none.
     pub latest: Option<(NodeHealth, Gauges)>,
-    /// The `NodeStatus` of the latest sample, in its Protobuf encoding.
+    /// The `NodeStatus` of that sample, in its Protobuf encoding.
     pub status: Vec<u8>,
     pub points: Series,
 }
@@ -44,8 +43,6 @@ pub(super) struct NodeReport {
 pub(super) struct History {
     /// Indexed like `RANGES`.
     series: [Series; RANGES.len()],
-    latest: Option<(NodeHealth, Gauges)>,
-    latest_status: Vec<u8>,
     /// The time and the counters of the latest sample.
     totals: Option<(u64, Counters)>,
 }
@@ -96,20 +93,13 @@ impl History {
             point.counters.combine(increase.clone(), u64::saturating_add);
             trim_series(series, time, step_seconds);
         }
-        self.latest_status = sample.status.encode_to_vec();
-        self.latest = Some((sample.health.clone(), sample.gauges.clone()));
     }
 
     /// Copies the points of `RANGES[range_index]` that end at or after `start_time`.
     pub fn build_report(&self, range_index: usize, start_time: u64) -> NodeReport {
         let points = self.series[range_index].range(start_time..);
         let points = points.map(|(time, point)| (*time, point.clone())).collect();
-        NodeReport {
-            latest: self.latest.clone(),
-            status: self.latest_status.clone(),
-            points,
-            ..NodeReport::default()
-        }
+        NodeReport { points, ..NodeReport::default() }
     }
 }
 

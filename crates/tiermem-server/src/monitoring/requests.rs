@@ -161,7 +161,7 @@ impl Default for RequestMetrics {
 impl RequestMetrics {
     /// Starts to time one request.
     pub fn start_timer(&self, operation: Operation) -> RequestTimer<'_> {
-        RequestTimer { metrics: self, operation, start_time: Some(Instant::now()) }
+        RequestTimer { metrics: self, operation, start_time: Some(Instant::now()), may_forward: false }
     }
 
     fn count_error(&self, operation: Operation, kind: &str) {
@@ -206,6 +206,8 @@ pub(crate) struct RequestTimer<'a> {
     metrics: &'a RequestMetrics,
     operation: Operation,
     start_time: Option<Instant>,
+    /// After `NotLeader`, the request continues at other nodes, which record its outcome.
+    pub may_forward: bool,
 }
 
 impl RequestTimer<'_> {
@@ -228,11 +230,12 @@ impl RequestTimer<'_> {
 
     #[cold]
     fn record_error(&mut self, error: &Error) {
-        use ErrorKind::{Internal, OutcomeUnknown, TierFull, Unavailable};
+        use ErrorKind::{Internal, NotLeader, OutcomeUnknown, TierFull, Unavailable};
         if self.start_time.take().is_some() {
             let kind = error.kind().as_str_name().trim_start_matches("ERROR_KIND_");
             self.metrics.count_error(self.operation, &kind.to_ascii_lowercase());
-            if matches!(error.kind(), Internal | OutcomeUnknown | TierFull | Unavailable) {
+            let lacks_leader = error.kind() == NotLeader && error.leader().is_none();
+            if (lacks_leader && !self.may_forward) || matches!(error.kind(), Internal | OutcomeUnknown | TierFull | Unavailable) {
                 self.metrics.failures.inc();
             }
         }
@@ -252,6 +255,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn not_leader_is_a_failure_only_without_a_leader_and_without_forwarding() {
+        let leader = Some(tiermem_proto::NodeId(1));
+        for (leader, may_forward, expected) in [(None, false, 1), (None, true, 0), (leader, false, 0)] {
+            let metrics = RequestMetrics::default();
+            let mut timer = metrics.start_timer(Operation::Commit);
+            timer.may_forward = may_forward;
+            timer.check::<()>(Err(Error::not_leader(leader))).unwrap_err();
+            assert_eq!(metrics.count_failures(), expected, "{leader:?}, {may_forward}");
+        }
+    }
+
+    #[test]
     fn each_request_is_recorded_once_under_its_labels() {
         let metrics = RequestMetrics::default();
         let record_read = |result| drop(metrics.start_timer(Operation::Read).record(result));
@@ -264,6 +279,7 @@ mod tests {
         record_read(Err(Error::unavailable("")));
         drop(metrics.start_timer(Operation::DeleteNamespace));
         let mut timer = metrics.start_timer(Operation::CommitStream);
+        timer.may_forward = true;
         assert!(timer.check::<()>(Err(Error::not_leader(None))).is_err());
         assert!(timer.record(Ok(api::CommitResponse::default())).is_ok());
 

@@ -8,6 +8,7 @@ use http_body_util::Full;
 use hyper::header::{ALLOW, CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
+use prost::Message;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::api::ExplainRequest;
@@ -18,6 +19,7 @@ use super::Monitor;
 use super::explain::explain_group;
 use super::exposition::encode_metrics;
 use super::history::{NodeReport, RANGES};
+use super::sample::Sample;
 use crate::access::has_metrics_token;
 
 type Response = hyper::Response<Full<Bytes>>;
@@ -178,11 +180,13 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
             let query: HistoryQuery = parse_query(request)?;
             let range_index = query.find_range_index()?;
             let report = monitor.history.lock().build_report(range_index, query.start_time);
-            let cluster_id =
-                service.get_node().map(|node| node.member.cluster.cluster_id.to_string());
+            // An earlier sample would lack the newest shards of the collector's cluster map.
+            let Sample { status, health, gauges, .. } = monitor.take_sample().await?;
             Ok(create_json_response(&NodeReport {
-                name: service.options.info.name.clone(),
-                cluster_id: cluster_id.unwrap_or_default(),
+                latest: Some((health, gauges)),
+                status: status.encode_to_vec(),
+                name: status.name,
+                cluster_id: status.cluster_id,
                 ..report
             }))
         }

@@ -20,6 +20,9 @@ pub(super) const TIERS: [Tier; 3] = [Tier::Dram, Tier::Nvme, Tier::Archive];
 pub(super) struct Gauges {
     pub tier_bytes: [u64; 3],
     pub monthly_costs: [f64; 3],
+    /// The stored history of format 4 lacks it.
+    #[serde(default)]
+    pub backup_monthly_cost: f64,
     pub three_copy_monthly_cost: f64,
     pub group_count: u64,
     pub pending_migration_count: u64,
@@ -71,6 +74,7 @@ impl Gauges {
             self.tier_bytes[index] += other.tier_bytes[index];
             self.monthly_costs[index] += other.monthly_costs[index];
         }
+        self.backup_monthly_cost += other.backup_monthly_cost;
         self.three_copy_monthly_cost += other.three_copy_monthly_cost;
         self.group_count += other.group_count;
         self.pending_migration_count += other.pending_migration_count;
@@ -135,6 +139,7 @@ impl Sample {
         let gauges = Gauges {
             tier_bytes: tiers.map(|tier| tier.physical_bytes),
             monthly_costs: tiers.map(|tier| tier.monthly_cost),
+            backup_monthly_cost: share.backups.unwrap_or_default().monthly_cost,
             three_copy_monthly_cost: share.three_copy_monthly_cost,
             group_count: share.group_count,
             pending_migration_count: status.migrations.as_ref().map_or(0, |m| m.pending),

@@ -14,7 +14,7 @@ use super::{Replicas, find_leader};
 /// A condition names at most this many of its shards or nodes.
 const MAX_LISTED_NAMES: usize = 12;
 /// The problems during which some requests cannot be served.
-const UNAVAILABLE_CODES: [&str; 4] = ["no_cluster", "no_quorum", "no_leader", "voters_missing"];
+const UNAVAILABLE_CODES: [&str; 3] = ["no_quorum", "no_leader", "voters_missing"];
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Problem {
@@ -113,6 +113,7 @@ pub(super) fn assess_health(
         selected.map(format_condition).collect::<Vec<_>>()
     });
     let health = match () {
+        () if shards.is_empty() => "unavailable",
         () if conditions.iter().any(|c| UNAVAILABLE_CODES.contains(&&*c.code)) => "unavailable",
         () if !problems.is_empty() => "degraded",
         () if !warnings.is_empty() => "warning",

@@ -80,7 +80,8 @@ function renderTiles({ totals, health }, points) {
     sumValues(recent.map(({ counters }) => counters[key])) / sumValues(recent.map((p) => p.seconds)) || 0);
   getElement("tiles").replaceChildren(
     ...tiers,
-    createShardTile(createTitle("Monthly cost"), formatDollars(sumValues(totals.monthly_costs)),
+    createShardTile(createTitle("Monthly cost"),
+      formatDollars(sumValues(totals.monthly_costs) + totals.backup_monthly_cost),
       `three copies: ${formatDollars(totals.three_copy_monthly_cost)}`),
     createShardTile(createTitle("Groups"), formatCount(totals.group_count),
       `${formatCount(totals.pending_migration_count)} to migrate`),
@@ -99,7 +100,8 @@ function renderCharts(overview, points) {
 
   const getValue = ({ gauges }) => gauges.three_copy_monthly_cost;
   const baseline = { name: "Three copies", color: "neutral", isReference: true, getValue };
-  const costs = [...createTierSeries("monthly_costs"), baseline];
+  const backups = { name: "Backups", color: "other", getValue: ({ gauges }) => gauges.backup_monthly_cost };
+  const costs = [...createTierSeries("monthly_costs"), backups, baseline];
   draw("cost-chart", { scale: "dollars", format: formatDollars, isStacked: true, series: costs });
 
   const latencies = REQUESTS.map((entry, index) => ({
