@@ -304,7 +304,7 @@ def test_dashboard_and_status_agree_without_an_archive_and_without_a_quorum(page
         expect(page.locator("#problems li").first).to_have_text(report["problems"][0])
 
 
-def test_dashboard_is_available_after_a_split() -> None:
+def test_dashboard_knows_the_replicas_of_a_new_shard() -> None:
     with run_cluster() as cluster:
         connection = ["--endpoints", cluster.endpoints, "--timeout", 60]
         for index in range(3):
@@ -312,7 +312,8 @@ def test_dashboard_is_available_after_a_split() -> None:
             run_command("shard", "split", "--at", f"user-{index}", *connection)
             wait_until(lambda: json.loads(run_command("status", "--json", *connection))["healthy"])
             overview = json.loads(send_request(f"{cluster.dashboard_urls[0]}api/overview")[1])
-            assert overview["health"] != "unavailable", overview["problems"]
+            replica_counts = [node["health"]["replica_count"] for node in overview["nodes"]]
+            assert replica_counts == [overview["shard_count"] + 1] * 5
 
 
 def test_monthly_cost_includes_the_backups() -> None:
@@ -323,7 +324,9 @@ def test_monthly_cost_includes_the_backups() -> None:
 
         def are_costs_equal() -> bool:
             expected = json.loads(run_command("status", "--json", *connection))["monthly_cost"]
-            totals = json.loads(send_request(f"{cluster.dashboard_urls[0]}api/overview")[1])["totals"]
+            totals = json.loads(send_request(f"{cluster.dashboard_urls[0]}api/overview")[1])[
+                "totals"
+            ]
             dashboard_cost = sum(totals["monthly_costs"]) + totals["backup_monthly_cost"]
             actual = [sum_metric(cluster, "tier_monthly_cost_dollars"), dashboard_cost]
             return actual == pytest.approx([expected] * 2)

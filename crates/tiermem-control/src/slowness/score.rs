@@ -66,8 +66,7 @@ impl LatencyHistory {
     /// Returns `None` if too few windows or peers have samples.
     pub fn compute_score(&self, is_excluded: impl Fn(NodeId) -> bool) -> Option<Duration> {
         let included = self.0.iter().filter(|(peer, _)| !peer.is_some_and(&is_excluded));
-        let mut rows: Vec<_> =
-            included.map(|(_, windows)| compute_window_means(windows)).collect();
+        let mut rows: Vec<_> = included.map(|(_, windows)| compute_window_means(windows)).collect();
         if rows.len() < 2 && !self.0.contains_key(&None) {
             return None;
         }

@@ -21,8 +21,14 @@ struct Condition {
     is_substitute: bool,
 }
 
-const DELAY: Condition =
-    Condition { delay_ms: 50, sync_ms: 0, is_sync_running: false, loss_period: None, load: 0.0, is_substitute: false };
+const DELAY: Condition = Condition {
+    delay_ms: 50,
+    sync_ms: 0,
+    is_sync_running: false,
+    loss_period: None,
+    load: 0.0,
+    is_substitute: false,
+};
 const SLOW_DISK: Condition = Condition { delay_ms: 0, sync_ms: 80, ..DELAY };
 const LOSS: Condition = Condition { delay_ms: 0, loss_period: Some(19), ..DELAY };
 

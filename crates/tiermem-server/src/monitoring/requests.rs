@@ -161,7 +161,12 @@ impl Default for RequestMetrics {
 impl RequestMetrics {
     /// Starts to time one request.
     pub fn start_timer(&self, operation: Operation) -> RequestTimer<'_> {
-        RequestTimer { metrics: self, operation, start_time: Some(Instant::now()), may_forward: false }
+        RequestTimer {
+            metrics: self,
+            operation,
+            start_time: Some(Instant::now()),
+            may_forward: false,
+        }
     }
 
     fn count_error(&self, operation: Operation, kind: &str) {
@@ -235,7 +240,9 @@ impl RequestTimer<'_> {
             let kind = error.kind().as_str_name().trim_start_matches("ERROR_KIND_");
             self.metrics.count_error(self.operation, &kind.to_ascii_lowercase());
             let lacks_leader = error.kind() == NotLeader && error.leader().is_none();
-            if (lacks_leader && !self.may_forward) || matches!(error.kind(), Internal | OutcomeUnknown | TierFull | Unavailable) {
+            if (lacks_leader && !self.may_forward)
+                || matches!(error.kind(), Internal | OutcomeUnknown | TierFull | Unavailable)
+            {
                 self.metrics.failures.inc();
             }
         }
@@ -257,7 +264,9 @@ mod tests {
     #[test]
     fn not_leader_is_a_failure_only_without_a_leader_and_without_forwarding() {
         let leader = Some(tiermem_proto::NodeId(1));
-        for (leader, may_forward, expected) in [(None, false, 1), (None, true, 0), (leader, false, 0)] {
+        for (leader, may_forward, expected) in
+            [(None, false, 1), (None, true, 0), (leader, false, 0)]
+        {
             let metrics = RequestMetrics::default();
             let mut timer = metrics.start_timer(Operation::Commit);
             timer.may_forward = may_forward;

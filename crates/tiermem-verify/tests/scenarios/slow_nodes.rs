@@ -1,6 +1,6 @@
 //! Machines that are slow or lost under open-loop turns.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -48,9 +48,14 @@ fn list_leaders(scenario: &Scenario) -> Vec<Option<usize>> {
     (0..=scenario.cluster.options.shard_count).map(|id| scenario.cluster.find_leader(id)).collect()
 }
 
+/// Sums the highest term of each shard, because a slow replica learns of an election later.
 fn sum_terms(scenario: &Scenario) -> u64 {
-    let replicas = scenario.cluster.collect_statuses().into_iter().flat_map(|node| node.replicas);
-    replicas.map(|replica| replica.term).sum()
+    let mut terms = BTreeMap::<u32, u64>::new();
+    for replica in scenario.cluster.collect_statuses().into_iter().flat_map(|node| node.replicas) {
+        let term = terms.entry(replica.shard_id).or_default();
+        *term = replica.term.max(*term);
+    }
+    terms.values().sum()
 }
 
 fn check_eviction_and_return(slowdown: Slowdown) -> Result<()> {

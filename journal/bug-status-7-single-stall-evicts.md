@@ -1,0 +1,11 @@
+# STATUS-7: one stall evicts a node
+
+**Found by** a model tester. After one fsync of 2.5 s, a node led no shard for 13 s.
+
+**Cause.** A running fsync added a sample to each window that it spanned, so one stall looked like five.
+
+**Fix.** Those samples count only while an fsync still hangs, or if the history has several stalls. An fsync that runs for over 3
+s still evicts its node, because nothing distinguishes it from a hung disk.
+
+**Test.** `fsync_that_spans_windows_makes_a_node_slow_only_if_it_hangs_or_recurs`. It needs the new method, so only the script
+was seen to fail without the fix.
