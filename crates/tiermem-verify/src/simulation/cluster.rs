@@ -72,8 +72,6 @@ impl ClusterOptions {
         config.cluster.failure_timeout = Duration::from_secs(4);
         config.erasure.restart_hold = Duration::from_secs(5);
         config.cluster.log_retention = ByteSize::kib(8);
-        // Scripts aim their faults at the holders right after a commit, which needs its locations.
-        config.nvme.max_inline_commit_size = ByteSize(0);
         Self {
             seed,
             node_count: 5,
@@ -84,9 +82,9 @@ impl ClusterOptions {
         }
     }
 
-    /// Lets small commits take one round, as in the default configuration.
-    pub fn with_inline_commits(mut self) -> Self {
-        self.config.nvme.max_inline_commit_size = Config::default().nvme.max_inline_commit_size;
+    /// Makes each commit write its payloads to the holders first, for a script that aims at that step.
+    pub fn without_inline_commits(mut self) -> Self {
+        self.config.nvme.max_inline_commit_size = ByteSize(0);
         self
     }
 }

@@ -12,7 +12,9 @@ use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
 use tiermem_verify::simulation::ClusterOptions;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::fixture::{run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    run_payloads_first_script, run_script, run_script_with_options, sleep_seconds, wait_until,
+};
 
 const NAMESPACE: &str = "admission";
 
@@ -232,7 +234,7 @@ fn retried_stream_gets_its_result_from_a_full_tier() -> Result<()> {
 
 #[test]
 fn commit_that_waits_for_space_holds_no_slot() -> Result<()> {
-    run_script(async |scenario| {
+    run_payloads_first_script(async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
         scenario
             .cluster

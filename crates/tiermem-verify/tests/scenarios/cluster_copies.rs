@@ -242,7 +242,7 @@ fn idle_cluster_sends_few_requests_for_its_claim() -> Result<()> {
 #[test]
 fn node_that_has_run_in_a_copy_stops_in_the_original() -> Result<()> {
     for kind in [CopyKind::Files, CopyKind::Readdressed] {
-        let result = run_script(async |scenario| {
+        let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
             let cluster = &scenario.cluster;
             archive_groups(scenario, 0..3).await?;
             cluster.power_off_all();
@@ -290,7 +290,10 @@ async fn run_drill(
     start_cluster(&copy).await?;
     change_copy(scenario, &copy).await?;
     if takes_ownership {
-        get_control_service(&copy)?.take_archive_ownership().await?;
+        // The leadership of the control group may be returning to its preferred node.
+        let service = get_control_service(&copy)?;
+        let is_owner = async || service.take_archive_ownership().await.is_ok();
+        wait_until("the copy takes the ownership", 5, is_owner).await?;
     }
     sleep_seconds(3).await;
     copy.power_off_all();
@@ -299,7 +302,7 @@ async fn run_drill(
 
 fn check_drilled_nodes_stop(takes_ownership: bool) -> Result<()> {
     for (kind, restored_count) in [(CopyKind::Files, 1), (CopyKind::Readdressed, 2)] {
-        let result = run_script(async |scenario| {
+        let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
             let copy = run_drill(scenario, kind, takes_ownership).await?;
             for index in 0..restored_count {
                 scenario.cluster.restore_image(index, &copy.capture_image(index));
@@ -352,7 +355,7 @@ fn unchanged_nodes_and_older_backups_follow_three_restored_nodes() -> Result<()>
 #[test]
 fn drilled_node_stops_in_an_original_that_counts_as_a_copy() -> Result<()> {
     for has_moved_before_drill in [true, false] {
-        let result = run_script(async |scenario| {
+        let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
             let cluster = &scenario.cluster;
             let copy_directories = || {
                 cluster.power_off_all();

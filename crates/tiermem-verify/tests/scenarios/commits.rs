@@ -7,7 +7,10 @@ use tiermem_proto::Tier;
 use tiermem_verify::history::{Commit, CommitOutcome};
 use tiermem_verify::simulation::ClusterOptions;
 
-use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    Scenario, run_payloads_first_script, run_script, run_script_with_options, sleep_seconds,
+    wait_until,
+};
 
 /// Kills the leader between the apply of an append and its reply.
 pub async fn lose_reply(scenario: &Scenario) -> Result<()> {
@@ -62,7 +65,7 @@ fn lone_conditional_writer_never_conflicts_during_migrations() -> Result<()> {
 
 #[test]
 fn commit_whose_copies_were_collected_is_not_acknowledged_without_them() -> Result<()> {
-    run_script(async |scenario| {
+    run_payloads_first_script(async |scenario| {
         let breakpoint = scenario.breakpoints.set("Commit.after_copies");
         let (client, commit) =
             (scenario.connect_directly(scenario.find_leader()?)?, scenario.build_turn());

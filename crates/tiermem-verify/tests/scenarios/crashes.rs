@@ -194,7 +194,7 @@ fn check_crashes(operation: Operation, step: &str) -> Result<()> {
     let crashes = crashes.map(|crash| (crash, false)).into_iter().chain(inline_crash);
     for (seed, (crash, is_inline)) in (0..).zip(crashes) {
         let options = ClusterOptions::new(seed);
-        let mut options = if is_inline { options.with_inline_commits() } else { options };
+        let mut options = if is_inline { options } else { options.without_inline_commits() };
         if operation == Operation::SpaceRelief {
             options.config.nvme.capacity = ByteSize::mib(4);
         }
@@ -211,6 +211,7 @@ fn compaction_of_a_large_group_has_no_release_step() -> Result<()> {
         run_script_with_options(ClusterOptions::new(0), async |scenario| {
             scenario.write_fillers(0).await?;
             prepare_operation(scenario, operation).await?;
+            scenario.wait_for_write_back().await?;
             let release = scenario.breakpoints.set(&format!("{operation:?}.before_release"));
             drop(run_to_step(scenario, operation, &format!("{operation:?}.after_staging")).await?);
             ensure!(release.wait_for_hit().await.is_err(), "{operation:?} has a release step");

@@ -11,7 +11,10 @@ use tiermem_verify::history::CommitOutcome;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
 use tiermem_verify::workload::Store;
 
-use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    Scenario, run_payloads_first_script, run_script, run_script_with_options, sleep_seconds,
+    wait_until,
+};
 
 /// Gives group 0 one warm payload. Returns its local copy, its archive copy and its holder.
 async fn create_warm_payload(scenario: &Scenario) -> Result<(Location, Location, usize)> {
@@ -36,6 +39,7 @@ async fn wait_for_repair(scenario: &Scenario, damaged: Location) -> Result<()> {
 fn scrub_repairs_a_bit_flip_without_a_read() -> Result<()> {
     run_script(async |scenario| {
         scenario.write_turns().await?;
+        scenario.wait_for_write_back().await?;
         for index in 0..3 {
             let location = scenario.list_locations(0)[index];
             let holder = location.holder().and_then(|node| scenario.cluster.find_machine(node));
@@ -74,6 +78,7 @@ fn bit_flip_in_an_open_segment_blocks_neither_commits_nor_repair() -> Result<()>
     run_script(async |scenario| {
         let leader = scenario.find_leader()?;
         scenario.commit(0, scenario.build_append()).await?;
+        scenario.wait_for_write_back().await?;
         scenario.move_group(0, Tier::Nvme).await?;
         let is_on_leader = |copy: &Location| copy.holder() == Some(NodeId(leader as u32 + 1));
         let location = scenario.list_locations(0).into_iter().find(is_on_leader);
@@ -153,8 +158,10 @@ fn failed_fsync_stops_the_node() -> Result<()> {
     run_script(async |scenario| {
         let leader = scenario.cluster.get_machine(scenario.find_leader()?);
         scenario.write_turns().await?;
+        scenario.wait_for_write_back().await?;
         leader.get_storage().disk.fail_next_sync();
         scenario.write_turn(0).await?;
+        scenario.wait_for_write_back().await?;
         ensure!(leader.get_service().is_none(), "the node runs after a failed fsync");
         scenario.write_turns().await
     })
@@ -185,7 +192,7 @@ fn commits_continue_while_one_disk_is_full() -> Result<()> {
 
 #[test]
 fn cluster_refuses_commits_while_all_disks_are_full_and_then_resumes() -> Result<()> {
-    run_script(async |scenario| {
+    run_payloads_first_script(async |scenario| {
         scenario.write_turns().await?;
         scenario.cluster.list_machines().iter().for_each(|m| m.get_storage().set_full(true));
         let (namespace, group) = scenario.workload.name_group(0);

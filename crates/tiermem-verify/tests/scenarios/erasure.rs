@@ -109,7 +109,7 @@ fn group_that_is_deleted_during_a_move_is_erased() -> Result<()> {
 #[test]
 fn group_that_is_deleted_during_its_write_back_is_erased() -> Result<()> {
     for step in ["WriteBack.before_copies", "WriteBack.after_copies"] {
-        run_script_with_options(create_options().with_inline_commits(), async |scenario| {
+        run_script_with_options(create_options(), async |scenario| {
             let hit = scenario.suspend_write_back(step).await?;
             scenario.delete_group(0).await?;
             erase_group(scenario, 0).await?;

@@ -37,9 +37,28 @@ pub struct Scenario {
     tasks: RefCell<Vec<JoinHandle<()>>>,
 }
 
-/// Runs `script` on five nodes.
-pub fn run_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
-    run_script_with_options(ClusterOptions::new(0), script)
+/// Runs `script` on five nodes, once on each commit path. The error of either run is returned, so a
+/// test that expects an error calls [`run_script_with_options`].
+pub fn run_script(script: impl AsyncFnMut(&Scenario) -> Result<()>) -> Result<()> {
+    run_on_both_commit_paths(ClusterOptions::new(0), script)
+}
+
+/// Runs `script` with inline commits, and again without. A fault right after a commit hits the
+/// replicas of its payloads in the first run, and their holders in the second.
+pub fn run_on_both_commit_paths(
+    options: ClusterOptions,
+    mut script: impl AsyncFnMut(&Scenario) -> Result<()>,
+) -> Result<()> {
+    for options in [options.clone(), options.without_inline_commits()] {
+        println!("nvme.max_inline_commit_size={}", options.config.nvme.max_inline_commit_size);
+        run_script_with_options(options, &mut script)?;
+    }
+    Ok(())
+}
+
+/// Runs `script` on five nodes without inline commits, because it aims at the holders during a commit.
+pub fn run_payloads_first_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
+    run_script_with_options(ClusterOptions::new(0).without_inline_commits(), script)
 }
 
 /// Runs `script`, then ends all faults and checks the redundancy, a new commit and the history.
@@ -260,7 +279,7 @@ impl Scenario {
         Ok(())
     }
 
-    /// The copies of all live payloads of `group`.
+    /// The copies of all live payloads of `group`. An inline payload has none until its write-back.
     pub fn list_locations(&self, group: usize) -> Vec<Location> {
         let (namespace, name) = self.workload.name_group(group);
         let key = GroupKey::new(DEFAULT_TENANT, &namespace, &name);

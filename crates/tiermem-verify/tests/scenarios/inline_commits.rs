@@ -14,7 +14,7 @@ use crate::fixture::{Scenario, run_script_with_options, sleep_seconds, wait_unti
 
 /// Runs `script` on five nodes whose small commits are inline.
 pub fn run_inline_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
-    run_script_with_options(ClusterOptions::new(0).with_inline_commits(), script)
+    run_script_with_options(ClusterOptions::new(0), script)
 }
 
 impl Scenario {
@@ -92,7 +92,7 @@ fn inline_payloads_survive_two_lost_disks_and_a_power_cut_at_each_step() -> Resu
 /// Every replica ends with a state that it has downloaded, and no log has the commits any more.
 #[test]
 fn snapshots_carry_inline_payloads() -> Result<()> {
-    let mut options = ClusterOptions::new(0).with_inline_commits();
+    let mut options = ClusterOptions::new(0);
     options.config.cluster.log_retention = ByteSize(0);
     run_script_with_options(options, async |scenario| {
         let _breakpoints: Vec<_> =
@@ -163,7 +163,7 @@ pub async fn overwrite_during_stream(scenario: &Scenario) -> Result<()> {
 
 #[test]
 fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
-    let mut options = ClusterOptions::new(0).with_inline_commits();
+    let mut options = ClusterOptions::new(0);
     options.config.nvme.capacity = ByteSize::mib(4);
     options.config.archive.durable = Some(false);
     run_script_with_options(options, async |scenario| {
@@ -190,7 +190,7 @@ fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
 
 #[test]
 fn logs_retain_inline_bytes_only_for_an_absent_member_and_within_a_limit() -> Result<()> {
-    let mut options = ClusterOptions::new(0).with_inline_commits();
+    let mut options = ClusterOptions::new(0);
     options.config.cluster.log_retention = ByteSize::mib(1);
     run_script_with_options(options, async |scenario| {
         scenario.cluster.power_off(scenario.list_followers()?[0]);

@@ -9,7 +9,8 @@ use tiermem_proto::{ErrorKind, Tier, api};
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::fixture::{
-    DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+    DATA_SHARD, Scenario, run_payloads_first_script, run_script, run_script_with_options,
+    sleep_seconds, wait_until,
 };
 
 const CONTROL_SHARD: u32 = 0;
@@ -100,6 +101,7 @@ fn run_deposed_leader(is_leader_kept: bool) -> Result<()> {
         cluster.get_machine(old_leader).set_paused(true);
         cluster.partition(&[old_leader]);
         scenario.write_turn(1).await?;
+        scenario.wait_for_write_back().await?;
         // Three of the four machines hold the payloads of the second turn. One of them is kept.
         let (new_leader, holders) = (scenario.find_leader()?, scenario.list_holders(1));
         ensure!(holders.len() == 3 && !holders.contains(&old_leader), "holders={holders:?}");
@@ -138,6 +140,7 @@ fn three_destroyed_machines_need_accept_data_loss() -> Result<()> {
             scenario.write_turn(1).await?;
             scenario.move_group(1, Tier::Archive).await?;
             scenario.write_turn(0).await?;
+            scenario.wait_for_write_back().await?;
             sleep_seconds(1).await;
             let destroyed = Vec::from_iter(scenario.list_holders(0));
             let survivors: Vec<_> = (0..5).filter(|index| !destroyed.contains(index)).collect();
@@ -334,7 +337,7 @@ fn data_path_works_while_the_control_group_is_down() -> Result<()> {
 /// a committed release of that shard.
 #[test]
 fn holder_without_a_replica_deletes_no_segment_without_a_release() -> Result<()> {
-    run_script(async |scenario| {
+    run_payloads_first_script(async |scenario| {
         let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
         let holder = followers[0];
         cluster.wipe_metadata(holder);

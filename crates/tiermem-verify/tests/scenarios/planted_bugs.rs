@@ -5,7 +5,7 @@ use tiermem_proto::Tier;
 use tiermem_proto::fault::{self, Bug};
 use tiermem_verify::simulation::run_seed;
 
-use crate::fixture::{Scenario, run_script};
+use crate::fixture::{Scenario, run_payloads_first_script, run_script};
 use crate::inline_commits::{self, run_inline_script};
 use crate::promotions::Change;
 use crate::{commits, known_faults, membership, promotions};
@@ -50,7 +50,7 @@ fn check_seeds(bug: Bug, expected: &str) -> Result<()> {
 
 #[test]
 fn script_catches_two_copies() -> Result<()> {
-    check_script(Bug::TwoCopies, "too few copies", Scenario::write_turns)
+    check_run(Bug::TwoCopies, "too few copies", || run_payloads_first_script(Scenario::write_turns))
 }
 
 #[test]

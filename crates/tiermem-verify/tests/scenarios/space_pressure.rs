@@ -25,8 +25,7 @@ fn run_with_shards(
     shard_count: u32,
     script: impl AsyncFnOnce(&Scenario) -> Result<()>,
 ) -> Result<()> {
-    let mut options =
-        ClusterOptions { shard_count, ..ClusterOptions::new(0).with_inline_commits() };
+    let mut options = ClusterOptions { shard_count, ..ClusterOptions::new(0) };
     options.config.nvme.scrub_interval = Duration::from_hours(24);
     options.config.cluster.log_retention = ByteSize::mib(1);
     run_script_with_options(options, async |scenario| {

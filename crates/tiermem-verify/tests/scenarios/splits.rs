@@ -14,8 +14,8 @@ use tiermem_verify::simulation::ClusterOptions;
 use tiermem_verify::workload::Store;
 
 use crate::fixture::{
-    DATA_SHARD, GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds,
-    wait_until,
+    DATA_SHARD, GROUP_COUNT, Scenario, run_payloads_first_script, run_script,
+    run_script_with_options, sleep_seconds, wait_until,
 };
 
 const CHILD_SHARD: u32 = 2;
@@ -457,7 +457,7 @@ fn shared_pack_is_compacted_only_after_it_has_garbage() -> Result<()> {
 /// The holder has chosen the shards to ask before the split, and the parent answers after it.
 #[test]
 fn release_by_the_parent_does_not_cover_the_child() -> Result<()> {
-    run_script(async |scenario| {
+    run_payloads_first_script(async |scenario| {
         let [copies, fence] = ["Commit.after_copies", "Segment.before_fence"]
             .map(|name| scenario.breakpoints.set(name));
         let (client, commit) =

@@ -66,7 +66,7 @@ fn payload_without_a_readable_copy_is_reported_and_stops_no_backup() -> Result<(
 fn lost_payload_is_copied_from_an_earlier_backup() -> Result<()> {
     for is_inline in [true, false] {
         let options = create_options(900, 0);
-        let options = if is_inline { options.with_inline_commits() } else { options };
+        let options = if is_inline { options } else { options.without_inline_commits() };
         run_script_with_options(options, async |scenario| {
             let cluster = &scenario.cluster;
             cluster.create_backup().await?;

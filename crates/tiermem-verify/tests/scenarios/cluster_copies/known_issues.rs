@@ -31,7 +31,7 @@ fn original_refuses_a_node_of_an_identical_snapshot_that_was_killed_early() {
 #[test]
 #[should_panic(expected = "the original has deleted a pack of the copy")]
 fn copy_that_has_not_run_keeps_its_packs_after_the_restart_hold() {
-    let result = run_script(async |scenario| {
+    let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
         archive_groups(scenario, 0..2).await?;
         scenario.cluster.power_off_all();
         let _copy = scenario.cluster.create_copy(CopyKind::Files);
@@ -60,7 +60,7 @@ async fn restart_with_drilled_node(scenario: &Scenario) -> Result<Arc<Cluster>> 
 #[test]
 #[should_panic(expected = "the data shard has no leader")]
 fn four_nodes_resume_beside_a_drilled_node() {
-    let result = run_script(async |scenario| {
+    let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
         let twin = restart_with_drilled_node(scenario).await?;
         let conditions = twin.collect_statuses().into_iter().skip(1).flat_map(|s| s.conditions);
         let is_reported =

@@ -8,7 +8,7 @@ fn check_leftover_node_exits(
     index: usize,
     script: impl AsyncFnOnce(&Scenario) -> Result<Arc<Cluster>>,
 ) -> Result<()> {
-    let result = run_script(async |scenario| {
+    let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
         let copy = script(scenario).await?;
         scenario.cluster.set_foreign_machine(Some(index));
         scenario.cluster.take_disk(index, &copy);

@@ -5,16 +5,19 @@ use tiermem_proto::api;
 use tiermem_verify::simulation::ClusterOptions;
 
 use super::{declare_lost, ensure_unavailable, wait_for_replacement};
-use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    DATA_SHARD, Scenario, run_on_both_commit_paths, run_script_with_options, sleep_seconds,
+    wait_until,
+};
 
 /// Runs `script` on `node_count` nodes without the balancer. It gets the voters of the data shard.
 fn run_with_spares(
     node_count: usize,
-    script: impl AsyncFnOnce(&Scenario, Vec<usize>) -> Result<()>,
+    script: impl AsyncFn(&Scenario, Vec<usize>) -> Result<()>,
 ) -> Result<()> {
     let mut options = ClusterOptions { node_count, ..ClusterOptions::new(0) };
     options.config.cluster.max_moves_per_node = 0;
-    run_script_with_options(options, async |scenario| {
+    run_on_both_commit_paths(options, async |scenario| {
         script(scenario, list_voters(scenario, DATA_SHARD)?).await
     })
 }
@@ -111,6 +114,7 @@ fn last_holder_of_a_payload_is_not_declared_lost_after_its_replacement_as_a_vote
     run_with_spares(10, async |scenario, _| {
         let cluster = &scenario.cluster;
         scenario.write_turn(0).await?;
+        scenario.wait_for_write_back().await?;
         let holders = Vec::from_iter(scenario.list_holders(0));
         cluster.list_machines().iter().for_each(|m| m.get_storage().disk.set_out_of_space(true));
         for holder in &holders {
