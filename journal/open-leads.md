@@ -20,6 +20,5 @@ Model testers and the authors of the fixes reported these from reading the code,
 | NAMESPACE | Two concurrent pins can both pass the space check of a later shard. |
 | STATUS | `healthy` may be true while a learner that holds copies is dead. |
 | ADAPTER | If a clear through a wrapper fails with another error than `ConflictError`, the rollback of the SDK may pop foreign items. |
-| CLIENT | After an error, a Rust `Download` reports the end of its stream, so a later `write_to` returns 0. |
 
 No history has been recorded under network delay.

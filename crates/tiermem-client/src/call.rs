@@ -27,7 +27,7 @@ use crate::{Client, Error, ErrorKind, RequestId, Result, limits};
 pub(crate) const STALL_THRESHOLD: Duration = Duration::from_millis(200);
 /// A queued call checks its route again after the time that it has waited, divided by this.
 const QUEUED_CHECK_DIVISOR: u32 = 8;
-/// How many failed attempts of a stream may extend the deadline by their progress.
+/// How many failed attempts of a stream may extend the deadline without reading more of its source.
 const MAX_DEADLINE_EXTENSIONS: u32 = 3;
 
 /// What a streaming attempt tells the attempt loop.
@@ -37,6 +37,8 @@ pub(crate) struct Progress {
     pub last_time: Option<Instant>,
     /// The upload waits for its source, which is not the cluster's delay.
     pub is_waiting_for_source: bool,
+    /// The upload has read a part that no earlier attempt had.
+    pub has_read_source: bool,
     /// The request is queued, or the upload has not sent its `End` part, so it has no effect.
     pub is_incomplete: bool,
     /// The upload has replaced the request ID of its attempt.
@@ -256,8 +258,14 @@ impl Client {
                 }
                 Decision::Fail(error) => return Err(error),
             }
-            let Progress { last_time, is_waiting_for_source, .. } = *attempt.progress.lock();
+            let Progress { last_time, is_waiting_for_source, has_read_source, .. } =
+                *attempt.progress.lock();
+            if has_read_source {
+                extension_count = 0;
+            }
+            // An attempt that is refused at once has only filled the buffers of its connection.
             if let Some(time) = last_time
+                && (has_read_source || start_time.elapsed() >= STALL_THRESHOLD)
                 && extension_count < MAX_DEADLINE_EXTENSIONS
             {
                 extension_count += 1;

@@ -194,6 +194,8 @@ pub struct Download {
     /// The description of the object; its `data` is empty.
     pub object: Object,
     data: DataStream,
+    /// The error with which `data` has ended.
+    error: Option<Error>,
 }
 
 /// Opens the only object selection of `request`.
@@ -247,12 +249,13 @@ impl Download {
         let data = stream::try_unfold(download, |mut download| async {
             Ok(download.read_chunk().await?.map(|chunk| (chunk, download)))
         });
-        Ok(Some(Self { object, data: data.fuse().boxed() }))
+        Ok(Some(Self { object, data: data.fuse().boxed(), error: None }))
     }
 
     /// Writes the remaining data to `writer`, flushes it, and returns the byte count. An error of
-    /// the cluster is the source of the returned error.
+    /// the cluster is the source of the returned error, also if the stream has yielded it before.
     pub async fn write_to(mut self, mut writer: impl AsyncWrite + Unpin) -> std::io::Result<u64> {
+        self.error.take().map_or(Ok(()), Err).map_err(std::io::Error::other)?;
         let mut byte_count = 0;
         while let Some(chunk) = self.next().await.transpose().map_err(std::io::Error::other)? {
             writer.write_all(&chunk).await?;
@@ -267,6 +270,10 @@ impl Stream for Download {
     type Item = Result<Bytes>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.data.poll_next_unpin(context)
+        let item = std::task::ready!(self.data.poll_next_unpin(context));
+        if let Some(Err(error)) = &item {
+            self.error = Some(error.clone());
+        }
+        Poll::Ready(item)
     }
 }

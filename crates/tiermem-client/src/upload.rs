@@ -171,7 +171,9 @@ async fn send_upload(
                 break;
             }
             attempt.progress.lock().is_waiting_for_source = true;
+            let source_bytes = upload.source_bytes;
             let next_part = upload.read_part(index).await;
+            attempt.progress.lock().has_read_source |= upload.source_bytes > source_bytes;
             attempt.progress.lock().source_request_id = upload.source_request_id;
             attempt.progress.lock().is_waiting_for_source = false;
             attempt.record_progress();

@@ -73,6 +73,21 @@ async fn streams_outlast_the_timeout_while_they_progress() {
 }
 
 #[tokio::test]
+async fn upload_is_retried_at_a_second_failover_after_the_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let cut_connections = |cluster: &MockCluster| cluster.proxies[0].cut_connections();
+    let faults = [1, 1, 1, 1, 8].map(|size| Fault::InterruptUpload(size, cut_connections));
+    let cluster = MockCluster::start(faults).await;
+    let source = stream::iter(0..8).then(async |_| {
+        tokio::time::sleep(TIMEOUT / 5).await;
+        Ok(Bytes::from("a"))
+    });
+    let group = cluster.connect().with_timeout(TIMEOUT).group("n", "g");
+    group.commit().put_with("a", Put::from_stream(source)).await.unwrap();
+    assert_eq!(cluster.state.lock().value.len(), 8);
+}
+
+#[tokio::test]
 async fn download_resumes_only_at_the_same_version() {
     let hang = || [Fault::Hang(|_| {})];
     let cluster = MockCluster::start([]).await;
@@ -88,9 +103,10 @@ async fn download_resumes_only_at_the_same_version() {
     assert!(received == value);
 
     cluster.state.lock().faults.extend(hang());
-    let download = group.download("a").await.unwrap().unwrap();
+    let mut download = group.download("a").await.unwrap().unwrap();
     cluster.proxies[1].cut_connections();
     group.commit().put("a", value).await.unwrap();
-    let error = download.try_collect::<Vec<_>>().await.map(drop).unwrap_err();
+    let error = download.by_ref().try_collect::<Vec<_>>().await.map(drop).unwrap_err();
     assert!(error.message.contains("has changed"), "message: {error}");
+    download.write_to(Vec::new()).await.expect_err("the download is incomplete");
 }
