@@ -4,9 +4,8 @@
 
 **Cause.** The digest of a request covers the order of its operations, which has no meaning in Python.
 
-**Fix.** The Python client sorts `deletes` and `delete_ranges` if they are sets. The digest is a stored format, and stays.
+**Fix.** At first, the Python client sorted sets. The fix of CLIENT-16 has replaced that.
 
-**Failed attempts.** Sorting all operations caused CLIENT-14, and sorting all but files CLIENT-15. A dict or a list in another order is
-therefore still refused (CLIENT-16). That needs a digest that ignores the order.
+**Failed attempts.** Sorting all operations caused CLIENT-14, and sorting all but files CLIENT-15.
 
 **Test.** `test_retry_may_iterate_over_a_set_in_another_order`.

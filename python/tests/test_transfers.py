@@ -66,21 +66,24 @@ def test_retry_may_pass_a_file_in_place_of_bytes(client, group):
     assert results[0] == results[1]
 
 
-@pytest.mark.xfail(strict=True, raises=tiermem.InvalidArgumentError, reason="CLIENT-16")
 def test_retry_may_list_its_operations_in_another_order(client, group):
     request_id = client.create_request_id()
+    group.commit({"value-a": b"old"}, appends={"trace-b": [b"old"], "trace-c": [b"old"] * 2})
     results = [
         group.commit(
-            puts={f"value-{name}": name.encode() for name in names},
+            puts={f"value-{name}": tiermem.Put(name.encode(), if_absent=True) for name in names},
             appends={f"trace-{name}": [b"record"] for name in names},
             deletes=list(names),
             delete_ranges=[tiermem.NameRange(prefix=name) for name in names],
             if_object_versions=dict.fromkeys(names, 0),
             request_id=request_id,
         )
-        for names in ("abc", "cba")
+        for names in ("bca", "abc", "cab")
     ]
-    assert results[0] == results[1]
+    for result in results:
+        assert (result.version, list(result.skipped)) == (results[0].version, ["value-a"])
+        assert result.first_offsets == {"trace-a": 0, "trace-b": 1, "trace-c": 2}
+    assert [group.get(f"value-{name}") for name in "abc"] == [b"old", b"b", b"c"]
 
 
 def test_commit_reads_files_in_the_order_of_puts(group):
@@ -212,3 +215,7 @@ def test_get_to_a_closed_named_pipe_fails(cluster, group, tmp_path):
         with path.open("rb") as pipe:
             assert pipe.read(1) == b"\0"
         assert process.wait() == 1
+
+
+def test_deletion_of_an_empty_range_creates_no_group(group):
+    assert group.commit(delete_ranges=[tiermem.NameRange(start="k", end="k")]).version == 0

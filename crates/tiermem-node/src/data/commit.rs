@@ -70,7 +70,7 @@ pub(super) fn resolve_request_id(
     Ok(id)
 }
 
-fn convert_receipt(receipt: Receipt) -> api::CommitResponse {
+pub(super) fn convert_receipt(receipt: Receipt) -> api::CommitResponse {
     let Receipt { version, first_offsets, skipped_puts } = receipt;
     api::CommitResponse { version, first_offsets, skipped_puts }
 }

@@ -6,6 +6,7 @@ mod commit_permit;
 mod group;
 mod listing;
 mod name_ranges;
+mod operation_order;
 mod overrides;
 mod read;
 mod relay;

@@ -15,9 +15,16 @@ fn compute_upper_bound(range: &NameRange) -> Vec<u8> {
     if range.end.is_empty() { prefix_end } else { prefix_end.min(range.end.clone().into_bytes()) }
 }
 
-/// Returns disjoint ranges that select the same names as `ranges`.
+/// Returns disjoint ranges that select the same names as `ranges`. At least one remains, because a
+/// commit without operations would create its group.
 pub(super) fn remove_overlaps(mut ranges: Vec<NameRange>) -> Vec<NameRange> {
-    ranges.retain(|range| *get_lower_bound(range).as_bytes() < *compute_upper_bound(range));
+    let can_select =
+        |range: &NameRange| *get_lower_bound(range).as_bytes() < *compute_upper_bound(range);
+    if !ranges.iter().any(can_select) {
+        ranges.truncate(1);
+        return ranges;
+    }
+    ranges.retain(can_select);
     ranges.sort_by_cached_key(|range| {
         (get_lower_bound(range).to_owned(), Reverse(compute_upper_bound(range)))
     });
@@ -60,6 +67,7 @@ mod tests {
         for index in (0..125 * 125 * 125).step_by(101) {
             let ranges = [1, 125, 125 * 125].map(|unit| create_range(index / unit));
             let disjoint = remove_overlaps(ranges.to_vec());
+            assert!(!disjoint.is_empty(), "{ranges:?}");
             for name in &names {
                 let expected = count_matches(&ranges, name).min(1);
                 assert_eq!(count_matches(&disjoint, name), expected, "{name:?} in {ranges:?}");

@@ -7,18 +7,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource, get_deadline, run_with_deadline};
 use tiermem_holder::{InlineReservation, Pin, is_cacheable, select_lifetime};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
-use tiermem_proto::{Error, GroupKey, Location, PayloadId, Result, api, codec};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Location, PayloadId, Result, api, codec};
 use tiermem_replica::Shard;
-use tiermem_shard::{NewPayload, ObjectKind, accounting, query};
+use tiermem_shard::{NewPayload, ObjectKind, WriteOutcome, accounting, query};
 use tiermem_storage::Payload;
 use tiermem_storage::segment::SegmentWrite;
 
 use super::caller::{Caller, TenantScope};
 use super::commit::{self, PreparedCommit};
 use super::commit_permit::CommitPermit;
+use super::operation_order::{ValueOrder, sort_operations};
 use super::subtask::Subtask;
 use crate::node::Node;
 use crate::quota::{CommitQuota, QuotaReservation};
@@ -206,13 +208,60 @@ impl CommitUpload {
     /// Makes the remaining payloads durable, unless the entry carries them, and commits.
     pub async fn finish(mut self) -> Result<api::CommitResponse> {
         let request = commit::resolve_request_id(&self.node, &self.shard, self.request_id)?;
+        let unsorted_digest = ContentDigest::of_commit(&self.header, &self.hashers);
+        let may_sort = self.node.member.get_map().extension.cluster_version >= ClusterVersion::V5;
+        let order = may_sort.then(|| sort_operations(&mut self.header));
+        let digest = order.as_ref().map_or(unsorted_digest, |order| {
+            order.sort_values(&mut self.hashers);
+            ContentDigest::of_commit(&self.header, &self.hashers)
+        });
+        let (node, shard, group) = (self.node.clone(), self.shard.clone(), self.group.clone());
         let scope = self.scope;
-        let digest = ContentDigest::of_commit(&self.header, &self.hashers);
+        let result = self.commit_values(request, digest, order.as_ref()).await;
+        let Some(order) = order.filter(|_| digest != unsorted_digest) else { return result };
+        // An attempt before cluster version 5 has stored its result in the order of the request.
+        let find_unsorted_result = || {
+            let key = scope.convert_request_id(request, group.as_bytes());
+            let rows = shard.take_snapshot().rows;
+            node.member.check_index(query::get_request_result(&rows, key, Some(unsorted_digest)))
+        };
+        let converted = result.clone().map(|response| order.convert_response(response));
+        let may_differ = match (&result, &converted) {
+            (Ok(sorted), Ok(converted)) => sorted != converted,
+            _ => result.is_err_and(|error| error.detail.recorded),
+        };
+        match may_differ.then(find_unsorted_result) {
+            Some(Ok(Some(WriteOutcome::Duplicate(receipt)))) => {
+                Ok(commit::convert_receipt(receipt))
+            }
+            Some(Ok(Some(WriteOutcome::Refused(error))))
+                if error.kind() != ErrorKind::InvalidArgument =>
+            {
+                Err(error)
+            }
+            Some(Err(error)) => {
+                Err(Error::new(ErrorKind::OutcomeUnknown, error.message).with_request_id(request))
+            }
+            _ => converted,
+        }
+    }
+
+    /// `order` is that of the header, if it has been sorted.
+    async fn commit_values(
+        mut self,
+        request: api::RequestId,
+        digest: ContentDigest,
+        order: Option<&ValueOrder>,
+    ) -> Result<api::CommitResponse> {
+        let scope = self.scope;
         reach_failpoint(self.node.member.id, "Commit.before_copies").await;
         if let Err(error) = self.write_remaining_payloads().await {
             let key = scope.convert_request_id(request, self.group.as_bytes());
             let guard = scope.create_guard(digest);
             return commit::resolve_failure(&self.node, &self.shard, key, guard, error);
+        }
+        if let Some(order) = order {
+            order.sort_values(&mut self.values);
         }
         let counting = match self.quota.take() {
             Some(quota) => Some((quota, self.group.clone(), self.measure_commit()?)),
