@@ -18,7 +18,7 @@ use crate::api::{ObjectRead, ReadPart, ReadRequest, ReadResponse};
 use crate::call::Attempt;
 use crate::retry::{Failure, RetryState, Semantics};
 use crate::shard_map::Target;
-use crate::{Bytes, Client, Error, Object, Result, limits};
+use crate::{Bytes, Client, Error, Kind, Object, Result, limits};
 
 /// The data of a streamed read, split at arbitrary positions.
 pub type DataStream = BoxStream<'static, Result<Bytes>>;
@@ -198,6 +198,15 @@ pub struct Download {
     error: Option<Error>,
 }
 
+/// A selection of objects returns a trace without its records, so it would look like an empty value.
+pub(crate) fn check_value_kind(object: &Object) -> Result<()> {
+    if object.kind() == Kind::Trace {
+        let message = format!("object {:?} is a trace; use `read().trace`", object.name);
+        return Err(Error::invalid_argument(message));
+    }
+    Ok(())
+}
+
 /// Opens the only object selection of `request`.
 async fn open_object(
     client: &Client,
@@ -245,11 +254,12 @@ impl Download {
     /// `request` must select exactly one object.
     pub(crate) async fn open(client: Client, request: ReadRequest) -> Result<Option<Self>> {
         let Some((object, data)) = open_object(&client, &request).await? else { return Ok(None) };
+        let kind_error = stream::iter(check_value_kind(&object).err().map(Err));
         let download = ResumableDownload { client, request, version: object.version, data };
         let data = stream::try_unfold(download, |mut download| async {
             Ok(download.read_chunk().await?.map(|chunk| (chunk, download)))
         });
-        Ok(Some(Self { object, data: data.fuse().boxed(), error: None }))
+        Ok(Some(Self { object, data: kind_error.chain(data).fuse().boxed(), error: None }))
     }
 
     /// Writes the remaining data to `writer`, flushes it, and returns the byte count. An error of

@@ -6,6 +6,7 @@ use crate::api::{
     CommitRequest, ExplainRequest, ExplainResponse, MoveRequest, ObjectRead, PrefetchRequest,
     PrefetchResponse, ReadRequest, SetOverridesRequest, StatRequest,
 };
+use crate::download::check_value_kind;
 use crate::{
     Bytes, Client, CommitBuilder, Download, ReadBuilder, Result, StatResponse, Target, Tier,
     encode_ttl,
@@ -46,9 +47,10 @@ impl Group {
         ReadBuilder::new(self.client.clone(), self.create_read_request())
     }
 
-    /// Reads the value of one object, or `None` if it is absent.
+    /// Reads the value of one object, or `None` if it is absent. A trace is `InvalidArgument`.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(self.read().object(name).await?.data(name).cloned())
+        let object = self.read().object(name).await?.objects.remove(name);
+        object.map(|object| check_value_kind(&object).map(|()| object.data)).transpose()
     }
 
     /// Streams one object in bounded memory. Returns `None` if it is absent.

@@ -15,6 +15,10 @@ async fn trimmed_trace_keeps_its_offsets_in_reads_and_exports() {
     let commit = group.commit().append("empty", list_records(0..3)).trim_to_last("empty", 0);
     commit.trim_before("log", 5).trim_before("absent", 1).await.unwrap();
 
+    assert_eq!(group.get("log").await.unwrap_err().kind(), ErrorKind::InvalidArgument);
+    let download = group.download("log").await.unwrap().unwrap();
+    download.write_to(Vec::new()).await.expect_err("a trace has no value");
+
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().to_str().unwrap();
     cli.get_text(&["export", path, "--namespace=n"]).await;
