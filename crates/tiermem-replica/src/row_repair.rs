@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::CommittedCommand;
 use tiermem_control::RowRepair;
 use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
-use tiermem_proto::{Error, GroupKey, NodeId, ShardId, codec};
+use tiermem_proto::{Error, GroupKey, Membership, NodeId, ShardId, VOTER_COUNT, codec};
 use tiermem_shard::{list_damaged_groups, rebuild_derived_rows};
 use tiermem_storage::index::{Changes, IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError, catch_violation};
@@ -58,6 +59,8 @@ struct HaltReport {
 struct HaltExtension {
     /// The voters as of the failed entry. A halted shard cannot follow the map.
     voters: BTreeSet<NodeId>,
+    /// The other half of a joint configuration.
+    outgoing_voters: BTreeSet<NodeId>,
 }
 
 pub(crate) fn start(host: &Arc<ReplicaHost>) {
@@ -66,8 +69,9 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
         let _ = host.inbox.send(Input::AnnounceHalt(id));
         let failed = list_commands_through_failure(&shard).pop();
         let failed_index = failed.as_ref().map(|command| command.index);
-        let voters = failed.map(|command| command.membership.voters.clone()).unwrap_or_default();
-        let extension = HaltExtension { voters }.into();
+        let membership = failed.map(|command| command.membership).unwrap_or_default();
+        let Membership { voters, outgoing_voters, .. } = Membership::clone(&membership);
+        let extension = HaltExtension { voters, outgoing_voters }.into();
         let attempts = shard.halt.lock().attempts.clone();
         Ok(HaltReport {
             applied_index: shard.get_view().applied.index,
@@ -91,37 +95,58 @@ impl ReplicaHost {
         };
         let lost = self.member.cluster.get_lost_nodes();
         let nodes = map.nodes.keys().filter(|id| !lost.contains_key(id));
-        let calls = nodes.map(|id| self.member.call(*id, DescribeHalt(shard), CALL_TIMEOUT));
-        let reports = Vec::from_iter(join_all(Vec::from_iter(calls)).await.into_iter().flatten());
+        let calls = nodes.map(async |id| {
+            Some((*id, self.member.call(*id, DescribeHalt(shard), CALL_TIMEOUT).await.ok()?))
+        });
+        let reports =
+            BTreeMap::from_iter(join_all(Vec::from_iter(calls)).await.into_iter().flatten());
         let index = match request.log_index {
-            0 => reports.iter().filter_map(|report| report.failed_index).max().unwrap_or(0),
+            0 => reports.values().filter_map(|report| report.failed_index).max().unwrap_or(0),
             index => index,
         };
-        let halted = || reports.iter().filter(|report| report.failed_index == Some(index));
+        let halted = || reports.iter().filter(|(_, report)| report.failed_index == Some(index));
         let halted_count = halted().count();
-        let voters = halted().map(|report| report.extension.voters.clone()).find(|v| !v.is_empty());
-        let mut members = voters.unwrap_or_else(|| assignment.replicas.iter().copied().collect());
-        members.retain(|id| !lost.contains_key(id));
+        let mut halves = match halted().map(|(_, r)| &r.extension).find(|e| !e.voters.is_empty()) {
+            Some(extension) => [extension.voters.clone(), extension.outgoing_voters.clone()],
+            // A build of cluster version 4 names no voters.
+            None => [
+                halted()
+                    .map(|(id, _)| id)
+                    .chain(&assignment.replicas)
+                    .copied()
+                    .unique()
+                    .take(VOTER_COUNT)
+                    .collect(),
+                [].into(),
+            ],
+        };
+        halves.iter_mut().for_each(|half| half.retain(|id| !lost.contains_key(id)));
         let repair = RowRepair { shard, index, accept_data_loss: request.accept_data_loss };
         if request.log_index == 0 && !map.extension.row_repairs.contains(&repair) {
-            if 2 * halted_count <= members.len() || reports.iter().any(|r| r.applied_index >= index)
+            if !has_halted_majority(&halves, &halted().map(|(id, _)| *id).collect())
+                || reports.values().any(|report| report.applied_index >= index)
             {
                 return Err(Error::invalid_argument(format!(
                     "{halted_count} of the {} replicas of shard {shard} have halted at one log entry; a \
-                     repair needs a majority, and no replica that has applied that entry; see \
+                     repair needs a majority of the voters, and no replica that has applied that entry; see \
                      \"Violated invariants\" in docs/operations.md",
-                    members.len()
+                    halves[0].len()
                 )));
             }
             crate::submit_and_broadcast(self, tiermem_control::Command::RepairRows(repair)).await?;
         }
-        match reports.iter().find_map(|report| report.attempts.get(&repair)?.as_ref()) {
+        match reports.values().find_map(|report| report.attempts.get(&repair)?.as_ref()) {
             Some(cause) => {
                 Err(Error::invalid_argument(format!("cannot repair shard {shard}: {cause}")))
             }
             None => Ok(RepairShardResponse { log_index: index, halted_count: halted_count as u32 }),
         }
     }
+}
+
+/// Whether `halted` includes most voters of one of `halves`, so that the shard has no quorum.
+fn has_halted_majority(halves: &[BTreeSet<NodeId>], halted: &BTreeSet<NodeId>) -> bool {
+    halves.iter().any(|half| 2 * half.intersection(halted).count() > half.len())
 }
 
 async fn run_repairs(host: Arc<ReplicaHost>) {
@@ -201,4 +226,24 @@ fn repair_rows(
             ))),
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repair_needs_a_majority_of_the_voters_of_either_half() {
+        let parse_nodes = |ids: &str| ids.bytes().map(|id| NodeId(id.into())).collect();
+        let cases = [
+            ("three voters", ["12345", ""], "123", true),
+            ("two voters and a learner", ["12345", ""], "126", false),
+            ("two voters of each half", ["23456", "12345"], "126", false),
+            ("outgoing half with two lost voters", ["3456", "345"], "34", true),
+        ];
+        for (case_name, halves, halted, expected) in cases {
+            let actual = has_halted_majority(&halves.map(parse_nodes), &parse_nodes(halted));
+            assert_eq!(actual, expected, "case: {case_name}");
+        }
+    }
 }

@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use tiermem_proto::tags::{TAG_PREFIX, TagCursor};
-use tiermem_proto::{GroupKey, api};
+use tiermem_proto::{GroupKey, api, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
@@ -77,20 +77,45 @@ impl Writer<'_> {
     /// Deletes the row `key` of an object or a chunk, and the row of the tag that it may be.
     pub fn delete_object_row(&mut self, key: &[u8]) -> Result<()> {
         self.delete(key);
-        // Few objects are tags, so a search for the prefix spares the others the decoding.
-        let has_prefix = key.windows(TAG_PREFIX.len()).any(|part| part == TAG_PREFIX.as_bytes());
-        if !has_prefix || key[0] != Table::Objects as u8 {
-            return Ok(());
-        }
-        let key = Bytes::copy_from_slice(key);
-        let mut reader = KeyReader::new(&key);
-        let (group, created_version) = (reader.read_group()?, reader.read_integer()?);
-        let prefix_length = keys::encode_object(&group, created_version, "").len();
-        match keys::decode_object_name(&key, prefix_length)?.strip_prefix(TAG_PREFIX) {
-            Some(tag) => self.set_tag(&group, created_version, tag, false),
+        match decode_tag_object(key)? {
+            Some((group, created_version, tag)) => {
+                self.set_tag(&group, created_version, &tag, false)
+            }
             None => Ok(()),
         }
     }
+
+    /// Adds the row of each tag. Both tables of the index must be empty.
+    pub fn index_all_tags(&mut self) -> Result<()> {
+        let mut tags = Vec::new();
+        for row in keys::RowRange::of_table(Table::Objects).scan(&self.rows) {
+            let (key, value) = row?;
+            let is_value = || matches!(codec::decode(&value), Ok(ObjectRow::Value { .. }));
+            tags.extend(decode_tag_object(&key)?.filter(|_| is_value()));
+        }
+        for (group, created_version, tag) in tags {
+            let record = rows::get_group_row(&self.rows, &group)?;
+            if !tag.is_empty() || record.is_some_and(|r| r.created_version == created_version) {
+                self.set_tag(&group, created_version, &tag, true)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Decodes the group, its creation version and the tag, if `key` is of an object with the name of a tag.
+fn decode_tag_object(key: &[u8]) -> Result<Option<(GroupKey, u64, String)>> {
+    // Few objects are tags, so a search for the prefix spares the others the decoding.
+    let has_prefix = key.windows(TAG_PREFIX.len()).any(|part| part == TAG_PREFIX.as_bytes());
+    if !has_prefix || key[0] != Table::Objects as u8 {
+        return Ok(None);
+    }
+    let key = Bytes::copy_from_slice(key);
+    let mut reader = KeyReader::new(&key);
+    let (group, created_version) = (reader.read_group()?, reader.read_integer()?);
+    let prefix_length = keys::encode_object(&group, created_version, "").len();
+    let name = keys::decode_object_name(&key, prefix_length)?;
+    Ok(name.strip_prefix(TAG_PREFIX).map(|tag| (group, created_version, tag.to_owned())))
 }
 
 /// Whether `group` exists and has `tag`. A trace with the name of a tag is none.

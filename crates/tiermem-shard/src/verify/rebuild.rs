@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{FileId, GroupKey, Membership, codec};
 use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError};
@@ -63,6 +64,7 @@ pub fn rebuild_derived_rows(
     run_step(&|writer| deleted_groups.iter().try_for_each(|group| writer.purge_group(group)))?;
     run_step(&|writer| writer.rebuild_garbage_queue())?;
     run_step(&|writer| writer.rebuild_groups())?;
+    run_step(&|writer| writer.rebuild_tags())?;
     run_step(&|writer| writer.rebuild_files())
 }
 
@@ -168,6 +170,15 @@ impl Writer<'_> {
             record.usage += payload.usage();
         }
         Ok(())
+    }
+
+    /// A replica on a build of cluster version 4 would keep its tag rows, and diverge.
+    fn rebuild_tags(&mut self) -> Result<()> {
+        if self.extension.cluster_version < ClusterVersion::V5 {
+            return Ok(());
+        }
+        self.clear_tables(&[Table::Tags, Table::TagMarkerCounts])?;
+        self.index_all_tags()
     }
 
     fn rebuild_files(&mut self) -> Result<()> {

@@ -55,6 +55,24 @@ fn repair_restores_missing_derived_rows() {
 }
 
 #[test]
+fn repair_restores_the_tag_index() {
+    let (mut shard, [tags, marker_counts]) = (create_shard(), [40, 41]);
+    shard.apply(Command::ActivateVersion(tiermem_proto::codec::version::ClusterVersion::V5));
+    let names = ["", "color"].map(|tag| format!("{}{tag}", tiermem_proto::tags::TAG_PREFIX));
+    let puts = names.iter().map(|name| build_put(name, Vec::new())).collect();
+    let mut commit = shard.build_commit(&create_key("live", "a"), puts);
+    commit.extension.has_tags = true;
+    shard.apply(Command::Commit(commit));
+    for table in [tags, marker_counts] {
+        let snapshot = shard.snapshot();
+        let mut transaction = Transaction::new(&*snapshot);
+        let (key, _) = shard.list_rows().into_iter().find(|(key, _)| key[0] == table).unwrap();
+        transaction.delete(key);
+        verify_repair(&shard, transaction);
+    }
+}
+
+#[test]
 fn repair_closes_gaps_in_the_garbage_queue() {
     let shard = create_shard();
     let snapshot = shard.snapshot();
