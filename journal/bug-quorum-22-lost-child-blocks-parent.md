@@ -11,5 +11,4 @@ election selects the newest such state. A replica that has voted since the loss 
 
 **Test.** `child_without_a_replica_resumes_from_outdated_replicas_of_its_parent`.
 
-**Limit.** An old parent that cannot split, because it is being trimmed or is in a joint configuration, makes no copy.
-If that holds for all survivors, both halves still wait.
+**Remainder.** QUORUM-26.

@@ -66,7 +66,7 @@ struct Assessment<'a> {
     newest: Option<&'a ReplicaSummary>,
     /// Whether a reachable voter has `committed`.
     is_current: bool,
-    /// Whether the request names a node that is or may be a voter.
+    /// Whether the request names a node that is or may be a voter, or empties a voter.
     is_affected: bool,
     missing_count: usize,
     /// The nodes that do not answer and may have a newer configuration than `newest`.
@@ -80,9 +80,15 @@ impl Declaration<'_> {
         let children = (self.map.split_requests.iter())
             .map(|(parent, request)| (request.child, &request.key, &self.map.shards[parent]));
         let mut floors = CommitFloors::default();
-        for (id, start_key, assignment) in children.chain(shards) {
-            let assessment = self.assess_group(id, start_key, assignment);
-            floors.0.insert(id, self.plan_floor(id, &assessment)?);
+        let mut resumed_ranges = Vec::<&KeyRange>::new();
+        // A parent has a lower ID than its children.
+        for (id, start_key, assignment) in shards.chain(children) {
+            let is_split_dropped = resumed_ranges.iter().any(|range| range.can_split_at(start_key));
+            let assessment = self.assess_group(id, start_key, assignment, is_split_dropped);
+            let floor = self.plan_floor(id, &assessment)?;
+            let resumed = assessment.newest.filter(|_| floor.is_resuming);
+            resumed_ranges.extend(resumed.and_then(|replica| replica.range.as_ref()));
+            floors.0.entry(id).or_insert(floor);
             self.check_holders(id, &assessment)?;
         }
         Ok(floors)
@@ -97,13 +103,15 @@ impl Declaration<'_> {
         id: ShardId,
         start_key: &[u8],
         assignment: &ShardAssignment,
+        is_split_dropped: bool,
     ) -> Assessment<'_> {
         let floor = self.map.extension.commit_floors.get_floor(id);
         let committed = (self.first_reports.values().filter_map(|replicas| replicas.get(&id)))
             .flat_map(|replica| [replica.applied, replica.tombstone])
             .filter(|position| floor.find_loss(*position).is_none())
             .fold(floor.position, LogPosition::max);
-        let mut replicas = BTreeMap::new();
+        // A parent that repeats a dropped split leaves these nodes without a replica of the child.
+        let (mut replicas, mut emptied) = (BTreeMap::new(), BTreeSet::new());
         for (node, summaries) in self.reports {
             let own = summaries.get(&id).filter(|replica| replica.applied.index > 0);
             // A parent that has not applied the split has the state of its child.
@@ -114,19 +122,23 @@ impl Declaration<'_> {
             let is_kept = |replica: &&ReplicaSummary| {
                 floor.find_loss(replica.applied).is_none_or(|loss| loss.survivors.contains(node))
             };
+            emptied.extend((is_split_dropped && own.is_none()).then_some(*node));
             replicas.extend(own.or(parent).filter(is_kept).map(|replica| (*node, replica)));
         }
         let voters = || replicas.iter().filter(|(node, r)| r.membership.is_voter(**node));
         let newest = voters().map(|(_, replica)| *replica).max_by_key(|replica| replica.applied);
         let current = newest.filter(|_| voters().any(|(_, r)| r.last_entry >= committed));
-        let is_empty =
-            |node: &NodeId| self.reports.contains_key(node) && !replicas.contains_key(node);
+        let is_empty = |node: &NodeId| {
+            self.reports.contains_key(node) && !replicas.contains_key(node)
+                || emptied.contains(node)
+        };
         let (is_affected, missing_count, unreachable);
         if let Some(ReplicaSummary { membership, .. }) = current {
             let count_missing = |half: &BTreeSet<NodeId>| {
                 half.iter().filter(|node| self.is_lost(node) || is_empty(node)).count()
             };
-            is_affected = self.named.iter().any(|node| membership.is_voter(*node));
+            is_affected =
+                is_split_dropped || self.named.iter().any(|node| membership.is_voter(*node));
             missing_count =
                 count_missing(&membership.voters).max(count_missing(&membership.outgoing_voters));
             unreachable = BTreeSet::new();

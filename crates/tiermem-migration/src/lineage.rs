@@ -164,6 +164,7 @@ impl Migrator {
         shard: &Shard,
         packs: Vec<PackId>,
     ) -> Result<Vec<PackId>> {
+        self.replicas.check_repeated_splits(shard)?;
         let lineage =
             self.member.check_index(query::get_shard(&shard.take_snapshot().rows))?.lineage;
         let Some(lineage) = lineage else { return Ok(packs) };

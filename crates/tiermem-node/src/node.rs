@@ -33,6 +33,8 @@ pub struct Node {
     pub(crate) archive_fetches: ArchiveFetches,
     pub(crate) failure_detector: FailureDetector,
     pub(crate) policy_votes: PolicyVotes,
+    /// The sender of the latest heartbeat that this node has refused.
+    pub(crate) refused_sender: tokio::sync::watch::Sender<tiermem_control::NodeInfo>,
 }
 
 impl Node {
@@ -65,6 +67,7 @@ impl Node {
             archive_fetches: ArchiveFetches::default(),
             failure_detector: FailureDetector::default(),
             policy_votes: PolicyVotes::default(),
+            refused_sender: Default::default(),
         }))
     }
 }

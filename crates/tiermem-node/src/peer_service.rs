@@ -36,6 +36,9 @@ impl NodeService {
             || node.member.cluster.history.is_sender_behind(from)
                 && request.decode_call::<Heartbeat>().is_some()
         {
+            if let Some(Heartbeat { info, .. }) = request.decode_call() {
+                node.refused_sender.send_replace(info);
+            }
             return Err(create_sender_error(node, from));
         }
         node.member.calls.serve_request(request).await

@@ -91,6 +91,13 @@ impl CommitFloors {
         Self(newer.map(|(id, floor)| (*id, floor.clone())).collect())
     }
 
+    /// Whether any group has an accepted loss that `other` lacks.
+    pub fn has_newer_loss(&self, other: &Self) -> bool {
+        self.0
+            .iter()
+            .any(|(id, floor)| floor.get_resume_term() > other.get_floor(*id).get_resume_term())
+    }
+
     /// Adopts the floors of `other` that supersede these.
     pub fn merge_floors(&mut self, other: &Self) {
         self.0.extend(other.select_newer(self).0);

@@ -59,6 +59,22 @@ impl ReplicaHost {
             .then_some(CommitFloor { position, ..floor })
     }
 
+    /// Fails with `Unavailable` while `shard` has the keys of a child again, because an accepted loss
+    /// has dropped its split. Its rows then say nothing about the groups and packs of that child.
+    pub fn check_repeated_splits(&self, shard: &Shard) -> Result<()> {
+        let map = self.member.get_map();
+        let end_key = map.shards.get(&shard.id).map(|assignment| &assignment.range.end);
+        if end_key.is_some_and(|key| !key.is_empty() && shard.owns(key))
+            && self.member.cluster.get_quorum_inputs(shard.id).1.get_resume_term() > 0
+        {
+            return Err(Error::unavailable(format!(
+                "shard {} is repeating a lost split",
+                shard.id
+            )));
+        }
+        Ok(())
+    }
+
     /// Describes all replicas and tombstones of this node.
     pub async fn summarize_replicas(&self) -> Result<BTreeMap<ShardId, ReplicaSummary>> {
         let (reply, receiver) = oneshot::channel();

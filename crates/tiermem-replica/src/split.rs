@@ -57,7 +57,15 @@ impl EventLoop {
         let host = self.host.clone();
         let frozen = self.replicas[&id].row.layers.clone();
         let state = frozen.open(host.member.environment.index.snapshot());
-        if !catch_violation(|| tiermem_shard::can_split(&state, &applied.membership, &key))? {
+        // An outdated parent applies no further entry, so a copy cannot wait for the end of a trim or
+        // of a joint configuration. The child finishes both.
+        let is_possible = match narrows_parent {
+            true => {
+                catch_violation(|| tiermem_shard::can_split(&state, &applied.membership, &key))?
+            }
+            false => self.replicas[&id].shard.get_range().can_split_at(&key),
+        };
+        if !is_possible {
             return Ok(());
         }
         tracing::info!(shard = %id, %child, index = applied.index, "splitting");

@@ -113,7 +113,7 @@ pub(crate) fn retain_owned_namespaces(
 }
 
 impl Writer<'_> {
-    /// Keeps one half of the range. [`can_split`] must hold.
+    /// Keeps one half of the range. `key` must be strictly inside it.
     pub fn keep_half(&mut self, half: Half, key: Bytes) -> Result<()> {
         let whole = self.shard.range.clone();
         let root_range = self.shard.lineage.take().map_or(whole.clone(), |old| old.root_range);
@@ -127,13 +127,26 @@ impl Writer<'_> {
             self.leave_backups_to_parent()?;
         }
         self.shard.range = kept.clone();
-        self.collector.trimmed_range = Some(kept);
-        self.discard(Garbage {
-            kind: GarbageKind::ForeignGroups,
-            rows: select_groups(&lost, &[]),
-        })?;
+        let mut rows = select_groups(&lost, &[]);
+        if self.collector.trimmed_range.replace(kept).is_some() {
+            self.cancel_queued_trim()?;
+            rows = RowRange::of_table(Table::Groups);
+        }
+        self.discard(Garbage { kind: GarbageKind::ForeignGroups, rows })?;
         let rows = RowRange::of_table(Table::Namespaces);
         self.discard(Garbage { kind: GarbageKind::ForeignNamespaces, rows }).map(drop)
+    }
+
+    /// Empties the queue entries of an earlier split, whose end would reveal the groups of a later one.
+    fn cancel_queued_trim(&mut self) -> Result<()> {
+        for (key, value) in self.read_rows(&RowRange::of_table(Table::Garbage), usize::MAX)? {
+            let Garbage { kind, rows } = tiermem_proto::codec::decode(&value)?;
+            if matches!(kind, GarbageKind::ForeignGroups | GarbageKind::ForeignNamespaces) {
+                let rows = RowRange { end: rows.start.clone(), ..rows };
+                self.put(&Key::from(&key), &Garbage { kind: GarbageKind::GroupRows, rows });
+            }
+        }
+        Ok(())
     }
 
     /// Reads up to `limit` groups of the other half, from the row `start` on.
@@ -141,10 +154,13 @@ impl Writer<'_> {
         let owned = self.shard.range.clone();
         let lower = KeyRange { start: Bytes::new(), end: owned.start };
         let upper = KeyRange { start: owned.end, end: Bytes::new() };
-        // Only one of the two has rows, so they are in key order.
         let ranges = [lower, upper].into_iter().filter(|range| *range != KeyRange::default());
-        let rows = ranges.flat_map(|range| scan_groups(&self.rows, range, &[], start.clone()));
-        rows.take(limit).collect()
+        let rows =
+            ranges.flat_map(|range| scan_groups(&self.rows, range, &[], start.clone()).take(limit));
+        let mut rows = rows.collect::<Result<Vec<_>>>()?;
+        rows.sort();
+        rows.truncate(limit);
+        Ok(rows)
     }
 
     /// Removes a group of the other half.

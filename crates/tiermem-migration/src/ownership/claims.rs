@@ -16,6 +16,7 @@ use tiermem_storage::pack::{ArchiveOperation, Claim, format_claim_id};
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::dropped_claims::{ClaimChallenge, describe_history};
 use super::{
     DELETION_BATCH_LENGTH, TICK_INTERVAL, authorize_deletions, get_ownership, propose_command,
 };
@@ -60,6 +61,7 @@ pub(super) struct ClaimKeeper {
     replacement: Option<(Instant, Claim)>,
     /// The start time and the result of the latest listing.
     listing: Option<(Instant, Result<(), ClaimError>)>,
+    challenge: ClaimChallenge,
     has_claim: bool,
     has_identified_service: bool,
 }
@@ -79,6 +81,7 @@ fn describe_cluster(map: &ClusterMap) -> Claim {
         write_time_us: 0,
         endpoints: replicas.iter().map(|id| map.nodes[id].info.endpoint.clone()).collect(),
         last_shard_id: find_last_shard_id(map),
+        extension: describe_history(map).into(),
     }
 }
 
@@ -161,6 +164,7 @@ impl ClaimKeeper {
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
         let mut listed = manager.store.packs.list_claims().await?;
         manager.store.packs.require_all_services().await?;
+        self.challenge.adopt_dropped_claims(manager, &listed).await?;
         let previous = get_ownership(manager);
         let is_required = previous.published_claim.is_some();
         if is_required && lacks_current_claim(&previous, &listed) {
@@ -303,13 +307,19 @@ impl ClaimKeeper {
             .await?)
     }
 
-    /// Lists the claims if that is due, or if the claim of this cluster is outdated or gone.
+    /// Lists the claims if that is due, or if the claim of this cluster is outdated, challenged or gone.
     async fn check_claim(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
+        let stored = match get_ownership(manager).published_claim {
+            Some(id) if self.replacement.is_some() => manager.store.packs.read_claim(id).await?,
+            _ => None,
+        };
+        if stored.as_ref().is_some_and(|claim| claim.extension.is_challenged) {
+            self.replacement = None;
+        }
         if let (Some((time, Ok(()))), Some((_, content))) = (&self.listing, &self.replacement)
             && time.elapsed() < MAX_LISTING_INTERVAL
             && *content == describe_cluster(&manager.member.get_map())
-            && let Some(id) = get_ownership(manager).published_claim
-            && manager.store.packs.read_claim(id).await?.is_some()
+            && stored.is_some()
         {
             return Ok(());
         }

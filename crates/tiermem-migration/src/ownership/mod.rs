@@ -10,6 +10,7 @@
 
 mod claims;
 mod copy_check;
+mod dropped_claims;
 mod fingerprints;
 mod operator;
 mod restart_hold;

@@ -22,7 +22,9 @@ use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use super::address_exchange::answer_address_exchange;
 use super::foreign_directory::ReportForeignNode;
+use super::refresh::read_committed_map;
 use super::seeds::{create_undecided_error, is_in_other_copy};
+use super::unknown_nodes::ReadCommittedMap;
 use crate::node::Node;
 use crate::service::NodeService;
 use crate::startup::start_subsystems;
@@ -94,6 +96,9 @@ impl NodeService {
                 return Err(create_undecided_error(&service.options.info));
             }
             submit(&service.get_node()?.replicas, tiermem_control::Command::Register(info)).await
+        });
+        calls.register(self, |service, ReadCommittedMap| async move {
+            Ok(read_committed_map(service.get_node()?).await)
         });
         calls.register(self, |service, ReportForeignNode(name)| async move {
             service.get_node().map(|node| node.member.report_foreign_node(&name))

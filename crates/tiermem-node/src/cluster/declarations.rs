@@ -19,6 +19,7 @@ use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
 
 use super::heartbeat::send_heartbeat;
+use super::unknown_nodes::check_unknown_nodes;
 use crate::node::Node;
 
 /// Exceeds the duration of a request, whose node may fail before it has ended it.
@@ -143,6 +144,15 @@ async fn call_peers<C: PeerCall>(
     join_all(calls).await.into_iter().flatten().collect()
 }
 
+/// Asks all nodes that are not lost for their replicas. A build of cluster version 4 does not answer.
+pub(super) async fn collect_replica_reports(node: &Node) -> ReplicaReports {
+    let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
+    let peers = Vec::from_iter(map.nodes.keys().filter(|id| !lost.contains_key(id)));
+    let request = PrepareDeclaration { request_id: 0, nodes: BTreeSet::new() };
+    let replies = call_peers(node, peers, &request).await;
+    replies.into_iter().map(|(peer, report)| (peer, report.replicas)).collect()
+}
+
 /// Tells all reachable nodes directly. The control leader records it once there is one.
 pub(crate) async fn declare_lost(
     node: &Arc<Node>,
@@ -150,6 +160,9 @@ pub(crate) async fn declare_lost(
     accept_data_loss: bool,
 ) -> Result<()> {
     let map = node.member.get_map();
+    // An accepted loss may include nodes that have joined after the map of the survivors.
+    let (names, unknown_names): (Vec<_>, Vec<_>) =
+        names.iter().partition(|name| !accept_data_loss || map.find_node(name).is_some());
     let ids = names.iter().map(|name| map.resolve_node(name)).collect::<Result<Vec<_>>>()?;
     let replies = join_all(ids.iter().map(|id| send_heartbeat(node, *id, Vec::new()))).await;
     if let Some((name, _)) = names.iter().zip(replies).find(|(_, reply)| reply.is_ok()) {
@@ -160,7 +173,8 @@ pub(crate) async fn declare_lost(
         nodes: BTreeSet::from_iter(ids),
     };
     let mut reports = ReplicaReports::new();
-    let result = execute_declaration(node, &request, accept_data_loss, &mut reports).await;
+    let result =
+        execute_declaration(node, &request, &unknown_names, accept_data_loss, &mut reports).await;
     if result.is_err() {
         let withdrawal = PrepareDeclaration { nodes: BTreeSet::new(), ..request };
         call_peers(node, reports.keys(), &withdrawal).await;
@@ -203,6 +217,7 @@ async fn collect_first_reports(
 async fn execute_declaration(
     node: &Node,
     request: &PrepareDeclaration,
+    unknown_names: &[&String],
     accept_data_loss: bool,
     first_reports: &mut ReplicaReports,
 ) -> Result<()> {
@@ -213,9 +228,19 @@ async fn execute_declaration(
     let mut declared = LostNodes::clone(&cluster.get_lost_nodes());
     lost.extend(declared.keys());
     let mut map = cluster.get_map_with_lost_nodes();
+    if let Some(name) = unknown_names.iter().find(|name| map.find_node(name).is_some()) {
+        return Err(Error::unavailable(format!("this node has only now learned of node {name:?}")));
+    }
     let floors =
         Declaration { map: &map, named, lost: &lost, accept_data_loss, first_reports, reports }
             .plan_floors()?;
+    if floors.has_newer_loss(&map.extension.commit_floors)
+        && map.extension.cluster_version >= ClusterVersion::V5
+    {
+        check_unknown_nodes(node, &map, unknown_names).await?;
+    } else if let Some(name) = unknown_names.first() {
+        map.resolve_node(name)?;
+    }
     if map.extension.cluster_version < ClusterVersion::V5 {
         declared.extend(named.iter().map(|id| (*id, accept_data_loss)));
         cluster.add_lost_nodes(declared.clone()).await?;

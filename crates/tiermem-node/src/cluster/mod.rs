@@ -15,6 +15,7 @@ mod seeds;
 mod shutdown;
 mod stored_files;
 mod tenant_deletion;
+mod unknown_nodes;
 mod versions;
 
 use std::sync::Arc;
@@ -56,5 +57,6 @@ pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {
         seed_addresses,
         stored_addresses,
     ));
+    tasks.spawn(unknown_nodes::run_sender_checks(node.clone()));
     tasks.spawn(versions::run_activations(node.clone()));
 }

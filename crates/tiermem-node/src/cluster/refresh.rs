@@ -33,14 +33,19 @@ pub(super) fn register_calls(node: &Node) {
     });
 }
 
+/// Reads a map with every committed change, if a control leader answers.
+pub(super) async fn read_committed_map(node: &Node) -> Option<ClusterMap> {
+    let read = node.replicas.call_leader(ShardId::CONTROL, ReadMap);
+    tokio::time::timeout(CALL_TIMEOUT, read).await.ok()?.ok()
+}
+
 /// Adopts a map with every change that an operator call has reported as done.
 ///
 /// Without a control leader, it adopts the newest map of all reachable nodes. That suffices if they
 /// include a majority of the control replicas, because such a call returns only after a majority of
 /// them has its change. Otherwise the result is `Unavailable`.
 pub async fn refresh_map(node: &Arc<Node>) -> Result<()> {
-    let read = node.replicas.call_leader(ShardId::CONTROL, ReadMap);
-    if let Ok(Ok(map)) = tokio::time::timeout(CALL_TIMEOUT, read).await {
+    if let Some(map) = read_committed_map(node).await {
         node.member.cluster.adopt_map(map);
         return Ok(());
     }

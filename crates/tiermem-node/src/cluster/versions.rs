@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ClusterMap, NodeState};
+use tiermem_control::{ClusterMap, NodeState, ReplicaReports};
 use tiermem_proto::codec::version::{ClusterVersion, VersionRange, get_supported_versions};
 use tiermem_proto::{Error, NodeId, Result, api};
 use tiermem_replica::{Shard, submit_and_broadcast};
@@ -17,6 +17,7 @@ use tiermem_shard::{Command, query};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
+use super::declarations::collect_replica_reports;
 use crate::node::Node;
 use crate::service::NodeService;
 
@@ -85,10 +86,22 @@ pub(super) async fn run_activations(node: Arc<Node>) {
     }
 }
 
-/// Whether `id` is draining, and the moves of all its replicas and copies have finished. Such a node
-/// stays in the map after it has stopped.
-fn is_drained(map: &ClusterMap, id: NodeId) -> bool {
-    map.nodes[&id].state == NodeState::Draining && is_replaced(map, id)
+/// Whether `id` is draining, and no shard has it as a member or a holder. Such a node stays in the map
+/// after it has stopped. The moves of the map end later, and omit the target of a redirected move, so
+/// they count only for a shard without a report.
+fn is_drained(map: &ClusterMap, reports: &ReplicaReports, id: NodeId) -> bool {
+    map.nodes[&id].state == NodeState::Draining
+        && map.shards.iter().all(|(shard_id, shard)| {
+            let replicas = reports.values().filter_map(|replicas| replicas.get(shard_id));
+            match replicas.filter(|r| r.applied.index > 0).max_by_key(|r| r.applied) {
+                _ if shard.replicas.contains(&id) => false,
+                Some(newest) => {
+                    !newest.membership.members.contains_key(&id)
+                        && !newest.holders.contains_key(&id)
+                }
+                None => shard.moves.iter().all(|change| change.source != id),
+            }
+        })
 }
 
 fn is_replaced(map: &ClusterMap, id: NodeId) -> bool {
@@ -114,9 +127,13 @@ fn check_accepted_losses(map: &ClusterMap) -> Result<()> {
 }
 
 /// Returns the newest version that any of `nodes` supports, if all that are not drained support it.
-fn select_version(mut nodes: Vec<api::NodeVersions>, map: &ClusterMap) -> Result<ClusterVersion> {
+fn select_version(
+    mut nodes: Vec<api::NodeVersions>,
+    map: &ClusterMap,
+    replicas: &ReplicaReports,
+) -> Result<ClusterVersion> {
     check_accepted_losses(map)?;
-    nodes.retain(|node| !map.find_node(&node.name).is_some_and(|id| is_drained(map, id)));
+    nodes.retain(|node| !map.find_node(&node.name).is_some_and(|id| is_drained(map, replicas, id)));
     let version = ClusterVersion(nodes.iter().map(|node| node.max_version).max().unwrap_or(0));
     let describe_obstacle = |node: &api::NodeVersions| {
         let supported = VersionRange::new(node.min_version, node.max_version);
@@ -140,14 +157,25 @@ fn select_version(mut nodes: Vec<api::NodeVersions>, map: &ClusterMap) -> Result
 impl NodeService {
     /// Serves `Admin.GetVersions`.
     pub async fn get_versions(&self) -> Result<api::ClusterVersions> {
+        Ok(self.collect_versions().await?.0)
+    }
+
+    /// Also returns the replicas of all nodes, if any node is draining.
+    async fn collect_versions(&self) -> Result<(api::ClusterVersions, ReplicaReports)> {
         let (node, map) = (self.get_node()?, self.get_map()?);
         let members =
             map.nodes.iter().filter(|(_, record)| !matches!(record.state, NodeState::Lost { .. }));
         let ids: Vec<NodeId> = members.map(|(id, _)| *id).collect();
         let fetch_report =
             |id| async move { (id, node.member.call(id, GetVersions, CALL_TIMEOUT).await) };
-        let reports: Vec<_> =
-            stream::iter(ids).map(fetch_report).buffered(MAX_CONCURRENT_CALLS).collect().await;
+        let reports = stream::iter(ids).map(fetch_report).buffered(MAX_CONCURRENT_CALLS);
+        let replicas = async {
+            match map.nodes.values().any(|record| record.state == NodeState::Draining) {
+                true => collect_replica_reports(node).await,
+                false => ReplicaReports::new(),
+            }
+        };
+        let (reports, replicas) = futures::join!(reports.collect::<Vec<_>>(), replicas);
         let (mut active, mut nodes) = (map.extension.cluster_version, Vec::new());
         for (id, report) in reports {
             let name = map.nodes[&id].info.name.clone();
@@ -162,16 +190,17 @@ impl NodeService {
                         applied_version: report.applied.0,
                     });
                 }
-                Err(_) if is_drained(&map, id) => {}
+                Err(_) if is_drained(&map, &replicas, id) => {}
                 Err(_) => nodes.push(api::NodeVersions { name, ..Default::default() }),
             }
         }
-        Ok(api::ClusterVersions { active_version: active.0, nodes })
+        Ok((api::ClusterVersions { active_version: active.0, nodes }, replicas))
     }
 
     /// Serves `Admin.FinalizeUpgrade`.
     pub async fn finalize_upgrade(&self) -> Result<api::FinalizeUpgradeResponse> {
-        let version = select_version(self.get_versions().await?.nodes, &self.get_map()?)?;
+        let (versions, replicas) = self.collect_versions().await?;
+        let version = select_version(versions.nodes, &self.get_map()?, &replicas)?;
         let command = tiermem_control::Command::ActivateVersion(version);
         let map = submit_and_broadcast(&self.get_node()?.replicas, command).await?;
         Ok(api::FinalizeUpgradeResponse { active_version: map.extension.cluster_version.0 })
@@ -199,16 +228,22 @@ mod tests {
             ..Default::default()
         }));
         map.apply(tiermem_control::Command::Drain(NodeId(1))).unwrap();
-        assert!(select_version(nodes.clone(), &map).is_err());
+        assert!(select_version(nodes.clone(), &map, &[].into()).is_err());
         let changes = map.shards.keys().map(|id| (*id, ShardChange::FinishMoves)).collect();
         map.apply(tiermem_control::Command::ChangeShards { map_version: map.version, changes })
             .unwrap();
-        assert_eq!(select_version(nodes.clone(), &map).unwrap(), ClusterVersion::V5);
+        assert_eq!(select_version(nodes.clone(), &map, &[].into()).unwrap(), ClusterVersion::V5);
+        // No move of the map names the target of a redirected move either.
+        let mut replica =
+            tiermem_control::ReplicaSummary { applied: (1, 1).into(), ..Default::default() };
+        replica.holders.insert(NodeId(1), false);
+        let replicas = [(NodeId(2), [(tiermem_proto::ShardId(1), replica)].into())].into();
+        assert!(select_version(nodes.clone(), &map, &replicas).is_err());
         map.apply(tiermem_control::Command::DeclareLost {
             node: NodeId(3),
             accept_data_loss: true,
         })
         .unwrap();
-        assert!(select_version(nodes, &map).unwrap_err().message.contains("node-3"));
+        assert!(select_version(nodes, &map, &[].into()).unwrap_err().message.contains("node-3"));
     }
 }

@@ -2,6 +2,7 @@
 
 use tiermem_control::ClusterMap;
 use tiermem_proto::ShardId;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_shard::Command;
 
 use crate::node::Node;
@@ -25,6 +26,7 @@ pub(super) async fn repeat_lost_splits(node: &Node, map: &ClusterMap) {
         // the parent as its child creates none.
         let is_lost = get_loss(child).is_some_and(|other| other == loss);
         let child = if is_lost { child } else { shard.id };
+        reach_failpoint(node.member.id, "Split.before_repetition").await;
         if let Err(error) = shard.propose(&Command::Split { child, key }).await {
             tracing::debug!(shard = %shard.id, %error, "cannot repeat a split");
         }

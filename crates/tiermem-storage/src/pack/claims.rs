@@ -24,6 +24,22 @@ pub struct Claim {
     pub endpoints: Vec<String>,
     /// The highest shard ID of the writer.
     pub last_shard_id: u32,
+    /// The default before cluster version 5.
+    pub extension: codec::Extension<ClaimExtension>,
+}
+
+/// What the survivors of an accepted loss need to know about the cluster map of the writer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClaimExtension {
+    /// Distinguishes the cluster from its copies, clones and restores.
+    pub identity: Option<u64>,
+    /// The term of the latest accepted loss in the control group, or 0.
+    pub resume_term: u64,
+    /// The nodes that are not lost.
+    pub node_names: Vec<String>,
+    /// Another history is about to adopt the claim. A writer that still runs replaces it.
+    pub is_challenged: bool,
 }
 
 /// The form of a claim ID in object names and for operators.

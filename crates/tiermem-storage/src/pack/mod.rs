@@ -40,7 +40,7 @@ use tiermem_admission::{Admission, FlowId, Resource};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
 
-pub use self::claims::{Claim, format_claim_id, parse_claim_id};
+pub use self::claims::{Claim, ClaimExtension, format_claim_id, parse_claim_id};
 use self::client::{ArchiveClient, FetchedRange};
 pub use self::connect::{PrivateService, connect, connect_private, connect_with_variables};
 pub use self::format::PackBuilder;

@@ -2,6 +2,10 @@
 
 mod availability;
 mod declarations;
+mod drained_nodes;
+mod former_voters;
+mod lost_splits;
+mod outdated_survivors;
 mod skipped_splits;
 
 use anyhow::{Context, Result, ensure};

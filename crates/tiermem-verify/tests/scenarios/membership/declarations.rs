@@ -11,7 +11,7 @@ use crate::fixture::{
 };
 
 /// Runs `script` on `node_count` nodes without the balancer. It gets the voters of the data shard.
-fn run_with_spares(
+pub(super) fn run_with_spares(
     node_count: usize,
     script: impl AsyncFn(&Scenario, Vec<usize>) -> Result<()>,
 ) -> Result<()> {
@@ -23,7 +23,7 @@ fn run_with_spares(
 }
 
 /// The voters of `shard_id`. The founders of the control group come last.
-fn list_voters(scenario: &Scenario, shard_id: u32) -> Result<Vec<usize>> {
+pub(super) fn list_voters(scenario: &Scenario, shard_id: u32) -> Result<Vec<usize>> {
     let leader = scenario.cluster.find_leader(shard_id).context("the shard has no leader")?;
     let status = scenario.get_replica_status(leader, shard_id).context("the leader has stopped")?;
     Ok(status.voter_ids.iter().rev().map(|id| *id as usize - 1).collect())

@@ -1,0 +1,89 @@
+//! All five former voters of a group return in isolation, on disks from before their replacement.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tiermem_proto::Tier;
+use tiermem_verify::simulation::{ClusterOptions, CopyKind, SimulatedClient};
+use tiermem_verify::workload::Workload;
+
+use super::declarations::{list_voters, run_with_spares};
+use super::{ensure_unavailable, wait_for_replacement};
+use crate::fixture::{DATA_SHARD, run_script_with_options, sleep_seconds};
+
+#[test]
+#[should_panic(expected = "audit: shard 1 applied index")]
+fn former_voters_with_three_rolled_back_disks_form_no_quorum() {
+    let result = run_with_spares(12, async |scenario, voters| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(0).await?;
+        sleep_seconds(6).await;
+        let images = Vec::from_iter(voters.iter().map(|machine| cluster.capture_image(*machine)));
+        cluster.power_off(voters[1]);
+        for (index, machine) in voters.iter().enumerate() {
+            cluster.power_off(*machine);
+            if index >= 2 {
+                cluster.restore_image(*machine, &images[index]);
+                cluster.get_machine(*machine).reset_directory_identity();
+            }
+            wait_for_replacement(scenario, *machine).await?;
+        }
+        scenario.write_turn(0).await?;
+        ensure!(list_voters(scenario, DATA_SHARD)?.iter().all(|voter| !voters.contains(voter)));
+        cluster.partition(&voters);
+        voters.iter().for_each(|machine| cluster.power_on(*machine));
+        ensure_unavailable(scenario, &voters, 20).await
+    });
+    result.unwrap();
+}
+
+#[test]
+fn quorum_of_former_voters_deletes_no_pack_or_replica() -> Result<()> {
+    // Among twelve nodes, the former voters of the data shard are no control quorum.
+    for (node_count, restart_count) in [(5, 1), (5, 12), (12, 1)] {
+        let mut options = ClusterOptions { node_count, ..ClusterOptions::new(0) };
+        options.config.cluster.max_moves_per_node = 0;
+        options.config.scrub.metadata_interval = Duration::from_secs(20);
+        run_script_with_options(options, async |scenario| {
+            let (cluster, voters) = (&scenario.cluster, list_voters(scenario, DATA_SHARD)?);
+            scenario.write_turn(0).await?;
+            sleep_seconds(6).await;
+            let images = Vec::from_iter(
+                voters.iter().copied().map(|machine| cluster.capture_image(machine)),
+            );
+            for machine in voters.iter().copied() {
+                cluster.add_machine();
+                cluster.power_off(machine);
+                wait_for_replacement(scenario, machine).await?;
+            }
+            let expected_version = scenario.commit(0, scenario.build_turn()).await?;
+            scenario.move_group(0, Tier::Archive).await?;
+            let packs = scenario.list_stored_packs();
+            // Only a twin continues after its audit has seen two quorums.
+            cluster.power_off_all();
+            let twin = cluster.create_copy(CopyKind::Identical);
+            twin.partition(&voters);
+            for (machine, image) in voters.iter().copied().zip(&images) {
+                twin.restore_image(machine, image);
+                twin.get_machine(machine).reset_directory_identity();
+            }
+            for _ in 0..restart_count {
+                voters.iter().copied().for_each(|machine| twin.power_off(machine));
+                (0..node_count + 5).for_each(|machine| twin.power_on(machine));
+                sleep_seconds(120 / restart_count).await;
+            }
+            twin.partition(&[]);
+            sleep_seconds(60).await;
+            voters.iter().copied().for_each(|machine| twin.power_off(machine));
+            ensure!(scenario.list_stored_packs().is_superset(&packs), "a pack was deleted");
+            let workload = Workload::new(scenario.workload.options.clone());
+            let snapshot =
+                workload.read(&SimulatedClient::new(twin.clone()), 0, None, false).await?;
+            ensure!(snapshot.version == expected_version, "version={}", snapshot.version);
+            twin.power_off_all();
+            Ok(())
+        })
+        .with_context(|| format!("node_count={node_count}, restart_count={restart_count}"))?;
+    }
+    Ok(())
+}
