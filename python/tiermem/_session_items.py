@@ -12,7 +12,8 @@ from __future__ import annotations
 
 import json
 import re
-from collections.abc import Callable, Iterable
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -217,15 +218,31 @@ def _read_added_values(group: GroupBase, tail: Tail) -> Operation[tuple[int, lis
     return version, [stored.data for stored in objects if _decode_item(stored) is not None]
 
 
-def clear_items(group: GroupBase, expected_version: int | None) -> Operation[None]:
+def remove_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
+    """Delete the oldest occurrence of each of `values`, and keep all other items."""
+    backoff = Backoff(group)
+    while True:
+        tail = yield from read_tail(group, None)
+        counts, kept_values = Counter(values), []
+        for value in encode_items(tail.items):
+            counts[value] -= 1
+            if counts[value] < 0:
+                kept_values.append(value)
+        is_unchanged = len(kept_values) == len(tail.items)
+        if is_unchanged or (yield from replace_suffix(group, tail, 0, kept_values, None)):
+            return
+        yield from backoff.wait()
+
+
+def clear_items(group: GroupBase, expected_versions: Collection[int]) -> Operation[None]:
     """Delete the items conditionally, so that a delayed commit cannot delete later ones.
 
     Raises:
-        ConflictError: The group no longer has `expected_version`, at which a compaction read it.
+        ConflictError: One of `expected_versions`, which a compaction has read, is outdated.
     """
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
-    while (version := (yield from _group.stat(group)).version) or expected_version:
-        if expected_version not in (None, version):
+    while (version := (yield from _group.stat(group)).version) or expected_versions:
+        if any(expected != version for expected in expected_versions):
             raise ConflictError(
                 f"another writer changed {group!r} during the compaction, so it is not stored"
             )

@@ -9,7 +9,6 @@ from __future__ import annotations
 import asyncio
 import weakref
 from collections.abc import Callable
-from contextvars import ContextVar
 from typing import Any, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
@@ -17,6 +16,7 @@ from agents.memory.session import _CompactionSnapshot, await_session_mutation
 from agents.memory.session_settings import coerce_session_settings, resolve_session_limit
 
 from . import _session_callers as callers
+from . import _session_compaction as compactions
 from . import _session_items as session_items
 from ._adapter import Namespace
 from ._client import AsyncClient, Client
@@ -27,20 +27,8 @@ __all__ = ["TiermemSession"]
 
 _Result = TypeVar("_Result")
 
-_MAX_INPUT_COUNT = 16
-
 _mutation_locks: weakref.WeakValueDictionary[tuple[object, ...], asyncio.Lock]
 _mutation_locks = weakref.WeakValueDictionary()
-
-_compaction_input: ContextVar[tuple[tuple[object, session_items.Tail | None], ...]]
-_compaction_input = ContextVar("compaction_input", default=())
-"""The end of the items that compactions of this task have read last, by session address."""
-
-_deferred_clear: ContextVar[TiermemSession | None] = ContextVar("deferred_clear", default=None)
-"""The session whose next `add_items` of a compaction also replaces the items, in one commit."""
-
-_refused_clear: ContextVar[tuple[object, ...] | None] = ContextVar("refused_clear", default=None)
-"""The address of the session, if the last clear of this task has raised `ConflictError`."""
 
 
 class TiermemSession(SessionABC):
@@ -61,9 +49,6 @@ class TiermemSession(SessionABC):
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         """Return the newest `limit` items, oldest first. A negative `limit` returns all."""
-        if _refused_clear.get() == self._get_address() and callers.is_undoing_failed_clear():
-            # The SDK would undo the changes of other writers. It skips that if this read fails.
-            raise ConflictError(f"the refused compaction of {self._group!r} needs no rollback")
         limit = resolve_session_limit(limit, self.session_settings)
         # The runner needs the applied limit to drop a tool output whose call was cut off.
         if history_window := self._take_history_window():
@@ -71,19 +56,20 @@ class TiermemSession(SessionABC):
         if limit == 0:
             return []
         item_count = None if limit is None or limit < 0 else limit
+        steps = self._find_steps()
         tail = await run_async(session_items.read_tail(self._group, item_count))
-        if callers.is_reading_compaction_input():
-            self._set_compaction_input(tail._replace(names=tail.names[-1:], items=[]))
+        for step in steps:
+            step.record_read(self._get_address(), tail)
         return tail.items
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
-        if self._is_undoing_replacement():
-            return
-        if _deferred_clear.get() is self and callers.find_replacement_items():
-            _deferred_clear.set(None)
+        step = self._find_calling_replacement()
+        if step and self._is_replacement_atomic(step):
             await self._atomic_replace_items(items)
         elif values := session_items.encode_items(items):
+            for step in self._find_steps("replace"):
+                step.record_append(self._get_address(), items, values)
             await self._run_mutation(session_items.append_values(self._group, values))
 
     async def pop_item(self) -> TResponseInputItem | None:
@@ -92,46 +78,62 @@ class TiermemSession(SessionABC):
 
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
-        replacement = callers.find_replacement_items() if self._is_replacement_atomic() else None
-        if replacement:
-            _deferred_clear.set(self)
-        elif replacement is not None:
-            await self._atomic_replace_items([])
-        elif not self._is_undoing_replacement():
+        address, step = self._get_address(), self._find_calling_replacement()
+        if step and self._is_replacement_atomic(step):
+            # The `add_items` that follows replaces the items in one commit.
+            step.compaction.clears.append(compactions.Clear(address, True, "deferred"))
+            if not step.output_items:
+                await self._atomic_replace_items([])
+        elif compaction := self._find_cleared_compaction():
+            values = compaction.added_values.get(address, [])
+            await self._run_mutation(session_items.remove_values(self._group, values))
+        else:
             await self._clear_items()
 
     async def _clear_items(self) -> None:
-        """Delete all items. In a compaction, that requires the version that it has read."""
-        tail, version = self._get_compaction_input(), None
-        if tail and callers.find_replacement_items() is not None:
-            version = tail.version
-        _refused_clear.set(None)
+        """Delete all items. During a replacement, that requires the version that it has read."""
+        address, clears = self._get_address(), []
+        versions: set[int] = set()
+        for step in self._find_steps("replace"):
+            versions.update(tail.version for tail in step.compaction.inputs.get(address, []))
+            clears.append(compactions.Clear(address, step.is_in_context()))
+            step.compaction.clears.append(clears[-1])
         try:
-            await self._run_mutation(session_items.clear_items(self._group, version))
+            await self._run_mutation(session_items.clear_items(self._group, versions))
         except ConflictError:
-            _refused_clear.set(self._get_address())
+            for clear in clears:
+                clear.outcome = "refused"
             raise
-        if version is not None:
-            self._set_compaction_input(None)
+        for clear in clears:
+            clear.outcome = "committed"
 
     def _get_address(self) -> tuple[object, ...]:
         """Identify the stored session, for which a wrapper may create an instance in each call."""
         return self._client._endpoints, self._group.namespace, self._group.name
 
-    def _get_compaction_input(self) -> session_items.Tail | None:
-        return dict(_compaction_input.get()).get(self._get_address())
+    def _find_steps(self, phase: compactions.Phase | None = None) -> list[compactions.Step]:
+        """Return the possible callers. All calls of an atomic compaction are in its context."""
+        return [
+            step
+            for step in compactions.find_steps(self.session_id, phase)
+            if step.is_in_context() or _find_atomic_session(step) is None
+        ]
 
-    def _set_compaction_input(self, tail: session_items.Tail | None) -> None:
-        entries = (*_compaction_input.get(), (self._get_address(), tail))
-        _compaction_input.set(entries[-_MAX_INPUT_COUNT:])
+    def _find_calling_replacement(self) -> compactions.Step | None:
+        return next((step for step in self._find_steps("replace") if step.is_in_context()), None)
 
-    def _is_undoing_replacement(self) -> bool:
-        """A replacement is atomic, so its rollback could only remove the items of other writers."""
-        return callers.is_restoring_items() and self._is_replacement_atomic()
+    def _find_cleared_compaction(self) -> compactions.Compaction | None:
+        """Return the compaction that clears the session again, in a retry or in its rollback."""
+        for step in self._find_steps():
+            expected = compactions.Clear(self._get_address(), step.is_in_context(), "committed")
+            is_rollback = step.phase == "restore" and expected.address in step.compaction.inputs
+            is_caller = step.is_in_context() or is_rollback
+            if is_caller and expected in step.compaction.list_own_clears():
+                return step.compaction
+        return None
 
-    def _is_replacement_atomic(self) -> bool:
-        """Code of the application may split, omit or redirect the calls of a compaction."""
-        return callers.has_only_sdk_wrappers(self) and not self._has_custom_storage()
+    def _is_replacement_atomic(self, step: compactions.Step) -> bool:
+        return _find_atomic_session(step) is self
 
     # The SDK compares these with the methods of a subclass before it uses the matching hook.
     _windowed_get_items = get_items
@@ -171,7 +173,9 @@ class TiermemSession(SessionABC):
         if self._has_custom_storage():
             return False
         values = session_items.encode_items(items)
-        tail = self._get_compaction_input()
+        step = self._find_calling_replacement()
+        inputs = step.compaction.inputs.get(self._get_address()) if step else None
+        tail = inputs[-1] if inputs else None
         await self._run_mutation(session_items.replace_values(self._group, values, tail))
         return True
 
@@ -200,3 +204,10 @@ class TiermemSession(SessionABC):
                 lock.release()
 
         return await await_session_mutation(run_with_lock())
+
+
+def _find_atomic_session(step: compactions.Step) -> TiermemSession | None:
+    """Return the compacted session, unless application code may split, omit or redirect calls."""
+    session = step.compaction.unwrap_session()
+    is_atomic = isinstance(session, TiermemSession) and not session._has_custom_storage()
+    return session if is_atomic else None
