@@ -19,7 +19,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | NAMESPACE | Two concurrent pins can both pass the space check of a later shard. |
 | STATUS | `healthy` may be true while a learner that holds copies is dead. |
-| ADAPTER | If a clear through a wrapper fails with another error than `ConflictError`, the rollback of the SDK may pop foreign items. |
 | CLIENT | A pipe at 500 B/s once made `tiermem put` fail after 600 s, because it sends whole chunks of 1 MiB. |
 | CLIENT | A Rust client that alternated between two runtimes once took 8 s for each call. |
 

@@ -3,6 +3,7 @@
 import operator
 import pickle
 import shutil
+import time
 from typing import Annotated, TypedDict
 from unittest import mock
 
@@ -18,6 +19,7 @@ from test_langgraph_saver import create_config, put_values
 
 from tiermem import NameRange, Put, RangeRead, UnavailableError
 from tiermem.langgraph import TiermemSaver, TiermemStore
+from tiermem.langgraph.migration import _store_items
 from tiermem.langgraph.migration.__main__ import main
 from tiermem.langgraph.migration._source import open_source
 from tiermem.langgraph.migration._threads import ThreadImport
@@ -295,6 +297,92 @@ def test_deletion_of_an_incomplete_copy_is_a_failure(backend, saver, client, nam
     assert "before its copy was complete" in capsys.readouterr().err
     client.group(namespace, ".tiermem-migration").commit(delete_group=True)
     assert (main(backend.arguments), read_questions(create_chat(saver))) == (0, "a")
+
+
+@only_sqlite
+@pytest.mark.parametrize("is_committed", [False, True])
+@pytest.mark.parametrize("is_update", [False, True])
+def test_rerun_after_an_interruption_applies_item_deletions(
+    backend, store, is_committed, is_update
+):
+    apply_changes = _store_items._apply_changes
+
+    def interrupt_copy(*arguments):
+        if is_committed:
+            apply_changes(*arguments)
+        raise UnavailableError("injected")
+
+    def put_items(number):
+        for key in ("kept", "deleted"):
+            backend.store.put(("user",), key, {"n": number})
+        backend.store.conn.execute(f"UPDATE store SET created_at = '{OLD_TIME}'")
+
+    if is_update:
+        put_items(1)
+        assert main(backend.arguments) == 0
+    put_items(2)
+    with mock.patch.object(_store_items, "_apply_changes", interrupt_copy):
+        assert main(backend.arguments) == 1
+    backend.store.delete(("user",), "deleted")
+    assert (main(backend.arguments), list_values(store)) == (0, {"kept": 2})
+    store.delete(("user",), "kept")
+    assert (main(backend.arguments), list_values(store)) == (0, {})
+
+
+@only_sqlite
+@pytest.mark.parametrize("may_have_expired", [False, True])
+def test_ttl_refresh_outlives_an_expiry_in_the_source_but_no_deletion(
+    backend, store, monkeypatch, may_have_expired
+):
+    backend.store.put(("user",), "kept", {"n": 1})
+    backend.store.put(("user",), "read", {"n": 1}, ttl=60)
+    assert main(backend.arguments) == 0
+    replace_cluster_time(monkeypatch, lambda: time.time() + 40 * 60)
+    assert store.get(("user",), "read", refresh_ttl=True)
+    backend.store.delete(("user",), "read")
+    if may_have_expired:
+        replace_cluster_time(monkeypatch, lambda: time.time() + 80 * 60)
+    expected = (1, {"kept": 1, "read": 1}) if may_have_expired else (0, {"kept": 1})
+    assert (main(backend.arguments), list_values(store)) == expected
+
+
+@only_postgresql
+def test_large_floats_are_copied_and_no_integer_is_rounded(backend, saver, capsys):
+    class State(TypedDict):
+        result: float
+
+    builder = StateGraph(State).add_node("node", lambda _: {}).add_edge(START, "node")
+    for result in (6.022e23, -1e19, 1.7e308):
+        config = CONFIG | {"metadata": {"limit": result}}
+        builder.compile(backend.saver).invoke({"result": result}, config)
+        assert main(backend.arguments) == 0
+        state = builder.compile(saver).get_state(CONFIG)
+        assert (state.values, state.metadata["limit"]) == ({"result": result}, result)
+    config = CONFIG | {"metadata": {"limit": 2**70 + 1}}
+    builder.compile(backend.saver).invoke({"result": 1.5}, config)
+    assert main(backend.arguments) == 1
+    assert "64-bit" in capsys.readouterr().err
+
+
+@only_sqlite
+def test_answers_without_a_run_id_are_reported(backend, saver, capsys, caplog):
+    def run_form(checkpointer, thread_id, run_ids):
+        for run_id in run_ids:
+            config = {"configurable": {"thread_id": thread_id}, "metadata": {"run_id": run_id}}
+            command = {"notes": []} if run_id in "04" else Command(resume=run_id)
+            create_form(checkpointer).invoke(command, config)
+
+    run_form(backend.saver, "pending", "01")
+    run_form(backend.saver, "complete", "01234")
+    run_form(saver, "native", "01234")
+    assert main(backend.arguments) == 0
+    (line,) = [line for line in capsys.readouterr().err.splitlines() if "no run ID" in line]
+    assert "'pending'" in line
+    saver.delete_for_runs(["4"])
+    assert not caplog.messages
+    saver.delete_for_runs(["3"])
+    (message,) = caplog.messages
+    assert ("complete" in message, "no run ID" in message) == (True, True)
 
 
 @only_sqlite

@@ -264,3 +264,20 @@ def test_sweeper_reports_its_end(store: TiermemStore) -> None:
     assert not future.done()
     assert store.stop_ttl_sweeper(timeout=60)
     assert future.result(0) is None
+
+
+@pytest.mark.parametrize(
+    ("config", "index"),
+    [({"fields": "text"}, None), ({"text_fields": ["text"]}, None), ({}, "text")],
+)
+def test_single_field_and_text_fields_select_the_embedded_text(client, namespace, config, index):
+    embedded = []
+
+    def embed_texts(texts):
+        embedded.extend(texts)
+        return [[1.0, 0.0] for _ in texts]
+
+    config = config | {"dims": 2, "embed": embed_texts}
+    store = TiermemStore(client, namespace=namespace, index=config)
+    store.put(("bela",), "seat", {"text": "window", "rank": 3}, index=index)
+    assert embedded == ["window"]

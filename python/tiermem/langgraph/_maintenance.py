@@ -6,6 +6,7 @@ Work that exceeds one commit is ordered so that the invariants of `_layout` hold
 from __future__ import annotations
 
 import bisect
+import logging
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -230,9 +231,17 @@ def _delete_checkpoints(group: GroupBase, run_digests: Collection[str] | None) -
         changes += dict.fromkeys(old_tags - _collect_run_tags(*retained[:2])).items()
         changes[:0] = thread.fence.create_successor().encode().items()
         try:
-            return (yield from _commit_deletion(group, changes, thread.fence.group_version))
+            yield from _commit_deletion(group, changes, thread.fence.group_version)
+            break
         except ConflictError:
             yield from backoff.wait()
+    for name in retention.find_unattributed_writes(thread.records, retained, run_digests or ()):
+        logging.getLogger("tiermem").warning(
+            "delete_for_runs kept pending writes of checkpoint %r in %r that have no run ID and "
+            "may come from a deleted run",
+            layout.parse_checkpoint_id(name),
+            group,
+        )
 
 
 def _commit_deletion(group: GroupBase, changes: Sequence[_Change], version: int) -> Operation[None]:

@@ -7,11 +7,12 @@ its version. A direct call of `put` starts no epoch, because a program that copi
 store its checkpoints in any order.
 
 Formats 1 and 2 have only the epoch 0. Their latest checkpoint is that with the greatest ID, unless
-a pointer was stored after it.
+a pointer was stored after it and names none of its ancestors.
 """
 
 from __future__ import annotations
 
+import logging
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -133,8 +134,39 @@ def sort_records(records: Sequence[Record], markers: Iterable[Object]) -> list[R
         pointer = markers_by_name.get(_format_pointer_name(checkpoint_ns))
         latest_id = _find_latest_id(greatest.name, greatest.object_version, pointer)
         name = layout.format_record_name(checkpoint_ns, latest_id)
+        if name != greatest.name and pointer and layout.EPOCH_KEY not in pointer.metadata:
+            name = _resolve_legacy_pointer(records, greatest, name, pointer.version)
         keys[name] = max(_decode_rank(pointer), greatest.get_rank()), len(records)
     return sorted(records, key=lambda record: keys[record.name])
+
+
+def has_legacy_pointer(checkpoint_ns: str, snapshot: Snapshot) -> bool:
+    """Return whether the pointer has format 2, so that only `sort_records` can validate it."""
+    pointer = snapshot.objects.get(_format_pointer_name(checkpoint_ns))
+    return pointer is not None and layout.EPOCH_KEY not in pointer.metadata
+
+
+def _resolve_legacy_pointer(
+    records: Sequence[Record], greatest: Record, target_name: str, pointer_version: int
+) -> str:
+    """Return the name of the latest record. An import renews the version of an outdated pointer."""
+    if _is_ancestor(records, target_name, greatest.name):
+        return greatest.name
+    is_imported = pointer_version == greatest.object_version
+    if is_imported and not _is_ancestor(records, greatest.name, target_name):
+        logging.getLogger("tiermem").warning(
+            "the imported checkpoints %r and %r are on branches whose order is unknown; the first "
+            "is that of the last run, and counts as the latest",
+            *map(layout.parse_checkpoint_id, (target_name, greatest.name)),
+        )
+    return target_name
+
+
+def _is_ancestor(records: Sequence[Record], ancestor_name: str, name: str | None) -> bool:
+    parent_names = {record.name: record.get_parent_name() for record in records}
+    while name and name != ancestor_name:
+        name = parent_names.pop(name, None)
+    return name == ancestor_name
 
 
 def _rank_after_parents(records: Sequence[Record], keys: dict[str, tuple[Rank, int]]) -> None:

@@ -132,17 +132,19 @@ class Reader:
         if checkpoint_id or not record or record.get_rank().checkpoint_id == latest_id:
             return record, snapshot
         backoff = Backoff(self.group)
+        is_validated = not order.has_legacy_pointer(checkpoint_ns, snapshot)
         while True:
-            record, snapshot = yield from read_record(latest_id)
-            if record:
-                return record, snapshot
-            # A deletion that is concurrent, interrupted or over a quota has not moved the pointer.
-            yield from backoff.wait()
+            if is_validated:
+                record, snapshot = yield from read_record(latest_id)
+                if record:
+                    return record, snapshot
+                # A concurrent, interrupted or over-quota deletion has not moved the pointer.
+                yield from backoff.wait()
             prefix = layout.format_prefix(layout.RECORDS, checkpoint_ns)
             records = yield from read_sorted_records(self.group, prefix, touch=self.touch)
             if not records:
                 return None, snapshot
-            latest_id = records[-1].get_rank().checkpoint_id
+            latest_id, is_validated = records[-1].get_rank().checkpoint_id, True
 
     def load_checkpoint(self, record: Record, may_have_writes: bool) -> Operation[CheckpointTuple]:
         """Fetch the values and the pending writes of `record`. Raises `RecordChangedError`."""

@@ -61,6 +61,15 @@ def select_retained(
     return retained
 
 
+def find_unattributed_writes(
+    records: Iterable[Record], retained: Retained, run_digests: Collection[str]
+) -> list[str]:
+    """Name the parents of the records of `run_digests` that keep writes without a run ID."""
+    continued = {record.get_parent_name() for record in records if record.run_digest in run_digests}
+    names = {batch.get_record_name() for batch in retained.batches if not batch.run_digest}
+    return sorted((names & continued) - retained.hidden_names)
+
+
 def _collect_dependencies(records: Sequence[Record]) -> dict[str, set[str]]:
     """Return for each record name the channels whose value depends on its parent."""
     delta_channels: dict[str, set[str]] = {}

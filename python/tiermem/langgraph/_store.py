@@ -238,7 +238,11 @@ class TiermemStore(BaseStore):
     def _extract_texts(self, op: PutOp) -> list[str]:
         if op.value is None or op.index is False:
             return []
-        paths = ((self.index_config or {}).get("fields") or ["$"]) if op.index is None else op.index
+        config: dict[str, Any] = dict(self.index_config or {})
+        # `SqliteStore` reads `text_fields` instead of `fields`.
+        default_paths = config.get("fields") or config.get("text_fields") or ["$"]
+        paths = default_paths if op.index is None else op.index
+        paths = [paths] if isinstance(paths, str) else paths
         return [text for path in paths for text in get_text_at_path(dict(op.value), path)]
 
     def _encode_vector(self, vector: Sequence[float]) -> bytes:

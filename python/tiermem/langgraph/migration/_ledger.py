@@ -30,8 +30,9 @@ class Entry(NamedTuple):
         location: The digest of the location of the source.
         run_id: Identifies the run of the migration.
         identity: Data that a thread or item of the same name in another source lacks.
-        content: The digest of the version; empty during the copy of a thread.
+        content: The digest of the version; empty during the copy of a thread or a new item.
         expires: The expiry time of an item in the source.
+        pending: The digest of a version of an item whose commit may or may not have happened.
     """
 
     location: str
@@ -39,6 +40,7 @@ class Entry(NamedTuple):
     identity: str
     content: str
     expires: str
+    pending: str = ""
 
 
 def format_entry_name(group_name: str, item_name: str = "") -> str:
@@ -67,8 +69,10 @@ class Ledger:
             _, (objects,) = run_blocking(read_ranges(self._group, ranges, touch=False))
         else:
             objects = list(self._group.read(list(names), touch=False).objects.values())
+        markers = {stored.name: layout.decode_marker(stored) for stored in objects}
         return {
-            s.name: Entry(*(layout.decode_marker(s)[k] for k in Entry._fields)) for s in objects
+            name: Entry(**{key: fields[key] for key in Entry._fields if key in fields})
+            for name, fields in markers.items()
         }
 
     def write_entries(self, entries: Mapping[str, Entry | None]) -> None:

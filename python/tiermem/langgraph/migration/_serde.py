@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import hashlib
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 import ormsgpack
@@ -57,6 +58,18 @@ def create_plain_serializer(serde: SerializerProtocol) -> SerializerProtocol:
         if isinstance(serde, EncryptedSerializer)
         else plain
     )
+
+
+def restore_floats(value: Any) -> Any:
+    """Convert back the floats that JSONB returns as integers beyond the range of MessagePack."""
+    if isinstance(value, dict):
+        return {key: restore_floats(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return list(map(restore_floats, value))
+    if isinstance(value, int) and not -(2**63) <= value < 2**64:
+        number = float(Decimal(value))
+        return number if Decimal(repr(number)) == value else value
+    return value
 
 
 def compute_digest(value: Any) -> bytes:

@@ -110,6 +110,7 @@ def _import_page(
     found = run_blocking(_group.read(group, puts)).objects
     changes: dict[str, Put | None] = {}
     entries: dict[str, Entry] = {}
+    provisional_entries: dict[str, Entry] = {}
     for name, version in versions.items():
         created = (puts[name].metadata or {})["created"]
         old_entry = old_entries.get(entry_names[name])
@@ -120,16 +121,23 @@ def _import_page(
                 changes[name] = None if items.has_expired(version.expires, now) else puts[name]
         elif items.has_expired(version.expires, now):
             continue
-        elif old_entry and not items.has_expired(float(old_entry.expires), now):
+        elif (
+            old_entry and old_entry.content and not items.has_expired(float(old_entry.expires), now)
+        ):
             # The copy cannot have expired, so the application has deleted it.
-            if old_entry.content != entry.content:
+            if entry.content not in (old_entry.content, old_entry.pending):
                 conflicts.append(name.removeprefix(items.NAME_PREFIX))
             entry = old_entry._replace(expires=entry.expires)
         else:
             changes[name] = puts[name]
         if entry != old_entry:
             entries[entry_names[name]] = entry
+        if changes.get(name):
+            provisional = _create_provisional_entry(entry, old_entry, found.get(name))
+            provisional_entries[entry_names[name]] = provisional
+            entries[entry_names[name]] = entry
     if changes:
+        ledger.write_entries(provisional_entries)
         _apply_changes(group, found, changes)
         found = run_blocking(_group.read(group, changes)).objects
     for name, put in changes.items():
@@ -137,6 +145,19 @@ def _import_page(
             raise TiermemError(f"the item {name!r} differs after the copy")
     ledger.write_entries(entries)
     return len(changes)
+
+
+def _create_provisional_entry(
+    entry: Entry, old_entry: Entry | None, stored: Object | None
+) -> Entry:
+    """Return an entry that is valid before and after the item of `entry` replaces `stored`."""
+    if not old_entry or not stored:
+        return entry._replace(content="", pending=entry.content)
+    is_committed = _Version.compute(stored).content == old_entry.pending
+    content = old_entry.pending if is_committed else old_entry.content
+    # A copy from another source is not this source's to delete.
+    content = content if old_entry.location == entry.location else ""
+    return entry._replace(content=content, expires=old_entry.expires, pending=entry.content)
 
 
 def plan_item_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[[], bool]]:
@@ -169,17 +190,21 @@ def _delete_items(ledger: Ledger, group_name: str, missing: Mapping[str, Entry])
         if entry := missing.get(format_entry_name(group_name, stored.name)):
             ledger.check_same_source(entry)
             entries[stored.name] = entry
-    conflicts = []
+    conflicts: list[str] = []
+    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
     for names in split_list(list(entries), items.PAGE_LENGTH):
         found = run_blocking(_group.read(target, names)).objects
         changes: dict[str, None] = {}
         for name, stored in found.items():
             version, entry = _Version.compute(stored), entries[name]
-            if version.content == entry.content and version.expires <= float(entry.expires):
+            # A refresh of the TTL is no change, but the source may have swept the item as expired.
+            expires = float(entry.expires)
+            is_extended = version.expires > expires and items.has_expired(expires, now)
+            if version.content in (entry.content, entry.pending) and not is_extended:
                 changes[name] = None
-            else:
-                conflicts.append(name.removeprefix(items.NAME_PREFIX))
         _apply_changes(target, found, changes)
+        remaining = run_blocking(_group.read(target, names)).objects
+        conflicts += [name.removeprefix(items.NAME_PREFIX) for name in remaining]
     if conflicts:
         raise ConflictError(
             f"the items {conflicts} were deleted in the source, but have changed in tiermem"

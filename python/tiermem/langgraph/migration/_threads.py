@@ -9,10 +9,12 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from langgraph.checkpoint.base import CheckpointTuple
+from langgraph.checkpoint.serde.types import RESUME
 
 from ... import _group
 from ..._adapter import Namespace, preserve_age, read_ranges, select_prefix
@@ -29,7 +31,7 @@ from .._reads import create_config
 from .._saver import TiermemSaver, _resolve_config
 from .._writers import Origin, WriterRegistry
 from ._ledger import GROUP_NAME, Entry, Ledger, format_entry_name
-from ._serde import compute_digest, create_plain_serializer
+from ._serde import compute_digest, create_plain_serializer, restore_floats
 from ._source import Source, decode_time
 
 _MARKER_NAME, _DIGEST_KEY = "import", "source"
@@ -192,7 +194,16 @@ class ThreadImport:
             if not marker or not fence.is_import:
                 raise
             self._copy_thread(fence, entry, is_replacement=True)
+        self._report_pending_answers(written.intersection(latest.values()))
         return True
+
+    def _report_pending_answers(self, keys: Iterable[tuple[str, ...]]) -> None:
+        """A run that has only answered an interrupt has left its ID nowhere in the source."""
+        if any(write[3] == RESUME for key in keys for write in self._read_source_writes(key)):
+            sys.stderr.write(
+                f"warning: thread {self._thread_id!r}: a pending answer to an interrupt has no "
+                "run ID, so delete_for_runs cannot delete it\n"
+            )
 
     def _format_record_names(self) -> set[str]:
         return {layout.format_record_name(key[1], key[0]) for key in self._keys}
@@ -266,7 +277,9 @@ class ThreadImport:
             raise ConflictError(f"checkpoint {checkpoint_id!r} was deleted during the copy")
         if not isinstance(saved.checkpoint, dict):
             raise TiermemError(f"checkpoint {checkpoint_id!r} is not encoded as MessagePack")
-        return saved
+        values = saved.checkpoint["channel_values"]
+        values |= {name: restore_floats(v) for name, v in values.items() if isinstance(v, int)}
+        return saved._replace(metadata=restore_floats(saved.metadata))
 
     def _read_source_writes(self, key: tuple[str, ...]) -> list[tuple[str, str, int, str, Any]]:
         """Return the task ID, task path, index, channel and value of each write, in that order."""
@@ -337,7 +350,9 @@ class ThreadImport:
                 histories = [self._source.saver.get_delta_channel_history(**arguments)]
             histories.append(saver.get_delta_channel_history(**arguments))
             digests = {
-                compute_digest([(h[c].get("seed"), h[c]["writes"]) for c in channels])
+                compute_digest(
+                    [(restore_floats(h[c].get("seed")), h[c]["writes"]) for c in channels]
+                )
                 for h in histories
             }
             if len(digests) > 1:

@@ -1,0 +1,10 @@
+# Leads of the section ADAPTER
+
+Both were bugs, and both tests were seen to fail without their fix.
+
+- **A clear through a wrapper fails with another error than `ConflictError`.** The SDK's rollback popped the items of other writers, and
+  after a failed `add_items` it cleared them. The fix of ADAPTER-46 covers both. Test: `test_rollback_keeps_a_concurrent_item`.
+- **A read between two runs of a migration refreshes a TTL.** A deletion in the source then became a failure. The refresh now counts as a
+  change only after the source's expiry time, when a sweep may have removed an item that is still in use in tiermem. Test:
+  `test_ttl_refresh_outlives_an_expiry_in_the_source_but_no_deletion`. An item that changes during its deletion is now a named failure too;
+  that has no test.
