@@ -10,7 +10,8 @@ quarters of the reserve, which commits cannot take. One segment is always admitt
 
 **Cost.** On such a tier, an erasure pass rewrites 3 full segments at a time up to 4 GiB of capacity, and 15 at 20 GiB.
 
-**Not covered.** A node whose reserve is already gone, from this bug or a lowered `nvme.capacity`, needs a higher capacity or the
-deletion of all data in some segment.
+**A reserve that is already gone**, from this bug or a lowered `nvme.capacity`, left no space for any compaction. Ten seconds after a refusal without a
+deletion, compaction now gets one reserve above the lowest usage since, until that fits the capacity again. Segments can then exceed the capacity by a
+sixteenth. The free space of the device still limits them. `commits_resume_after_deletions_on_nodes_above_a_lowered_capacity` was seen to fail without this.
 
 **Tests.** `commits_resume_after_a_fifth_of_a_full_tier_is_deleted`, which fails without the fix, and `erasure_ends_on_a_full_tier`.

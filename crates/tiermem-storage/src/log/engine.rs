@@ -17,6 +17,7 @@ use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
 
 use super::engine_files::Engine;
+use super::engine_reserve::SpaceReserve;
 use super::engine_scrub::{FileLengths, is_in_use, verify_file};
 use super::engine_store::{EngineWriter, catch_read_panic, classify_error, open_engine, read_logs};
 use super::{LogStore, LogWrite, StoredLog};
@@ -30,6 +31,12 @@ const FILE_BYTES: u64 = 16 << 20;
 /// The engine copies live entries that outlast nine purges, so nine periods must exceed the time
 /// between two truncations of a group.
 const PURGE_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The size of the [`SpaceReserve`], in log files. Five leaders send at most 20 MiB of inline
+/// payloads a second.
+const RESERVE_FILE_COUNT: u64 = 2;
+/// The reserve is allocated this long after the start, when the recovery of the node has its space.
+const RESERVE_DELAY: Duration = Duration::from_secs(1);
 
 /// A [`LogStore`] on raft-engine.
 pub struct EngineLog(Arc<Supervisor>);
@@ -207,9 +214,10 @@ impl Running {
 
     fn start(directory: &str, file_bytes: u64, purge_interval: Duration) -> Result<Self> {
         let health = Arc::new(Health { directory: directory.to_owned(), failure: OnceLock::new() });
-        let file_lengths = Arc::default();
-        let engine =
-            Arc::new(health.run_read(|| open_engine(directory, file_bytes, &file_lengths))?);
+        let (file_lengths, reserve) = (Arc::default(), Arc::<SpaceReserve>::default());
+        let engine = Arc::new(
+            health.run_read(|| open_engine(directory, file_bytes, &file_lengths, &reserve))?,
+        );
         let mut writer = health.run_read(|| EngineWriter::open(engine.clone()))?;
         // A process crash can leave batches only in the page cache, and the node will rely on
         // them. On a full device the engine syncs them too, as it tries its next file.
@@ -239,7 +247,13 @@ impl Running {
         let (purge_guard, closed) = mpsc::channel();
         let (purged_engine, thread_purge_lock) = (engine.clone(), purge_lock.clone());
         let purge_thread = spawn_thread("log-purge", &health, move |health| {
-            while closed.recv_timeout(purge_interval) == Err(RecvTimeoutError::Timeout) {
+            let mut delay = purge_interval.min(RESERVE_DELAY);
+            while closed.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+                delay = purge_interval;
+                let reserve_bytes = RESERVE_FILE_COUNT * file_bytes;
+                if let Err(error) = reserve.allocate_space(&health.directory, reserve_bytes) {
+                    tracing::debug!(%error, "cannot reserve space for the Raft log");
+                }
                 let _guard = thread_purge_lock.lock();
                 if let Err(error) =
                     health.run_purge(|| purged_engine.purge_expired_files().map(drop))

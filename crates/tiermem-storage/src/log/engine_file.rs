@@ -13,6 +13,8 @@ use raft_engine::env::{Handle, WriteExt};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use super::engine_reserve::SpaceReserve;
+
 /// Starts the message of a failed sync.
 pub(super) const SYNC_FAILURE: &str = "fdatasync failed";
 
@@ -99,6 +101,7 @@ impl Handle for LogFile {
 pub(super) struct FileCursor {
     pub handle: Arc<LogFile>,
     pub offset: u64,
+    pub reserve: Arc<SpaceReserve>,
 }
 
 impl Read for FileCursor {
@@ -116,7 +119,8 @@ impl Write for FileCursor {
         {
             tail.write(buffer)?
         } else {
-            self.handle.file.write_at(buffer, self.offset).map_err(|error| match error.kind() {
+            let result = self.reserve.run_write(|| self.handle.file.write_at(buffer, self.offset));
+            result.map_err(|error| match error.kind() {
                 // After this message, the engine tries a file that awaits reuse.
                 kind @ ErrorKind::StorageFull => io::Error::new(kind, "nospace"),
                 _ => error,

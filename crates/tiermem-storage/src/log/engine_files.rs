@@ -12,12 +12,14 @@ use raft_engine::internals::parse_reserved_file_name;
 
 use super::engine_descriptors::open_with_free_descriptors;
 use super::engine_file::{FileCursor, LogFile};
+use super::engine_reserve::SpaceReserve;
 
 pub(super) type Engine = raft_engine::Engine<LogFileSystem>;
 
 #[derive(Default)]
 pub(super) struct LogFileSystem {
     recovery: Mutex<Option<Recovery>>,
+    reserve: Arc<SpaceReserve>,
 }
 
 struct Recovery {
@@ -28,8 +30,11 @@ struct Recovery {
 
 impl LogFileSystem {
     /// Starts the recovery of the files `paths`. They stay unchanged until [`Self::finish_recovery`].
-    pub fn start_recovery(paths: BTreeSet<PathBuf>) -> Self {
-        Self { recovery: Mutex::new(Some(Recovery { unopened_paths: paths, files: Vec::new() })) }
+    pub fn start_recovery(paths: BTreeSet<PathBuf>, reserve: Arc<SpaceReserve>) -> Self {
+        Self {
+            recovery: Mutex::new(Some(Recovery { unopened_paths: paths, files: Vec::new() })),
+            reserve,
+        }
     }
 
     /// Fails if a read of the recovery has failed, so that its result proves nothing.
@@ -54,7 +59,7 @@ impl LogFileSystem {
     }
 
     fn open_file(&self, path: &Path, options: &OpenOptions) -> io::Result<LogFile> {
-        let file = open_with_free_descriptors(|| options.open(path))?;
+        let file = open_with_free_descriptors(|| self.reserve.run_write(|| options.open(path)))?;
         let mut recovery = self.recovery.lock();
         let file = LogFile::new(file, recovery.is_some());
         if let Some(recovery) = &mut *recovery {
@@ -103,7 +108,7 @@ impl FileSystem for LogFileSystem {
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Reader> {
-        Ok(FileCursor { handle, offset: 0 })
+        Ok(FileCursor { handle, offset: 0, reserve: self.reserve.clone() })
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Writer> {

@@ -29,6 +29,7 @@ use super::engine_headers::check_rewrite_headers;
 use super::engine_recovery::{
     delete_unused_files, hide_unused_files, list_log_files, persist_cached_pages,
 };
+use super::engine_reserve::SpaceReserve;
 use super::engine_scrub::FileLengths;
 use super::{LogWrite, StoredLog};
 use crate::failure::{catch_recovery_panic, classify_io_error, parse_os_error};
@@ -68,6 +69,7 @@ pub(super) fn open_engine(
     directory: &str,
     file_bytes: u64,
     lengths: &Arc<FileLengths>,
+    reserve: &Arc<SpaceReserve>,
 ) -> Result<Engine, Error> {
     let path = Path::new(directory);
     durable_fs::create_directory(path, 0o700)?;
@@ -83,7 +85,7 @@ pub(super) fn open_engine(
         ..Config::default()
     };
     let paths = list_log_files(path)?.into_iter().map(|(_, path)| path);
-    let files = Arc::new(LogFileSystem::start_recovery(paths.collect()));
+    let files = Arc::new(LogFileSystem::start_recovery(paths.collect(), reserve.clone()));
     let result =
         catch_read_panic(|| Engine::open_with(config, files.clone(), vec![lengths.clone()]));
     files.check_reads()?;

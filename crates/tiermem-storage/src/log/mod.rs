@@ -7,6 +7,7 @@ mod engine_files;
 mod engine_headers;
 mod engine_purge;
 mod engine_recovery;
+mod engine_reserve;
 mod engine_scrub;
 mod engine_store;
 mod memory;

@@ -2,8 +2,10 @@
 //!
 //! Invariant: an admitted write never takes `used_bytes` beyond the capacity. A write reserves an
 //! upper bound of its size, and a segment is charged for its directory before that is written.
+//! The only exception is an [`Overdraft`].
 
 mod evacuations;
+mod overdraft;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use tiermem_proto::SegmentId;
 use tokio::time::Instant;
 
+use self::overdraft::Overdraft;
 use super::{SegmentOptions, SegmentSummary};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
@@ -48,6 +51,7 @@ pub(super) struct Catalog {
     /// The space of admitted writes that are not yet part of a segment.
     reserved_bytes: u64,
     evacuations: BTreeMap<SegmentId, evacuations::Evacuation>,
+    overdraft: Option<Overdraft>,
     /// The last measurement, adjusted by the writes since.
     device_free_bytes: u64,
     /// The device refuses the writes of the Raft log, whatever free space it reports.
@@ -66,6 +70,7 @@ impl Catalog {
             used_bytes: 0,
             reserved_bytes: 0,
             evacuations: BTreeMap::new(),
+            overdraft: None,
             device_free_bytes: 0,
             is_log_full: false,
         }
@@ -98,6 +103,10 @@ impl Catalog {
 
     pub fn remove_segment(&mut self, id: SegmentId) {
         self.used_bytes -= self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
+        self.overdraft = self.overdraft.map(|overdraft| overdraft.lower_base(self.used_bytes));
+        if self.get_limit_bytes(Priority::SpaceRelief) == self.options.capacity_bytes {
+            self.overdraft = None;
+        }
     }
 
     /// Whether the file of a segment should become a spare when the segment is deleted.
@@ -189,6 +198,10 @@ impl Catalog {
         self.used_bytes
     }
 
+    pub fn get_usable_bytes(&self) -> u64 {
+        self.used_bytes + self.reserved_bytes + self.get_available_bytes(Priority::Foreground)
+    }
+
     pub fn set_device_free_bytes(&mut self, free_bytes: u64) {
         self.device_free_bytes = free_bytes;
     }
@@ -206,6 +219,9 @@ impl Catalog {
 
     pub fn reserve_bytes(&mut self, required_bytes: u64, priority: Priority) -> Result<()> {
         if required_bytes > self.get_available_bytes(priority) {
+            if priority == Priority::SpaceRelief {
+                self.overdraft.get_or_insert_with(|| Overdraft::new(self.used_bytes));
+            }
             return Err(self.create_full_error(required_bytes, priority, ""));
         }
         self.reserved_bytes += required_bytes;
@@ -233,10 +249,22 @@ impl Catalog {
         ))
     }
 
+    fn get_reserve_bytes(&self) -> u64 {
+        let capacity_bytes = self.options.capacity_bytes;
+        (capacity_bytes / 16).max(4 * MIB).min(capacity_bytes / 4)
+    }
+
+    /// The capacity, with the overdraft if `priority` may use it.
+    fn get_limit_bytes(&self, priority: Priority) -> u64 {
+        let overdraft = self.overdraft.filter(|_| priority == Priority::SpaceRelief);
+        let limit_bytes = overdraft.map_or(0, |o| o.get_limit_bytes(self.get_reserve_bytes()));
+        self.options.capacity_bytes.max(limit_bytes)
+    }
+
     /// The bytes that writes of `priority` can use, by the capacity and by the device.
     fn compute_limits(&self, priority: Priority) -> (u64, u64) {
         let capacity_bytes = self.options.capacity_bytes;
-        let reserve_bytes = (capacity_bytes / 16).max(4 * MIB).min(capacity_bytes / 4);
+        let reserve_bytes = self.get_reserve_bytes();
         // The index and the Raft log share the device, and must be able to record a deletion.
         let headroom_bytes = (capacity_bytes / 64).clamp(32 * MIB, 1024 * MIB);
         // Only compaction may use all of the reserve: it alone returns more than it takes.
@@ -257,7 +285,7 @@ impl Catalog {
             self.reserved_bytes + reserve_bytes * quarter_count / 4 + commit_margin_bytes;
         let device_withheld_bytes = self.reserved_bytes + headroom_bytes * (4 + quarter_count) / 4;
         (
-            capacity_bytes.saturating_sub(self.used_bytes + withheld_bytes),
+            self.get_limit_bytes(priority).saturating_sub(self.used_bytes + withheld_bytes),
             if self.is_log_full {
                 0
             } else {

@@ -329,6 +329,11 @@ impl SegmentStore {
         self.files.catalog.lock().get_available_bytes(Priority::Foreground)
     }
 
+    /// The used and the available bytes, with those that running writes have reserved.
+    pub fn usable_bytes(&self) -> u64 {
+        self.files.catalog.lock().get_usable_bytes()
+    }
+
     /// Records whether the Raft log on the same device lacks space, as under a disk quota. The tier
     /// is then full too, so that leaders refuse commits instead of appending them to a blocked log.
     pub fn set_log_full(&self, is_full: bool) {

@@ -6,6 +6,7 @@ mod injection;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use raft::eraftpb::Entry;
@@ -133,6 +134,30 @@ async fn log_survives_a_failure_of_each_operation() {
         failure
     })
     .await;
+}
+
+#[tokio::test]
+async fn log_continues_with_its_reserve_when_the_device_is_full() {
+    let _lock = PROCESS_LOCK.lock().await;
+    let directory = create_directory();
+    let log = EngineLog::open(&directory).unwrap();
+    let measure_reserve = || {
+        let links = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+        let links = links.filter(|link| link.read_link().is_ok_and(|p| p.starts_with(&directory)));
+        let files = links.flat_map(fs::metadata).filter(|file| file.nlink() == 0);
+        files.map(|file| file.len()).sum::<u64>()
+    };
+    let wait_for_reserve = async {
+        while measure_reserve() < 32 << 20 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_reserve).await.unwrap();
+    let fault = Fault { errno: libc::ENOSPC, functions: WRITE_FUNCTIONS, is_persistent: false };
+    start_injection(&directory.path().join("0000000000000001.raftlog"), fault, 0);
+    let result = append_entry(&log, SHARD, 1).await;
+    assert!(stop_injection().is_some());
+    assert_eq!(result, Ok(()));
 }
 
 async fn flush_row(index: &LsmIndex, key: u8) -> Result<()> {

@@ -1,5 +1,8 @@
 //! A full NVMe tier refuses commits, and returns the space of deleted data.
 
+mod reserve;
+mod sudden;
+
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -42,6 +45,11 @@ async fn fill_tier(scenario: &Scenario) -> usize {
 async fn create_sparse_garbage(scenario: &Scenario, step: usize) -> Result<()> {
     let object_count = fill_tier(scenario).await;
     sleep_seconds(10).await;
+    delete_objects(scenario, object_count, step).await
+}
+
+/// Deletes one of each `step` of the first `object_count` objects.
+async fn delete_objects(scenario: &Scenario, object_count: usize, step: usize) -> Result<()> {
     let deletions = (0..GROUP_COUNT).map(|group| {
         let indexes = (group..object_count).step_by(GROUP_COUNT).filter(|index| index % step == 0);
         let (deletes, puts) = (indexes.map(|index| index.to_string()).collect(), Vec::new());

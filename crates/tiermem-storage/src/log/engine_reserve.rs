@@ -1,0 +1,63 @@
+//! Disk space that the Raft log keeps for the moment at which other files fill its device.
+//!
+//! Leaders learn of that about a second later, and cannot refuse a commit once they have proposed it.
+//! The log therefore takes its space from this reserve, in steps that it uses at once. The file has no
+//! name, so it ends with the process.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::OpenOptionsExt;
+
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+
+const RELEASE_STEP_BYTES: u64 = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct SpaceReserve(Mutex<Option<File>>);
+
+impl SpaceReserve {
+    /// Grows to `size_bytes` in `directory`, if the file system then still has that much free.
+    pub fn allocate_space(&self, directory: &str, size_bytes: u64) -> io::Result<()> {
+        let mut guard = self.0.lock();
+        let file = match &mut *guard {
+            Some(file) => file,
+            None => guard
+                .insert(File::options().write(true).custom_flags(libc::O_TMPFILE).open(directory)?),
+        };
+        let (length, device) = (file.metadata()?.len(), fstatvfs(&*file)?);
+        let free_bytes = device.f_bavail.saturating_mul(device.f_frsize);
+        if length < size_bytes
+            && free_bytes >= 2 * size_bytes - length
+            && let Err(error) =
+                fallocate(&*file, FallocateFlags::empty(), length, size_bytes - length)
+        {
+            // A failed call may have taken all space below a quota.
+            file.set_len(length)?;
+            return Err(error.into());
+        }
+        Ok(())
+    }
+
+    /// Runs `write`, and repeats it with released space while it fails for a lack of that.
+    pub fn run_write<T>(&self, write: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match write() {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) && self.release_step().is_some() => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns `None` if it has released nothing.
+    fn release_step(&self) -> Option<()> {
+        let guard = self.0.lock();
+        let file = guard.as_ref()?;
+        let length = file.metadata().ok()?.len();
+        (length > 0).then(|| file.set_len(length.saturating_sub(RELEASE_STEP_BYTES)))?.ok()
+    }
+}
