@@ -4,6 +4,7 @@
 //! them without a touch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -84,6 +85,25 @@ impl Engine {
         }
     }
 
+    /// Evicts a group that this shard no longer has, unless the child of a split has loaded it on
+    /// this node. The child would take the eviction for a lack of capacity, and end the hold.
+    async fn release_absent_group(&self, group: &GroupKey) {
+        let child = {
+            let leaderships = self.migrator.leaderships.read();
+            let later = leaderships.range((Bound::Excluded(self.shard.id), Bound::Unbounded));
+            let mut engines = later.map(|(_, leadership)| &leadership.engine);
+            match engines.find(|engine| engine.shard.owns(group.as_bytes())) {
+                Some(child) => child.clone(),
+                // No engine starts and loads the group while `leaderships` is locked.
+                None => return self.store.dram.evict_group(group),
+            }
+        };
+        let loaded = child.dram_targets.lock().await;
+        if !loaded.contains_key(group) {
+            self.store.dram.evict_group(group);
+        }
+    }
+
     async fn reconcile_dram_group(
         &self,
         loaded: &mut LoadedVersions,
@@ -92,7 +112,7 @@ impl Engine {
         let (dram, now) = (&self.store.dram, self.member.get_aging_time());
         let Some(record) = self.get_group(&self.shard.take_snapshot().rows, group)? else {
             loaded.remove(group);
-            dram.evict_group(group);
+            self.release_absent_group(group).await;
             return Ok(());
         };
         let placement = &record.placement;

@@ -10,6 +10,7 @@ use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::reconciler::upload_batching::MIN_UPLOAD_BYTES;
 use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
+use tiermem_shard::parts::{DUE_IMMEDIATELY, list_due_payloads};
 use tiermem_shard::{Command, Touch, query};
 
 use crate::engine::{Engine, PAGE_LENGTH, STEP_GROUP_COUNT};
@@ -114,7 +115,12 @@ impl Engine {
         let (view, mut uploads) = (self.take_view()?, Vec::new());
         if upload_bytes < MIN_UPLOAD_BYTES && jobs.len() <= PAGE_LENGTH {
             for job in list_uploads() {
-                uploads.extend(self.get_group(&view.rows, &job.group)?.map(|record| (job, record)));
+                let Some(record) = self.get_group(&view.rows, &job.group)? else { continue };
+                // The shard does not postpone a group with a payload that is due immediately.
+                let urgent = list_due_payloads(&view.rows, &job.group, &record, DUE_IMMEDIATELY, 1);
+                if self.member.check_index(urgent)?.is_empty() {
+                    uploads.push((job, record));
+                }
             }
         }
         let schedules = batcher.plan_deferrals(upload_bytes, &uploads, &view.get_context());

@@ -7,6 +7,7 @@ use tiermem_member::Warning;
 use tiermem_placement::ArchiveLatencyFilter;
 use tiermem_placement::Policy;
 use tiermem_placement::reconciler::TaskReport;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Epoch, Result};
 use tiermem_shard::{Command, ShardRecord, query};
 use tokio::time::Instant;
@@ -51,6 +52,11 @@ impl Engine {
         if !shard.excluded_holders.is_empty() {
             self.shard.propose(&Command::SetExcludedHolders(BTreeSet::new())).await?;
         }
+        let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
+        let extension = self.member.check_index(extension)?;
+        if extension.cluster_version >= ClusterVersion::V5 && !extension.has_prompt_scheduling {
+            self.shard.propose(&Command::EnablePromptScheduling).await?;
+        }
         let targets = *Policy::new(&self.member.policy.get_config()).kind_targets();
         if targets != shard.kind_targets {
             let time = self.member.get_aging_time();
@@ -64,9 +70,7 @@ impl Engine {
         let (measured, mut policy) = (self.store.packs.get_latency_p99(), self.policy.lock());
         let elapsed = state.disagreement_time.take().map(|time| time.elapsed()).unwrap_or_default();
         policy.set_archive_p99(state.latency_filter.record_measurement(measured, elapsed));
-        let mut measured_policy = policy.clone();
-        measured_policy.set_archive_p99(measured?);
-        let disagrees = measured_policy.compute_fingerprint() != policy.compute_fingerprint();
+        let disagrees = state.latency_filter.is_contradicted_by(measured?);
         state.disagreement_time = disagrees.then(Instant::now);
         disagrees.then_some(LATENCY_CHECK_INTERVAL)
     }

@@ -117,7 +117,9 @@ impl Engine {
         if !self.retain_held_group(&mut loaded, group) {
             return Err(self.create_dram_full_error(group, required_bytes));
         }
-        self.set_dram_hold(group, true).await
+        self.set_dram_hold(group, true).await?;
+        // After a split, the entry has not reached the new owner.
+        if self.shard.owns(group.as_bytes()) { Ok(()) } else { Err(Error::not_leader(None)) }
     }
 
     /// Loads the newest payloads of `group`, and returns their size.

@@ -1,6 +1,7 @@
 //! Space relief: uploads payloads and drops local copies early while the holders are nearly full.
 //! `tiermem_placement::relief` decides, and this module scans the groups and runs the jobs.
 
+mod backfill;
 mod missed_target;
 mod node_space;
 
@@ -63,7 +64,7 @@ impl Engine {
             && self.get_shard_record()?.usage.fresh_bytes > 0
         {
             let plan_job = |view: &View, group: &_, record: &_| {
-                plan_early_upload(group, record, &view.get_context())
+                plan_early_upload(&view.rows, group, record, &view.get_context())
             };
             self.migrate_groups(plan_job, false).await?;
         }
@@ -92,6 +93,7 @@ impl Engine {
         let pause = RETRY_DELAY.max(start_time.elapsed() * SCAN_PAUSE_FACTOR);
         state.survey_pause = Some((Instant::now() + pause, class));
         let Some(mut plan) = plan else { return Ok(()) };
+        tracing::debug!(shard = %self.shard.id, ?class, ?utilization, "space relief evicts data");
         let initial_bytes = self.take_view()?.local_bytes;
         let plan_job = |view: &View, group: &_, record: &_| {
             plan.plan_job(&view.rows, group, record, &view.get_context())

@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use tiermem_proto::{AgingTime, GroupKey};
-use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Schedule, Slot, Touch, query};
+use tiermem_shard::{
+    DurableTier, GroupRecord, PayloadRecord, Schedule, Slot, Target, Touch, query,
+};
 use tiermem_storage::{Result, index::IndexRead};
 
 use crate::durability::{get_restoration_time, plan_restoration};
@@ -60,6 +62,8 @@ pub(crate) struct Unsettled {
     oldest_write_time: Option<AgingTime>,
     /// That of the first observed payload, settled or not.
     first_write_time: Option<AgingTime>,
+    /// An uploaded payload has too few or too many local copies.
+    has_wrong_copy_count: bool,
 }
 
 impl Unsettled {
@@ -68,10 +72,13 @@ impl Unsettled {
         self.first_write_time.get_or_insert(payload.write_time);
         let has_copy_count =
             payload.is_cold() || payload.locations.len() == 1 + topology.get_warm_copy_count();
-        if !topology.is_backed(payload) || !has_copy_count {
+        if !topology.is_backed(payload) {
             self.first_version.get_or_insert(slot.version);
             let oldest = self.oldest_write_time.get_or_insert(payload.write_time);
             *oldest = payload.write_time.min(*oldest);
+        } else if !has_copy_count {
+            self.first_version.get_or_insert(slot.version);
+            self.has_wrong_copy_count = true;
         }
     }
 
@@ -110,6 +117,15 @@ impl Unsettled {
         let due = self.oldest_write_time.zip(policy.get_upload_delay());
         due.map_or(AgingTime::NEVER, |(time, delay)| policy.align_upload_time(time + delay))
     }
+
+    /// When an observed payload needs a job. Only an upload waits for `upload_delay`.
+    fn get_due_time(&self, context: &Context<'_>) -> AgingTime {
+        let upload_time = self.get_upload_time(context.policy);
+        match self.has_wrong_copy_count && context.policy.get_upload_delay().is_some() {
+            true => upload_time.min(context.now),
+            false => upload_time,
+        }
+    }
 }
 
 /// Decides what `group` needs now.
@@ -137,7 +153,9 @@ pub fn evaluate_group(
             && now.0 / MINUTE_US % 2 == 1
             && let Some(upload) =
                 plan_due_upload(index, group, record, &mut history, &mut unsettled, context)?
-            && Some(unsettled.get_upload_time(context.policy)) <= get_upload_cutoff(context)
+            && (unsettled.has_wrong_copy_count
+                || Some(unsettled.get_upload_time(context.policy)) <= get_upload_cutoff(context)
+                    && (!job.needs_upload() || upload.estimated_bytes != job.estimated_bytes))
         {
             return Ok(Decision::Migrate(upload));
         }
@@ -147,7 +165,9 @@ pub fn evaluate_group(
         _ if !is_archive_durable => {
             plan_restoration(group, record, context).or(parts.plan_due_job()?)
         }
-        DurableTier::Archive if is_move_due => Some(parts.plan_return(plan.reason)?),
+        DurableTier::Archive if is_move_due => {
+            Some(parts.plan_return(plan.reason, context.policy)?)
+        }
         DurableTier::Nvme if is_move_due => {
             Some(Job::plan_demotion(index, group, record, Purpose::Demotion)?)
         }
@@ -193,10 +213,10 @@ fn plan_due_upload(
     let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
     if is_conclusive {
         let old = rows.iter().filter(|(_, payload)| payload.write_time <= cutoff);
-        let old_bytes = old.map(|(_, payload)| u64::from(payload.size)).sum();
+        let old_bytes = old.map(|(_, payload)| payload.usage().fresh_bytes).sum();
         job.estimated_bytes = job.estimated_bytes.min(old_bytes);
     }
-    Ok((!is_conclusive || unsettled.get_upload_time(context.policy) <= context.now).then_some(job))
+    Ok((!is_conclusive || unsettled.get_due_time(context) <= context.now).then_some(job))
 }
 
 /// Whether the warm payloads were settled under another `policy.warm_copy_count`.
@@ -353,13 +373,16 @@ pub(crate) fn build_schedule(
     let upload_time = match unsettled.first_version {
         Some(_) if !is_on_nvme => now,
         _ if is_on_nvme && has_outdated_copy_count(history, context) => now,
-        _ => unsettled.get_upload_time(policy),
+        _ => unsettled.get_due_time(context),
     };
     let part_time = PartPlanner::new(index, group, record, history, context).find_due_time()?;
     let due_time = plan_tier(record, history, context).move_time.min(upload_time).min(part_time);
     // A busy group always changes, so it must not become due at once. A change of any other group
-    // is a touch that ends a hold or a stay in the archive, or an import of old data.
-    let is_busy = is_on_nvme && now.duration_since(access_time) < policy.hot_window();
+    // is a touch that ends a hold or a stay in the archive, or a write of data for the archive.
+    let is_busy = is_on_nvme
+        && record.placement.hold_time.is_none()
+        && record.get_shared_target() != Some(Target::PinArchive)
+        && now.duration_since(access_time) < policy.hot_window();
     let recheck_time = if is_busy { now + policy.get_write_delay() / 8 } else { now };
     Ok(Schedule {
         group: group.clone(),

@@ -139,6 +139,10 @@ pub struct Job {
     pub(crate) part_update: PartUpdate,
     /// That cutover counts as an access to every payload.
     pub(crate) records_load: bool,
+    /// It includes a payload that is pinned to the archive.
+    pub(crate) has_archive_pin: bool,
+    /// Space relief runs it, but it is due without a lack of space too.
+    pub(crate) is_expedited: bool,
 }
 
 fn has_warm_copies(record: &GroupRecord) -> bool {
@@ -167,6 +171,8 @@ impl Job {
             eviction_cutoff: None,
             part_update: PartUpdate::default(),
             records_load: false,
+            has_archive_pin: record.placement.requirement.is_pinned_to_archive(),
+            is_expedited: false,
         }
     }
 

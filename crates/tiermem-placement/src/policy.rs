@@ -14,6 +14,19 @@ const IDLE_TARGET: Duration = Duration::from_secs(1);
 const MIN_RECALL_WINDOW: Duration = Duration::from_millis(100);
 const MAX_TOUCH_GRANULARITY: Duration = Duration::from_secs(60);
 const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
+/// A measured archive p99 is rounded up to one of these times a power of ten. With the transfer of
+/// the first MiB, 29 ms and 979 ms are the highest values that meet the default targets.
+const LATENCY_STEPS_US: [u64; 21] = [
+    100, 110, 125, 140, 160, 180, 200, 220, 250, 290, 320, 360, 400, 450, 500, 560, 630, 710, 800,
+    890, 979,
+];
+/// The archive p99 that a fingerprint with only the result of [`classify_latency`] stands for.
+const CLASS_LATENCIES: [Duration; 3] =
+    [Duration::from_millis(5), Policy::DEFAULT_ARCHIVE_P99, Duration::from_secs(2)];
+/// A slower archive counts as overloaded. Promotions for slower targets would add to its load.
+const MAX_REGULAR_ARCHIVE_P99: Duration = Duration::from_millis(979);
+/// A lower archive p99 is adopted from this share of the current one on.
+const MAX_ADOPTED_LATENCY_RATIO: f64 = 0.8;
 /// Increment it when a change of the code alters due times.
 const RULES_VERSION: u32 = 3;
 
@@ -65,10 +78,9 @@ impl Policy {
         Self { requirement, ..self.clone() }
     }
 
-    /// Whether the target of the requirement excludes the archive at every idle time. A slow
-    /// archive does not change that, so an outage promotes nothing.
+    /// Whether the target of the requirement excludes the archive at every idle time.
     pub(crate) fn excludes_archive(&self, size_bytes: u64) -> bool {
-        let archive_p99 = self.archive_p99.min(Self::DEFAULT_ARCHIVE_P99);
+        let archive_p99 = self.archive_p99.min(MAX_REGULAR_ARCHIVE_P99);
         let inputs = Inputs { size_bytes, ..build_reference_inputs(archive_p99) };
         self.get_override_latency() < cost::estimate_latency(State::Cold, &inputs)
     }
@@ -79,13 +91,13 @@ impl Policy {
 
     /// Replaces the archive p99 with the result of an [`ArchiveLatencyFilter`].
     pub fn set_archive_p99(&mut self, archive_p99: Duration) {
-        self.archive_p99 = archive_p99;
+        self.archive_p99 = round_up_latency(archive_p99);
     }
 
-    /// Adopts the class of archive latency with which an earlier leader computed `fingerprint`, so
+    /// Adopts the archive p99 with which an earlier leader computed `fingerprint`, so
     /// that a change of leader moves no group.
     pub fn recover_archive_p99(&mut self, fingerprint: u64) {
-        for archive_p99 in [RECALL_TARGET / 10, IDLE_TARGET * 2] {
+        for archive_p99 in list_latency_steps() {
             if (Self { archive_p99, ..self.clone() }).compute_fingerprint() == fingerprint {
                 self.archive_p99 = archive_p99;
             }
@@ -129,8 +141,20 @@ impl Policy {
 
     /// Identifies the thresholds. Due times must be recomputed when it changes.
     pub fn compute_fingerprint(&self) -> u64 {
+        match CLASS_LATENCIES.contains(&self.archive_p99) {
+            true => self.compute_default_fingerprint(),
+            false => self.hash_thresholds(self.archive_p99.as_micros() as usize),
+        }
+    }
+
+    /// Identifies the thresholds for data without a latency target of its own.
+    pub(crate) fn compute_default_fingerprint(&self) -> u64 {
+        self.hash_thresholds(classify_latency(self.archive_p99))
+    }
+
+    fn hash_thresholds(&self, archive_latency_id: usize) -> u64 {
         let windows = (self.hot_window, self.recall_window, self.upload_delay);
-        let archive = (classify_latency(self.archive_p99), self.is_archive_durable);
+        let archive = (archive_latency_id, self.is_archive_durable);
         let inputs = (
             RULES_VERSION,
             windows,
@@ -220,7 +244,7 @@ impl Policy {
     }
 
     /// The idle time below which a group leaves the archive. It is lower than the demotion
-    /// threshold, and a slow archive does not raise it, so an outage promotes nothing.
+    /// threshold. Without a latency target, a slow archive does not raise it beyond `recall_window`.
     pub fn find_promotion_threshold(&self, size_bytes: u64) -> Duration {
         if self.excludes_archive(size_bytes) {
             return Duration::MAX;
@@ -256,8 +280,19 @@ fn classify_latency(archive_p99: Duration) -> usize {
     [RECALL_TARGET, IDLE_TARGET].into_iter().filter(|target| latency > *target).count()
 }
 
-/// Adopts a measured archive p99 only after it has met or missed other targets than the current
-/// value for ten minutes, so that a load spike or an outage changes no threshold.
+/// The values that the archive p99 of a policy can have, in ascending order.
+fn list_latency_steps() -> impl Iterator<Item = Duration> {
+    let list_decade = |exponent| LATENCY_STEPS_US.map(|step_us| step_us * 10u64.pow(exponent));
+    (1..=5).flat_map(list_decade).map(Duration::from_micros)
+}
+
+fn round_up_latency(latency: Duration) -> Duration {
+    let select_step = |lower, higher| if lower >= latency { lower } else { higher };
+    list_latency_steps().fold(Duration::ZERO, select_step)
+}
+
+/// Adopts a measured archive p99 only after it has contradicted the current value for ten minutes,
+/// so that a load spike or a short outage changes no threshold.
 #[derive(Clone, Copy, Debug)]
 pub struct ArchiveLatencyFilter {
     archive_p99: Duration,
@@ -278,18 +313,27 @@ impl ArchiveLatencyFilter {
         Self { archive_p99: policy.archive_p99, ..Self::default() }
     }
 
+    /// Whether `measured` is higher than the current value, clearly lower, or meets a further default
+    /// target. Each change makes the leader scan its groups, so the value must not follow noise.
+    pub fn is_contradicted_by(&self, measured: Duration) -> bool {
+        let (measured, current) = (round_up_latency(measured), self.archive_p99);
+        measured > current
+            || measured <= current.mul_f64(MAX_ADOPTED_LATENCY_RATIO)
+            || classify_latency(measured) != classify_latency(current)
+    }
+
     /// Records `measured` for `elapsed` wall-clock time, and returns the p99 to plan with.
     pub fn record_measurement(
         &mut self,
         measured: Option<Duration>,
         elapsed: Duration,
     ) -> Duration {
-        match measured.filter(|p99| classify_latency(*p99) != classify_latency(self.archive_p99)) {
+        match measured.filter(|p99| self.is_contradicted_by(*p99)) {
             None => self.disagreement_time = Duration::ZERO,
             Some(_) if self.disagreement_time < Self::ADOPTION_DELAY => {
                 self.disagreement_time += elapsed;
             }
-            Some(archive_p99) => *self = Self { archive_p99, disagreement_time: Duration::ZERO },
+            Some(p99) => *self = Self { archive_p99: round_up_latency(p99), ..Self::default() },
         }
         self.archive_p99
     }
@@ -338,14 +382,27 @@ mod tests {
         let mut config = Config::default();
         let mut policy = Policy::new(&config);
         let original = policy.compute_fingerprint();
-        policy.set_archive_p99(Duration::from_millis(350));
+        policy.set_archive_p99(Duration::from_millis(190));
         assert_eq!(policy.compute_fingerprint(), original);
+        policy.set_archive_p99(Duration::from_millis(350));
+        assert_eq!(policy.compute_default_fingerprint(), original);
+        assert_ne!(policy.compute_fingerprint(), original);
         policy.set_archive_p99(Duration::from_millis(5));
         assert_ne!(policy.compute_fingerprint(), original);
         config.policy.time_scale = 1000.0;
         assert_eq!(Policy::new(&config).compute_fingerprint(), original);
         config.policy.recall_window = DAY;
         assert_ne!(Policy::new(&config).compute_fingerprint(), original);
+    }
+
+    #[test]
+    fn latency_filter_keeps_the_higher_of_two_close_values() {
+        let (mut filter, delay) = (ArchiveLatencyFilter::default(), Duration::from_secs(600));
+        for (measured_ms, expected_ms) in [(205, 220), (195, 220), (215, 220), (150, 160)] {
+            let measured = Some(Duration::from_millis(measured_ms));
+            filter.record_measurement(measured, delay);
+            assert_eq!(filter.record_measurement(measured, delay).as_millis(), expected_ms);
+        }
     }
 
     #[test]

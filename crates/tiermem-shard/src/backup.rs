@@ -293,6 +293,7 @@ impl Writer<'_> {
                 | Command::FinishSegmentCheck { .. }
                 | Command::SetExcludedHolders(_)
                 | Command::SetPolicyFingerprint(_)
+                | Command::EnablePromptScheduling
                 | Command::Schedule(_)
                 | Command::CollectGarbage { .. }
         );

@@ -175,6 +175,8 @@ pub enum Command {
         /// The term of the accepted loss.
         term: u64,
     },
+    /// Sets [`crate::ShardExtension::has_prompt_scheduling`]. It needs cluster version 5.
+    EnablePromptScheduling,
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

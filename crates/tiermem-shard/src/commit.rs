@@ -83,12 +83,15 @@ impl Writer<'_> {
         });
         rows::prefetch_objects(&self.rows, &group, &record, names);
         let deletion_budget = DeletionBudget::new(&operations, self.extension.cluster_version);
+        let has_prompt_scheduling = self.extension.has_prompt_scheduling;
+        let is_out_of_order = has_prompt_scheduling && due_time < record.placement.last_access_time;
         let mut editor = GroupEditor {
             writer: self,
             group: &group,
             record,
             time,
             ttl_time: time,
+            is_out_of_order,
             next_ordinal: 0,
             put_count: 0,
             deletion_budget,
@@ -122,7 +125,9 @@ impl Writer<'_> {
         self.record_ttl_start(record.ttl_start_time);
         record.update_requirement(&self.shard.kind_targets, time);
         let is_archived = record.placement.tier == DurableTier::Archive;
-        record.placement.touch(time, if is_archived { due_time.min(time) } else { due_time });
+        let ends_hold = record.placement.hold_time.is_some_and(|hold_time| hold_time < time);
+        let is_due = is_archived || has_prompt_scheduling && ends_hold;
+        record.placement.touch(time, if is_due { due_time.min(time) } else { due_time });
         self.put_group(&group, &record, indexed);
         Ok(Execution::Applied { receipt, is_new_group })
     }
@@ -192,6 +197,8 @@ struct GroupEditor<'w, 'a> {
     record: GroupRecord,
     time: AgingTime,
     ttl_time: AgingTime,
+    /// Earlier payloads may be much younger, and would keep the cursor from reaching the new ones.
+    is_out_of_order: bool,
     next_ordinal: u32,
     put_count: u32,
     deletion_budget: DeletionBudget,
@@ -392,9 +399,14 @@ impl GroupEditor<'_, '_> {
         payloads: Vec<NewPayload>,
     ) -> Result<PayloadRun> {
         let target = target.filter(|_| self.copies_targets);
-        let extension = PayloadExtension::for_new_payload(target, self.time);
+        let mut extension = PayloadExtension::for_new_payload(target, self.time);
+        if self.is_out_of_order && target.is_none() {
+            extension.due_time = Some(self.time);
+        }
         self.record.extension.parts.has_due_times |= extension.due_time.is_some();
-        if target == Some(Target::PinArchive) {
+        let shared_target =
+            self.record.get_shared_target().filter(|_| self.writer.extension.has_prompt_scheduling);
+        if target.or(shared_target) == Some(Target::PinArchive) {
             self.record.placement.due_time = self.record.placement.due_time.min(self.time);
         }
         let first_slot = Slot { version: self.record.version, ordinal: self.next_ordinal };

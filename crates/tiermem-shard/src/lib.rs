@@ -206,6 +206,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::Backup(step) => return writer.apply_backup_step(step),
         Command::Split { .. } => {}
         Command::Resume { term } => writer.skip_lost_versions(term),
+        Command::EnablePromptScheduling => writer.extension.has_prompt_scheduling = true,
         Command::KeepHalf { half, key } => writer.keep_half(half, key)?,
         Command::CollectGarbage { request_floor_us } => writer.collect_garbage(request_floor_us)?,
     }

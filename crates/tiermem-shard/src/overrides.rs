@@ -176,7 +176,11 @@ impl Writer<'_> {
             record.overrides.own.apply_change(change, ttl_time);
         }
         record.update_requirement(&self.shard.kind_targets, change.time);
-        record.check_shared_target(shared_target, change.time);
+        record.check_shared_target(
+            shared_target,
+            change.time,
+            self.extension.has_prompt_scheduling,
+        );
         self.put_group(group, &record, indexed);
         if let Some(rows) = stale_objects {
             let kind = GarbageKind::StaleObjectTargets { group: group.clone(), time: change.time };
@@ -201,11 +205,12 @@ impl Writer<'_> {
     pub fn refresh_group(&mut self, group: &GroupKey, time: AgingTime) -> Result<()> {
         let key = keys::encode_namespace(group.as_bytes());
         let Some(namespace) = get_row::<NamespaceRow>(&self.rows, &key)? else { return Ok(()) };
-        let kind_targets = self.shard.kind_targets;
+        let (kind_targets, ends_hold) =
+            (self.shard.kind_targets, self.extension.has_prompt_scheduling);
         self.update_group(group, |record| {
             let shared_target = record.get_shared_target();
             record.overrides.inherited = namespace.overrides;
-            record.check_shared_target(shared_target, time);
+            record.check_shared_target(shared_target, time, ends_hold);
             record.update_requirement(&kind_targets, time);
         })
     }

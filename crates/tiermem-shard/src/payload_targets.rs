@@ -37,11 +37,17 @@ impl GroupRecord {
         self.overrides.own.target.or(self.overrides.inherited.target)
     }
 
-    /// Makes the group due at `time` if its shared target is no longer `previous`. The requirement
-    /// may be unchanged, because it shows only the fastest object.
-    pub(crate) fn check_shared_target(&mut self, previous: Option<Target>, time: AgingTime) {
+    /// Makes the group due at `time` if its shared target is no longer `previous`, and then with
+    /// `ends_hold` ends its hold. The requirement shows only the fastest object, so it may be unchanged.
+    pub(crate) fn check_shared_target(
+        &mut self,
+        previous: Option<Target>,
+        time: AgingTime,
+        ends_hold: bool,
+    ) {
         if self.extension.parts.target_change_count > 0 && self.get_shared_target() != previous {
             self.placement.due_time = self.placement.due_time.min(time);
+            self.placement.hold_time.take_if(|_| ends_hold);
         }
     }
 

@@ -25,4 +25,8 @@ pub struct ShardExtension {
     /// The total size of the inline payloads.
     #[serde(rename = "i", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub inline_bytes: u64,
+    /// A commit that ends a hold makes its group due, an import that is older than its group gets
+    /// due times, and each change of a shared target ends a hold.
+    #[serde(rename = "p", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub has_prompt_scheduling: bool,
 }

@@ -4,16 +4,14 @@ Promises: B7 (the cheapest tier that meets the latency target) and P4; placement
 "from 2 ms to the archive p99" the group stays on NVMe, and a measured p99 that misses other targets
 is adopted after ten minutes.
 
-Trigger: the archive answers in 600 to 700 ms. After 12 minutes of measurements, a new group gets a
+Trigger: the archive answers in 600 to 700 ms. After 14 minutes of measurements, a new group gets a
 target of 300 ms. With `--control` the archive has its default latency of 100 to 200 ms, and there
-is no wait. Only `--wait` includes the 12 minutes. The result is the same without them, but a fix may
-need them for the adoption.
+is no wait. A leader needs three minutes for its estimate, and adopts it after ten more.
 
 Expected: the median read of the group takes less than its target.
 """
 
 import statistics
-import sys
 import time
 
 from _cluster import DAY_S, poll_until, run_scenario, start_cluster
@@ -36,7 +34,7 @@ def check_target(is_control):
         probe = cluster.client.group("app", "probe")
         probe.commit({"file": b"value"})
         probe.move("archive")
-        end_time = time.monotonic() + (0 if is_control or "--wait" not in sys.argv else 720)
+        end_time = time.monotonic() + (0 if is_control else 840)
         while time.monotonic() < end_time:
             measure_read(probe)
 

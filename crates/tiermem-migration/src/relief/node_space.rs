@@ -12,6 +12,7 @@ use tiermem_proto::{Result, SegmentId};
 use tiermem_shard::{Usage, query};
 use tokio::time::Instant;
 
+use super::backfill::detect_backfill;
 use crate::engine::TICK;
 use crate::view::View;
 
@@ -35,10 +36,13 @@ struct Sample {
     segments: BTreeSet<SegmentId>,
     /// When this node last deleted a segment, or had no reason to.
     reclaim_time: Instant,
+    /// When a shard of this node last had a backfill.
+    backfill_time: Option<Instant>,
 }
 
 impl Sample {
-    fn take(store: &PayloadStore, previous: Option<&Self>) -> Result<Self> {
+    fn take(store: &PayloadStore, view: &View, previous: Option<&Self>) -> Result<Self> {
+        let mut backfill_time = previous.and_then(|previous| previous.backfill_time);
         let mut usage = Usage::default();
         for shard in store.replicas.list_data_shards() {
             let snapshot = shard.take_snapshot();
@@ -46,6 +50,11 @@ impl Sample {
             let member_count = snapshot.applied.membership.members.len().max(1) as u64;
             usage.fresh_bytes += shard_usage.fresh_bytes / member_count;
             usage.warm_bytes += shard_usage.warm_bytes / member_count;
+            let has_backfill =
+                detect_backfill(&snapshot.rows, shard_usage.fresh_bytes, &view.get_context());
+            if store.member.check_index(has_backfill)? {
+                backfill_time = Some(Instant::now());
+            }
         }
         // A writer may refill the space at once, so the used bytes do not show a deletion.
         let segments = store.segments.list_segments().iter().map(|summary| summary.id).collect();
@@ -58,6 +67,7 @@ impl Sample {
             usage,
             segments,
             reclaim_time: stalled.map_or(time, |old| old.reclaim_time),
+            backfill_time,
         })
     }
 }
@@ -76,18 +86,23 @@ impl NodeSpace {
         let mut guard = self.sample.lock();
         let sample = match guard.take() {
             Some(sample) if sample.time.elapsed() < TICK => guard.insert(sample),
-            previous => guard.insert(Sample::take(store, previous.as_ref())?),
+            previous => guard.insert(Sample::take(store, view, previous.as_ref())?),
         };
         if view.get_pressure() < Pressure::High {
             sample.reclaim_time = Instant::now();
         }
-        let capacity_bytes =
-            (store.segments.used_bytes() + store.segments.available_bytes()).max(1);
+        let capacity_bytes = store.segments.usable_bytes().max(1);
+        // The estimate anticipates growth, and only the physical utilization corrects that. A backfill
+        // and its garbage raise the latter, so only the existing warm copies count meanwhile.
+        let has_backfill =
+            sample.backfill_time.is_some_and(|time| time.elapsed() < RECLAIM_TIMEOUT);
+        let expansion = if has_backfill { 1.0 } else { SEGMENT_EXPANSION };
         let compute_share = |usage| {
             let local_bytes = count_local_bytes(usage, view.policy.warm_copy_count());
-            local_bytes as f64 * SEGMENT_EXPANSION / capacity_bytes as f64
+            local_bytes as f64 * expansion / capacity_bytes as f64
         };
-        let warm_bytes = sample.usage.warm_bytes + sample.usage.fresh_bytes;
+        let warm_bytes =
+            sample.usage.warm_bytes + if has_backfill { 0 } else { sample.usage.fresh_bytes };
         let uploaded_usage =
             if can_upload { Usage { warm_bytes, ..Usage::default() } } else { sample.usage };
         let (physical, live) = (view.utilization, compute_share(sample.usage));
@@ -95,6 +110,6 @@ impl NodeSpace {
         let retained_garbage = if is_stalled { (physical - live).max(0.0) } else { 0.0 };
         let [live, uploaded] = [live, compute_share(uploaded_usage)]
             .map(|share| physical.min(share + retained_garbage));
-        Ok(Utilization { physical, live, uploaded })
+        Ok(Utilization { physical, live, uploaded, has_backfill })
     }
 }

@@ -30,7 +30,7 @@ pub use touches::{needs_payload_touch, plan_payload_touch, plan_prefetch};
 use crate::dram::{self, take_bytes};
 use crate::evaluation::SPACE_CHECK_INTERVAL;
 use crate::job::{Restoration, Selection};
-use crate::{DemotionCause, History, Job, PACK_BYTES, Purpose, Reason};
+use crate::{DemotionCause, History, Job, PACK_BYTES, Policy, Purpose, Reason};
 
 /// The payloads of one job. They fit into one entry, so they change their tier together.
 const JOB_PAYLOAD_COUNT: usize = 1000;
@@ -51,10 +51,13 @@ fn returns_whole(record: &GroupRecord) -> bool {
 /// that returns without a touch, because the policy has changed.
 fn returns_selectively(record: &GroupRecord, history: &History) -> bool {
     record.extension.parts.restoration_request_count == 0
-        && history.demotion.is_none_or(|demotion| {
-            demotion.cause != DemotionCause::SpaceRelief
-                && record.placement.last_access_time > demotion.access_time.min(demotion.time)
-        })
+        && history.get_demotion_cause() != Some(DemotionCause::SpaceRelief)
+        && is_touched_since_demotion(record, history)
+}
+
+fn is_touched_since_demotion(record: &GroupRecord, history: &History) -> bool {
+    let access_time = record.placement.last_access_time;
+    history.demotion.is_none_or(|demotion| access_time > demotion.access_time.min(demotion.time))
 }
 
 /// Estimates the payload bytes that a group in the archive brings to NVMe when it is promoted.
@@ -203,9 +206,14 @@ impl<'a> PartPlanner<'a> {
     }
 
     /// The promotion of a group that leaves the archive for `reason`.
-    pub fn plan_return(&self, reason: Reason) -> Result<Job> {
+    pub fn plan_return(&self, reason: Reason, policy: &Policy) -> Result<Job> {
+        // A small group stores no read of a payload, so a touch counts even if a target promotes it.
+        let idle_time = self.now.duration_since(self.record.placement.last_access_time);
+        let is_touched = reason == Reason::Touched
+            || is_touched_since_demotion(self.record, self.history)
+                && idle_time < policy.recall_window();
         let job = match reason {
-            Reason::Touched if returns_whole(self.record) => {
+            _ if is_touched && returns_whole(self.record) => {
                 let mut job = self.plan_restoration(Restoration::Unpinned);
                 job.records_load = true;
                 job
@@ -267,6 +275,7 @@ impl<'a> PartPlanner<'a> {
                 move_count: self.record.placement.move_count,
             }),
             rules_fingerprint: Some(self.rules.compute_fingerprint()),
+            has_archive_pin: rows.iter().any(|(_, row)| self.rules.get_rule(row) == Rule::Archive),
             ..Job::new(self.group, self.record, purpose)
         }
     }

@@ -98,8 +98,14 @@ impl<'a> PartRules<'a> {
     pub fn compute_fingerprint(&self) -> u32 {
         let record = self.record;
         let requirement = (!record.has_payload_targets()).then_some(record.placement.requirement);
-        let inputs =
-            (self.context.policy.compute_fingerprint(), record.get_shared_target(), requirement);
+        let (policy, shared_target) = (self.context.policy, record.get_shared_target());
+        let inherited = policy.kind_targets().iter().chain([&shared_target]).flatten();
+        let mut targets = record.overrides.target_counts.keys().chain(inherited);
+        let policy_fingerprint = match targets.any(|target| matches!(target, Target::Latency(_))) {
+            true => policy.compute_fingerprint(),
+            false => policy.compute_default_fingerprint(),
+        };
+        let inputs = (policy_fingerprint, shared_target, requirement);
         (xxhash_rust::xxh3::xxh3_64(&codec::encode(&inputs)) as u32).max(OUTDATED_FINGERPRINT + 1)
     }
 
@@ -246,14 +252,15 @@ impl<'a> PartRules<'a> {
     /// The next due time of `payload`, which has its new locations.
     pub fn plan_due_time(&self, payload: &PayloadRecord, was_cold: bool) -> Option<AgingTime> {
         let (state, now) = (*payload.extension, self.context.now);
+        // A new policy moves the cursor back, but that ignores the targets of objects.
+        let check_time = now + self.context.policy.get_part_granularity(None);
+        let awaits_faster_archive =
+            state.target.is_some_and(|target| target.get_latency() > Policy::DEFAULT_ARCHIVE_P99);
         match self.get_rule(payload) {
-            Rule::Local(_) if !payload.is_cold() => None,
+            Rule::Local(_) if !payload.is_cold() => awaits_faster_archive.then_some(check_time),
             Rule::Local(_) if self.admits_promotions() => Some(now),
             Rule::Local(_) => Some(now + SPACE_CHECK_INTERVAL),
-            // A new policy moves the cursor back, but that ignores the targets of objects.
-            Rule::Unchanged => {
-                state.target.map(|_| now + self.context.policy.get_part_granularity(None))
-            }
+            Rule::Unchanged => state.target.map(|_| check_time),
             _ if payload.is_cold() => None,
             Rule::Archive => Some(now),
             Rule::Idle { .. } => {

@@ -92,7 +92,7 @@ impl UploadBatcher {
 fn is_deferrable(job: &Job, record: &GroupRecord, context: &Context<'_>) -> bool {
     job.purpose == Purpose::Demotion
         && context.pressure == Pressure::Low
-        && !job.requirement.is_pinned_to_archive()
+        && !job.has_archive_pin
         && context.now < record.placement.due_time + get_interval(context)
 }
 

@@ -10,12 +10,12 @@ mod eviction;
 use std::time::Duration;
 
 pub use eviction::{EvictionClass, EvictionPlan, EvictionRank, EvictionSurvey};
-use tiermem_proto::GroupKey;
+use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::GroupRecord;
-use tiermem_storage::Result;
+use tiermem_storage::{Result, index::IndexRead};
 
 use crate::space::Pressure;
-use crate::{Context, Job, Purpose};
+use crate::{Context, Decision, Job, Purpose, evaluate_group};
 
 /// No step runs below this physical utilization. Promotions by one touch end below it, so their data
 /// is not evicted until other data grows.
@@ -37,6 +37,8 @@ pub struct Utilization {
     pub live: f64,
     /// What remains after the fresh payloads have been uploaded too, if the archive accepts them.
     pub uploaded: f64,
+    /// Data is passing through NVMe to the archive, so a high `physical` is no lack of space.
+    pub has_backfill: bool,
 }
 
 impl Utilization {
@@ -52,7 +54,7 @@ impl Utilization {
     /// The last class of data that may lose its local copies, if any must. `excess_duration` is the
     /// time for which `uploaded` has been at least [`MIN_RELIEF_UTILIZATION`].
     pub fn select_eviction_class(&self, excess_duration: Duration) -> Option<EvictionClass> {
-        let Self { physical, uploaded, .. } = *self;
+        let Self { physical, uploaded, has_backfill, .. } = *self;
         let is_critical = Pressure::classify(physical) == Pressure::Critical;
         match () {
             () if uploaded < MIN_RELIEF_UTILIZATION => None,
@@ -61,22 +63,45 @@ impl Utilization {
                 Some(EvictionClass::Probation)
             }
             () if Pressure::classify(uploaded) >= Pressure::High => Some(EvictionClass::Regular),
-            () if physical >= CONGESTED_UTILIZATION => Some(EvictionClass::Regular),
+            () if physical >= CONGESTED_UTILIZATION && !has_backfill => {
+                Some(EvictionClass::Regular)
+            }
             () => Some(EvictionClass::Probation),
         }
     }
 }
 
-/// The job that uploads the fresh payloads of `group` early, if it has any.
+/// The job that uploads the fresh payloads of `group` early, if it has any. Those that are due for
+/// the archive keep no local copy, which would displace other data.
 pub fn plan_early_upload(
+    index: &dyn IndexRead,
     group: &GroupKey,
     record: &GroupRecord,
     context: &Context<'_>,
 ) -> Result<Option<Job>> {
-    let is_needed = record.usage.fresh_bytes > 0 && context.policy.is_archive_durable();
-    is_needed
-        .then(|| Job::plan_upload(group, record, Purpose::SpaceRelief, context.now))
-        .transpose()
+    if record.usage.fresh_bytes == 0 || !context.policy.is_archive_durable() {
+        return Ok(None);
+    }
+    Ok(Some(match plan_direct_demotion(index, group, record, context)? {
+        Some(job) => Job { purpose: Purpose::SpaceRelief, is_expedited: true, ..job },
+        None => Job::plan_upload(group, record, Purpose::SpaceRelief, context.now)?,
+    }))
+}
+
+/// The due job of `group`, if it makes fresh payloads cold, as after an import of old data.
+pub fn plan_direct_demotion(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    context: &Context<'_>,
+) -> Result<Option<Job>> {
+    if record.usage.fresh_bytes == 0 {
+        return Ok(None);
+    }
+    let Decision::Migrate(job) = evaluate_group(index, group, record, context)? else {
+        return Ok(None);
+    };
+    Ok((job.upload_until == Some(AgingTime::NEVER) && job.needs_upload()).then_some(job))
 }
 
 #[cfg(test)]
@@ -98,14 +123,15 @@ mod tests {
             ("almost full", [0.96, 0.92, 0.92], false, Some(Protected)),
         ];
         for (case_name, [physical, live, uploaded], needs_upload, class) in cases {
-            let utilization = Utilization { physical, live, uploaded };
+            let utilization = Utilization { physical, live, uploaded, has_backfill: false };
             let actual = (
                 utilization.needs_upload(),
                 utilization.select_eviction_class(PROBATION_LEAD_TIME),
             );
             assert_eq!(actual, (needs_upload, class), "case: {case_name}");
         }
-        let sudden = Utilization { physical: 0.85, live: 0.85, uploaded: 0.85 };
+        let sudden =
+            Utilization { physical: 0.85, live: 0.85, uploaded: 0.85, has_backfill: false };
         assert_eq!(sudden.select_eviction_class(Duration::ZERO), Some(Probation));
     }
 }

@@ -54,14 +54,13 @@ fn relieve_space(shard: &mut TestShard, utilization: f64) {
         physical: utilization,
         live: utilization,
         uploaded: utilization * uploaded_share,
+        has_backfill: false,
     };
     let mut jobs = Vec::new();
     if utilization.needs_upload() {
-        jobs.extend(
-            groups
-                .iter()
-                .flat_map(|(group, record)| plan_early_upload(group, record, &context).unwrap()),
-        );
+        jobs.extend(groups.iter().flat_map(|(group, record)| {
+            plan_early_upload(&*snapshot, group, record, &context).unwrap()
+        }));
     } else if let Some(class) = utilization.select_eviction_class(MINUTE) {
         let mut survey = EvictionSurvey::new(class, true, &context);
         for (group, record) in &groups {

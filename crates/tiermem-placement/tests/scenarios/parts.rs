@@ -1,6 +1,7 @@
 //! Aging within a group.
 
 mod random;
+mod scheduling;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -48,7 +48,7 @@ impl TestShard {
         let mut transaction = Transaction::new(&*snapshot);
         tiermem_shard::initialize(&mut transaction, KeyRange::default());
         index.write(transaction.into_batch());
-        Self {
+        let mut shard = Self {
             index,
             policy: Policy::new(config),
             topology: Topology {
@@ -64,7 +64,9 @@ impl TestShard {
             downloaded_bytes: 0,
             membership: Membership { voters: nodes().collect(), members, ..Membership::default() },
             sequence: 0,
-        }
+        };
+        shard.apply_command(Command::EnablePromptScheduling);
+        shard
     }
 
     pub fn get_context(&self) -> Context<'_> {

@@ -17,6 +17,7 @@ mod commits;
 mod crashes;
 mod damping;
 mod devices;
+mod dram_holds;
 mod elasticity;
 mod erasure;
 mod fixture;

@@ -1,6 +1,9 @@
 //! Commits on an NVMe tier that growth or a scan keeps nearly full. The groups here are outside the
 //! checked history.
 
+mod backfills;
+mod bursts;
+
 use std::ops::Range;
 use std::time::Duration;
 
