@@ -1,11 +1,21 @@
 # SPACE-7: disks that fill at once give `OUTCOME_UNKNOWN`
 
-`storage/suddenly_full_disks_give_unknown_outcome.py` shows it: of 40 commits of 100 kB, 21 and 23 ended so in two
-runs. The others fitted into the preallocated 2 MiB of the Raft log. Three seconds later, all 40 get `TIER_FULL`.
+`storage/suddenly_full_disks_give_unknown_outcome.py` showed it: of 40 commits of 100 kB, 21 to 23 ended so in three
+runs. The others fitted into the preallocated 2 MiB of the Raft log.
 
-A leader admits a commit by the free space that its peers last reported. Once the entry is proposed, it applies when
+**Cause.** A leader admits a commit by the free space that its peers last reported, up to a second earlier. Once the entry is proposed, it applies when
 space returns, so `TIER_FULL` would be a wrong answer.
 
-No fix was built. The log could keep enough allocated blocks for all entries that can be proposed before the next
-report, across a change of files. A reserve file that is deleted on ENOSPC is simpler, but the process that fills the
-disk would take its space.
+**Partial fix.** Each log allocates 32 MiB in an unnamed file, which is more than five leaders send inline in a second. A write that finds no space releases
+256 KiB of it and is repeated at once, so another process has little time to take them. The reserve is refilled every 3 s if as much stays free. In three
+runs of the script, all 40 commits succeed. `log_continues_with_its_reserve_when_the_device_is_full` tests it; only the script was seen to fail without the fix.
+
+**Cost.** 32 MiB and one file descriptor on each node.
+
+**Changed tests.** Four scripts need a log that a full disk blocks. They now deallocate the reserve first, with `_log_reserve.py`.
+
+**Open.** The outcome is still unknown if the reserve is unusable on a quorum: in the first second of a process, without `fallocate` or `O_TMPFILE`, or if a snapshot or
+another process keeps the released blocks. `inline_commit_is_refused_when_all_logs_lose_their_space_at_once` shows that. A refusal would need a quorum to record
+that it will never accept the entry, which is itself a write.
+
+**Rejected.** Allocating beyond the end of the active log file. The engine does not truncate a file that it has filled exactly, which would keep those blocks.

@@ -18,6 +18,7 @@ import subprocess
 import time
 
 from _cluster import BINARY, Cluster, run_main
+from _log_reserve import deallocate_log_reserves
 
 import tiermem
 
@@ -40,6 +41,7 @@ def main(is_control):
         client = tiermem.Client(cluster.endpoints)
         descriptor = os.open(node.mount_point / "foreign-file", os.O_CREAT | os.O_WRONLY)
         for attempt in range(1, ATTEMPT_COUNT + 1):
+            deallocate_log_reserves(node.data_directory)
             client.group("bela", "trip").commit(puts={"state": b"value"})
             log_directory = str(node.data_directory / "log")
             known_names, deadline = set(os.listdir(log_directory)), time.monotonic() + 25

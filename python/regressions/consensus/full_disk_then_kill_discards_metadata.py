@@ -22,6 +22,7 @@ import threading
 import time
 
 from _cluster import Cluster, run_main, wait_until
+from _log_reserve import deallocate_log_reserves
 
 import tiermem
 
@@ -63,6 +64,7 @@ def keep_file_systems_full(nodes):
     """A foreign file leaves INITIAL_FREE_BYTES, later takes the remainder too, and is then deleted."""
     log_lengths = {node: len(node.read_log()) for node in nodes}
     for node in nodes:
+        deallocate_log_reserves(node.data_directory)
         fill_file_system(node, INITIAL_FREE_BYTES)
 
     # A node measures its free space once a second, and may refuse commits before any write of its log fails.

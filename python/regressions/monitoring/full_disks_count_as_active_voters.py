@@ -19,10 +19,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _cluster import is_running, run_scenario, start_cluster, wait_until
+from _log_reserve import deallocate_log_reserves
 
 
 def restart_third_node(cluster, is_control):
     for node in [] if is_control else cluster.nodes[3:]:
+        deallocate_log_reserves(node["data_dir"])
         subprocess.run(
             ["cp", "/dev/zero", f"{node['data_dir']}/other-file", "--sparse=never"],
             capture_output=True,

@@ -21,6 +21,7 @@ import threading
 import time
 
 from _cluster import Cluster, run_checked, run_main
+from _log_reserve import deallocate_log_reserves
 
 import tiermem
 
@@ -75,6 +76,7 @@ def main(is_control):
                 target=write_values, args=(cluster, 0, stop_event), daemon=True
             ).start()
             time.sleep(12)
+            deallocate_log_reserves(volume)
             run_checked("btrfs", "subvolume", "snapshot", "-r", volume, volume / "snapshot")
             deadline = time.monotonic() + 2
             while time.monotonic() < deadline:

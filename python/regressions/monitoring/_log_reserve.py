@@ -1,0 +1,1 @@
+../storage/_log_reserve.py
