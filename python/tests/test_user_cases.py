@@ -76,12 +76,16 @@ def test_appends_keep_their_order_whatever_their_times(group: Group, step_second
 
 
 def test_ttl_counts_from_the_latest_commit_and_deletes_the_whole_group(group: Group) -> None:
-    ttl_seconds = 5
-    group.commit({"a": b"1"}, {"t": [b"1"]})
-    group.set_ttl(ttl_seconds)
-    time.sleep(1)
-    start = time.monotonic()
-    group.commit({"b": b"2"})
+    # The set-up is repeated only if a stall may have let the TTL end before the second commit.
+    for ttl_seconds in (5, 20, 80):
+        group.commit({"a": b"1"}, {"t": [b"1"]})
+        ttl_start = time.monotonic()
+        group.set_ttl(ttl_seconds)
+        time.sleep(1)
+        start = time.monotonic()
+        group.commit({"b": b"2"})
+        if time.monotonic() - ttl_start < ttl_seconds - 1:
+            break
     while (snapshot := group.read(["a", "b"], {"t": None})).version:
         assert (sorted(snapshot.objects), list(snapshot.traces)) == (["a", "b"], ["t"])
         assert time.monotonic() < start + 120, "the group did not expire"

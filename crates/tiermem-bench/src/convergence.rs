@@ -63,10 +63,7 @@ pub async fn wait_for_quiet_archive(client: &Client) -> Result<ArchiveTraffic> {
     Ok(status.archive_traffic.unwrap_or_default())
 }
 
-/// The GETs between two samples, without hedges and the HEAD requests that check deleted packs.
+/// The GETs of reads and promotions between two samples, without hedges.
 pub fn count_gets(before: ArchiveTraffic, after: ArchiveTraffic) -> u64 {
-    let count = |traffic: ArchiveTraffic| {
-        traffic.get_requests - traffic.hedge_requests - traffic.head_requests
-    };
-    count(after).saturating_sub(count(before))
+    after.urgent_get_requests.saturating_sub(before.urgent_get_requests)
 }

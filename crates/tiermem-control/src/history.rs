@@ -94,8 +94,11 @@ mod tests {
     #[test]
     fn has_diverged_returns_expected_decision() {
         let original = Lineage::default();
-        let [mut advanced, mut copy, mut sibling] = [(); 3].map(|()| original.clone());
-        advanced.count_claim();
+        let [mut copy, mut sibling] = [(); 2].map(|()| original.clone());
+        let mut ownership = crate::ArchiveOwnership::default();
+        ownership.apply(crate::OwnershipCommand::ReplaceClaim(1));
+        let advanced = ownership.lineage;
+        assert_eq!(advanced.position.claim_count, 1);
         copy.start_history(7);
         sibling.start_history(8);
         let mut later_copy = advanced.clone();
@@ -105,6 +108,8 @@ mod tests {
         let cases = [
             ("same history", (&copy, None), (&copy, first), second, false),
             ("lagging node of the copy", (&copy, first), (&original, None), second, false),
+            ("lagging node meets the copy", (&original, None), (&copy, first), None, false),
+            ("unmoved member meets the copy", (&original, second), (&copy, first), None, false),
             ("old backup", (&later_copy, first), (&original, None), second, false),
             ("unmoved member", (&copy, first), (&original, second), second, false),
             ("unmoved member that was down", (&copy, first), (&original, second), None, false),

@@ -168,6 +168,7 @@ fn sum_archive_traffic(nodes: &[NodeStatus]) -> ArchiveTraffic {
     let mut total = ArchiveTraffic::default();
     for traffic in nodes.iter().filter_map(|node| node.archive_traffic) {
         total.get_requests += traffic.get_requests;
+        total.urgent_get_requests += traffic.urgent_get_requests;
         total.hedge_requests += traffic.hedge_requests;
         total.probe_requests += traffic.probe_requests;
         total.claim_requests += traffic.claim_requests;

@@ -205,8 +205,8 @@ fn cost_stays_near_ideal_under_steady_churn() -> Result<()> {
     let mut options = create_options();
     options.config.nvme.capacity = ByteSize::mib(40);
     options.config.policy.time_scale = 1800.0;
-    // Backups keep deleted packs for an hour of wall time, which would be 75 days of this churn.
-    options.config.backup.enabled = false;
+    // These are wall-clock time. On this aging clock, they are 30 minutes and the default of an hour.
+    (options.config.backup.max_age, options.config.backup.retention) = (SECOND, 2 * SECOND);
     let (prices, policy) = (options.config.prices.clone(), options.config.policy.clone());
     run_scenario(options, async |cluster| {
         let fixture = Fixture::new(cluster.clone());

@@ -216,6 +216,7 @@ fn describe_migrations(migrations: MigrationStatus) -> Value {
 fn describe_traffic(traffic: ArchiveTraffic) -> Value {
     describe_fields!(traffic;
         get_requests, put_requests, delete_requests, list_requests, downloaded_bytes, uploaded_bytes,
-        hedge_requests, probe_requests, claim_requests, head_requests, claim_write_requests
+        hedge_requests, probe_requests, claim_requests, head_requests, claim_write_requests,
+        urgent_get_requests
     )
 }

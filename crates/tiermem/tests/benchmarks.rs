@@ -78,7 +78,8 @@ async fn turn_reports_verified_turns_on_its_own_cluster() {
 
 #[tokio::test]
 async fn recall_reads_every_tier_and_a_cold_group_in_two_gets() {
-    let options = ["recall", "--samples", "4", "--bytes-per-size", "8MiB", "--day", "300ms"];
+    let options =
+        ["recall", "--seed", "1", "--samples", "4", "--bytes-per-size", "8MiB", "--day", "300ms"];
     let (report, error) = run_command(&[&options, &LOCAL_CLUSTER]).await;
     assert_eq!(error, None);
     assert_eq!(report["first_reads"].as_array().unwrap().len(), 3 * 5);
@@ -100,15 +101,17 @@ async fn lifetime_demotes_unread_objects_of_active_groups_and_keeps_the_others()
     // The ideal share depends on the random seed, and is usually about a half.
     let ideal_cold_share = report["ideal_cold_share"].as_f64().unwrap();
     assert!(ideal_cold_share > 0.1, "{report}");
-    assert!(report["cold_share"].as_f64().unwrap() > 0.8 * ideal_cold_share, "{report}");
+    assert!(report["cold_share"].as_f64().unwrap() > 0.9 * ideal_cold_share, "{report}");
     assert!(report["live_cost_ratio"].as_f64().unwrap() <= 1.15, "{report}");
+    assert!(report["cost_ratio"].as_f64().unwrap() <= 1.15, "{report}");
     assert_eq!(report["recent_read_gets"], 0, "{report}");
     assert!(report["extra_download_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
 }
 
 #[tokio::test]
 async fn oscillation_exceeds_the_move_budgets_only_without_damping() {
-    let options = ["oscillation", "--duration", "3h", "--time-scale", "300", "--damping"];
+    let options =
+        ["oscillation", "--seed", "1", "--duration", "3h", "--time-scale", "300", "--damping"];
     for damping in ["on", "off"] {
         let (report, error) = run_command(&[&options, &[damping], &LOCAL_CLUSTER]).await;
         assert_eq!(error, None);

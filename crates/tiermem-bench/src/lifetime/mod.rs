@@ -25,7 +25,6 @@ use crate::run_arguments::RunArguments;
 
 /// The size of each object of the large cold group.
 const OBJECT_BYTES: usize = 1_000_000;
-const MAX_READ_PASS_COUNT: usize = 8;
 
 /// The options of `lifetime`.
 #[derive(Debug, clap::Args)]
@@ -52,8 +51,10 @@ pub struct LifetimeArguments {
 pub fn run_benchmark(arguments: &LifetimeArguments, output: &mut dyn Write) -> Result<()> {
     let mut config = arguments.cluster.load_local_config()?;
     config.policy.time_scale = 0.0;
-    // A backup keeps deleted packs for wall-clock time, which would be years on this aging clock.
-    config.backup.enabled = false;
+    // These durations are wall-clock time, which would be years on this aging clock.
+    let (backup, time_scale) = (&mut config.backup, DAY.div_duration_f64(arguments.day));
+    backup.max_age = backup.max_age.div_f64(time_scale).max(Duration::from_secs(1));
+    backup.retention = backup.retention.div_f64(time_scale);
     let report = arguments.cluster.run_with_config(
         Some(config.clone()),
         arguments.run.timeout,
@@ -123,30 +124,16 @@ async fn measure_lifetime(
 }
 
 /// Counts the GETs for reading all objects that were used at or after `min_access_time`.
-///
-/// The counter includes pack compactions. These reads promote nothing, so a cold object takes a GET in
-/// every pass, and the result is the minimum of several.
 async fn count_read_gets(
     client: &Client,
     agents: &[Agent],
     min_access_time: Duration,
 ) -> Result<u64> {
-    let mut min_get_count = u64::MAX;
-    for _ in 0..MAX_READ_PASS_COUNT {
-        let start = wait_for_quiet_archive(client).await?;
-        for agent in agents {
-            agent.verify_items(min_access_time).await?;
-        }
-        let end = wait_for_quiet_archive(client).await?;
-        let (get_count, put_count) =
-            (count_gets(start, end), end.put_requests.saturating_sub(start.put_requests));
-        eprintln!("the archive had {get_count} GETs and {put_count} PUTs during these reads");
-        min_get_count = min_get_count.min(get_count);
-        if min_get_count == 0 {
-            break;
-        }
+    let start = wait_for_quiet_archive(client).await?;
+    for agent in agents {
+        agent.verify_items(min_access_time).await?;
     }
-    Ok(min_get_count)
+    Ok(count_gets(start, wait_for_quiet_archive(client).await?))
 }
 
 fn compute_ideal_placement(agents: &[Agent], now: Duration, policy: &PolicyConfig) -> Placement {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::trace_read::Start;
 use proptest::prelude::{any, proptest};
+use proptest::test_runner::{Config, RngSeed};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -379,7 +380,7 @@ impl Simulation {
 }
 
 proptest! {
-    #![proptest_config(proptest::test_runner::Config { cases: 48, max_shrink_iters: 0, ..Default::default() })]
+    #![proptest_config(Config { cases: 48, max_shrink_iters: 0, rng_seed: RngSeed::Fixed(0), ..Default::default() })]
 
     #[test]
     fn shard_matches_the_model(seed in any::<u64>()) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use tiermem_proto::boundary::encode_after_group;
 use tiermem_proto::tags::{TAG_PREFIX, TagCursor};
 
@@ -64,7 +65,7 @@ fn count_tag_rows(shard: &Shard) -> usize {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(0), ..ProptestConfig::with_cases(24) })]
 
     #[test]
     fn listings_follow_objects(steps in prop::collection::vec((0..16u8, 0..5u8, 0..4usize), 50)) {

@@ -78,6 +78,7 @@ impl ArchiveClient {
         let try_acquire_hedge = || self.latency.lock().try_acquire_hedge();
         let mut overlap = self.overlap_on_stall();
         if is_urgent {
+            self.traffic.lock().urgent_get_requests += 1;
             overlap.hedge = Some((self.latency.lock().get_hedge_delay(), &try_acquire_hedge));
         }
         let progress = Progress::default();

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
-use tiermem_proto::{BootId, FileId, GroupKey, Location, ShardId, codec};
+use tiermem_proto::{BootId, FileId, GroupKey, Location, PackId, ShardId, codec};
 use tiermem_replica::{ShardSnapshot, load_replica_snapshots};
 use tiermem_shard::{
     PayloadRecord, Slot, get_inline_payload, list_live_payloads, query, verify_invariants,
@@ -15,6 +15,7 @@ use tiermem_shard::{
 use tiermem_storage::index::{Direction, Index, IndexRead};
 use tiermem_storage::pack::format_pack_path;
 
+use super::archive_audit::{list_backup_objects, list_fenced_uploads};
 use super::{Cluster, Machine};
 
 /// The copies that the guarantees promise, whatever the product believes.
@@ -36,6 +37,10 @@ pub(super) struct Auditor {
     missing_counts: BTreeMap<ShardId, usize>,
     /// The groups that have been seen on NVMe with parts that were demoted on purpose.
     pub partly_cold_groups: BTreeSet<GroupKey>,
+    /// The objects of the backups at the highest applied index of each shard.
+    pub backup_objects: BTreeMap<ShardId, Vec<PackId>>,
+    /// The uploads that have ever been seen as fenced.
+    pub fenced_uploads: BTreeSet<PackId>,
     deletion_count: u64,
     is_invalid: bool,
     /// Faults exceed the guarantees, so a payload may have lost all its copies.
@@ -99,6 +104,8 @@ impl Auditor {
                     let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
                     self.newest.insert(shard, (applied.get_position(), payloads));
                     advanced.insert(shard);
+                    self.backup_objects.insert(shard, list_backup_objects(&rows)?);
+                    self.fenced_uploads.extend(list_fenced_uploads(&rows, shard)?);
                     let mut groups = query::list_group_records(&rows, None, usize::MAX)?;
                     groups.retain(|(_, row)| row.usage.cold_bytes > 0 && !row.lacks_local_copies());
                     self.partly_cold_groups.extend(groups.into_iter().map(|(group, _)| group));

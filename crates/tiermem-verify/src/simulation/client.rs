@@ -23,12 +23,23 @@ pub struct SimulatedClient {
     target: AtomicUsize,
     /// The adopted cluster time less the correct time, modulo 2^64.
     time_offset_us: AtomicU64,
+    first_attempt_timeout: Duration,
 }
 
 impl SimulatedClient {
     /// Creates a client that starts with the first machine.
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, target: AtomicUsize::new(0), time_offset_us: AtomicU64::new(0) }
+        Self {
+            cluster,
+            target: AtomicUsize::new(0),
+            time_offset_us: AtomicU64::new(0),
+            first_attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
+        }
+    }
+
+    /// Makes an attempt wait for its reply or a failed connection, as in the real client.
+    pub fn without_attempt_timeout(self) -> Self {
+        Self { first_attempt_timeout: CALL_TIMEOUT, ..self }
     }
 
     /// Changes a target or a TTL. All attempts have one request ID, so at most one takes effect.
@@ -81,7 +92,8 @@ impl SimulatedClient {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let (start, mut timeout, mut is_unknown) = (Instant::now(), FIRST_ATTEMPT_TIMEOUT, false);
+        let (start, mut timeout, mut is_unknown) =
+            (Instant::now(), self.first_attempt_timeout, false);
         loop {
             // The network may deliver a request twice, and the other copy may succeed.
             is_unknown |= self.cluster.network.lock().duplication_rate > 0.0;

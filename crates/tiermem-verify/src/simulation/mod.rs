@@ -8,6 +8,7 @@
 //! that each live payload has its copies.
 
 mod archive;
+mod archive_audit;
 mod auditor;
 mod client;
 mod clocks;

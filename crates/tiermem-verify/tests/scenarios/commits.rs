@@ -39,7 +39,11 @@ fn lone_conditional_writer_never_conflicts_during_migrations() -> Result<()> {
         let mut version = scenario.commit(0, scenario.build_turn()).await?;
         for index in 0..200 {
             if index % 10 == 0 {
-                scenario.spawn_move(0, [Tier::Archive, Tier::Nvme, Tier::Dram][index / 10 % 3]);
+                let tier = [Tier::Archive, Tier::Nvme, Tier::Dram][index / 10 % 3];
+                // The simulation cancels no attempt, so each retry would queue a further move.
+                scenario.spawn_client(|workload, client| async move {
+                    let _ = workload.move_group(&client.without_attempt_timeout(), 0, tier).await;
+                });
             }
             if index % 50 == 25 {
                 let leader = scenario.find_leader()?;

@@ -87,12 +87,20 @@ async fn fill_nvme(scenario: &Scenario, prefix: &str) -> Result<()> {
 /// Writes new groups, without a pause, until the NVMe tier is so full that one must wait for space.
 async fn outrun_relief(scenario: &Scenario, prefix: &str) -> Result<()> {
     for index in 0..1000 {
-        let start_time = tokio::time::Instant::now();
+        let (statuses, start_time) =
+            (scenario.cluster.collect_statuses(), tokio::time::Instant::now());
         scenario
             .client
             .commit(build_put(&format!("{prefix}-{index}"), "state", GROUP_BYTES / 4))
             .await?;
         if start_time.elapsed() > Duration::from_millis(100) {
+            // A quarter of this capacity is the reserve.
+            let compute_percentage =
+                |s: &api::NodeStatus| 100 * s.nvme_bytes / (s.nvme_capacity_bytes / 4 * 3);
+            let percentages = Vec::from_iter(statuses.iter().map(compute_percentage));
+            // A commit needs three holders with space.
+            let full_count = percentages.iter().filter(|percentage| **percentage >= 95).count();
+            ensure!(full_count >= 3, "a commit was slow at the utilizations {percentages:?}");
             return Ok(());
         }
     }

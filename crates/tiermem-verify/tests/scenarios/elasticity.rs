@@ -214,6 +214,13 @@ fn check_idle_failover(options: ClusterOptions) -> Result<()> {
             let followers = (0..scenario.cluster.options.node_count).filter(is_follower);
             let follower = followers.min_by_key(|m| scenario.get_replica_status(*m, 0).is_some());
             let follower = scenario.connect_directly(follower.context("no follower")?)?;
+            let list_terms = || {
+                let machines = 0..scenario.cluster.options.node_count;
+                Vec::from_iter(
+                    machines.filter_map(|m| Some(scenario.get_replica_status(m, DATA_SHARD)?.term)),
+                )
+            };
+            let old_terms = list_terms();
             sleep_seconds(10).await;
             scenario.cluster.power_off(leader);
             // At the normal speed, the followers would have elected a leader in this time.
@@ -223,7 +230,10 @@ fn check_idle_failover(options: ClusterOptions) -> Result<()> {
             let hinted = hint.and_then(|node| scenario.cluster.find_machine(node));
             ensure!(hinted.is_some_and(|m| m.index == leader), "the shard was not idle");
             tokio::time::sleep(Duration::from_millis(900)).await;
-            scenario.find_leader()?;
+            // A higher term without a leader means that the votes were split.
+            scenario
+                .find_leader()
+                .with_context(|| format!("terms={:?}, old_terms={old_terms:?}", list_terms()))?;
             scenario.wait_until_healthy().await?;
             scenario.wait_for_preferred_leader().await?;
         }

@@ -61,7 +61,7 @@ pub fn run_payloads_first_script(script: impl AsyncFnOnce(&Scenario) -> Result<(
     run_script_with_options(ClusterOptions::new(0).without_inline_commits(), script)
 }
 
-/// Runs `script`, then ends all faults and checks the redundancy, a new commit and the history.
+/// Runs `script`, then ends all faults and checks the redundancy, a new commit, the history and the archive.
 pub fn run_script_with_options(
     mut options: ClusterOptions,
     script: impl AsyncFnOnce(&Scenario) -> Result<()>,
@@ -94,7 +94,8 @@ pub fn run_script_with_options(
         scenario.join_tasks().await?;
         scenario.workload.read_all_groups(&*scenario.client).await?;
         check_history(&scenario.workload.recorder.take_events())?;
-        scenario.cluster.audit_replicas()
+        scenario.cluster.audit_replicas()?;
+        scenario.wait_for_no_leaked_objects().await
     })
 }
 
@@ -318,6 +319,16 @@ impl Scenario {
             let (stored, referenced) = (self.list_stored_packs(), self.list_referenced_packs());
             format!("stored={stored:?}, referenced={referenced:?}")
         })
+    }
+
+    async fn wait_for_no_leaked_objects(&self) -> Result<()> {
+        let mut leaked = Ok(Vec::new());
+        let is_clean = async || {
+            leaked = self.cluster.list_leaked_objects().await;
+            leaked.as_ref().is_ok_and(Vec::is_empty)
+        };
+        let result = wait_until("the archive has no leaked object", 90, is_clean).await;
+        result.with_context(|| format!("leaked={leaked:?}"))
     }
 
     /// Creates `group` with many small objects that the history does not cover.

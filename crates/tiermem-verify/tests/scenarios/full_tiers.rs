@@ -88,13 +88,14 @@ fn full_tier_refuses_a_commit_of_only_names() -> Result<()> {
         let result =
             scenario.client.commit(api::CommitRequest { puts, ..build_indexed_put(0) }).await;
         ensure!(result.as_ref().is_err_and(|e| e.kind() == ErrorKind::TierFull), "{result:?}");
-        // The frame of the scenario ends with a commit, for which one group frees too little.
-        for put in (0..GROUP_COUNT).map(build_indexed_put) {
-            scenario
-                .client
-                .commit(api::CommitRequest { delete_group: true, puts: Vec::new(), ..put })
-                .await?;
-        }
+        let deletion =
+            api::CommitRequest { delete_group: true, puts: Vec::new(), ..build_indexed_put(0) };
+        scenario.client.commit(deletion).await?;
+        // The tier has refused a value of this size, and takes it once a compaction has freed the space.
+        let is_accepted = async || scenario.client.commit(build_indexed_put(0)).await.is_ok();
+        wait_until("a commit succeeds", 2, is_accepted).await?;
+        // The copies of a running compaction can take that space from the final commit of the scenario.
+        sleep_seconds(10).await;
         Ok(())
     })
 }

@@ -323,6 +323,8 @@ fn drain_empties_the_leader_under_load() -> Result<()> {
 fn data_path_works_while_the_control_group_is_down() -> Result<()> {
     let options = ClusterOptions { node_count: 6, ..ClusterOptions::new(0) };
     run_script_with_options(options, async |scenario| {
+        // A boot uploads only after the control leader has confirmed the claim on the archive to it.
+        sleep_seconds(3).await;
         // The control group is on the machines 0 to 4, and the data shard on 1 to 5.
         scenario.write_turns().await?;
         (0..3).for_each(|index| scenario.cluster.power_off(index));
@@ -337,31 +339,48 @@ fn data_path_works_while_the_control_group_is_down() -> Result<()> {
     })
 }
 
+/// Discards the metadata of `holder`, stops two `others`, and returns once the holder has written a copy.
+async fn write_after_metadata_loss(
+    scenario: &Scenario,
+    holder: usize,
+    others: &[usize],
+) -> Result<()> {
+    let cluster = &scenario.cluster;
+    cluster.wipe_metadata(holder);
+    cluster.power_on(holder);
+    while !scenario.get_service(holder).is_ok_and(|s| s.get_node_status().node_id != 0) {
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    let write = scenario.breakpoints.set_on_machine("Holder.after_write", Some(holder));
+    others.iter().for_each(|follower| cluster.power_off(*follower));
+    let commit = scenario.build_turn();
+    // The shard has no quorum for a while, so any outcome is valid.
+    scenario.spawn_client(|workload, client| async move {
+        workload.commit(&client, 0, commit).await;
+    });
+    write.wait_for_hit().await.map(drop)
+}
+
 /// The leader may still refer to the payload after the holder has rejoined, so its segment needs
 /// a committed release of that shard.
 #[test]
 fn holder_without_a_replica_deletes_no_segment_without_a_release() -> Result<()> {
     run_payloads_first_script(async |scenario| {
         let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
-        let holder = followers[0];
-        cluster.wipe_metadata(holder);
-        cluster.power_on(holder);
-        while !scenario.get_service(holder).is_ok_and(|s| s.get_node_status().node_id != 0) {
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        let (holder, others) = (followers[0], &followers[1..3]);
+        // The write must arrive before the next heartbeat, which creates a replica.
+        for attempt_count in 1.. {
+            write_after_metadata_loss(scenario, holder, others).await?;
+            if scenario.get_replica_status(holder, DATA_SHARD).is_none() {
+                break;
+            }
+            ensure!(attempt_count < 8, "the holder had a replica in {attempt_count} attempts");
+            scenario.wait_until_healthy().await?;
+            scenario.wait_for_preferred_leader().await?;
         }
-        let write = scenario.breakpoints.set_on_machine("Holder.after_write", Some(holder));
         let deletion = scenario.breakpoints.set_on_machine("Segment.before_delete", Some(holder));
-        // The leader needs this holder, and its write arrives before its next Raft message.
-        followers[1..3].iter().for_each(|follower| cluster.power_off(*follower));
-        let commit = scenario.build_turn();
-        // The shard has no quorum until the end, so any outcome is valid.
-        scenario.spawn_client(|workload, client| async move {
-            workload.commit(&client, 0, commit).await;
-        });
-        write.wait_for_hit().await?;
         cluster.partition(&[holder]);
-        ensure!(scenario.get_replica_status(holder, DATA_SHARD).is_none(), "it has a replica");
-        followers[1..3].iter().for_each(|follower| cluster.power_on(*follower));
+        others.iter().for_each(|follower| cluster.power_on(*follower));
         let is_deleting = deletion.wait_for_hit().await.is_ok();
         ensure!(!is_deleting, "it deletes a segment without a release");
         Ok(())

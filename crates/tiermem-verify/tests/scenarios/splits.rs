@@ -441,16 +441,23 @@ fn shared_pack_is_compacted_only_after_it_has_garbage() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     // The compaction of any garbage pays.
     (options.config.prices.archive_put, options.config.prices.archive_get) = (0.0, 0.0);
-    // A backup would keep the compacted pack for `backup.retention`.
-    options.config.backup.enabled = false;
+    options.config.backup.retention = Duration::from_secs(60);
     run_script_with_options(options, async |scenario| {
         let packs = scenario.archive_in_one_pack([LOWER_GROUP, UPPER_GROUP]).await?;
         scenario.split(&scenario.build_split()).await?;
         sleep_seconds(30).await;
         ensure!(scenario.list_stored_packs() == packs, "the split has rewritten the pack");
+        scenario.cluster.create_backup().await?;
         scenario.delete_group(UPPER_GROUP).await?;
-        let is_rewritten = async || scenario.list_stored_packs().is_disjoint(&packs);
-        wait_until("the pack is compacted", 700, is_rewritten).await
+        let is_rewritten = async || scenario.list_referenced_packs().is_disjoint(&packs);
+        wait_until("the pack is compacted", 700, is_rewritten).await?;
+        scenario.cluster.create_backup().await?;
+        sleep_seconds(50).await;
+        ensure!(
+            scenario.list_stored_packs().is_superset(&packs),
+            "a retained backup lost its pack"
+        );
+        scenario.wait_for_pack_collection(40).await
     })
 }
 

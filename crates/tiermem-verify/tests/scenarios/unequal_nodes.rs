@@ -31,12 +31,19 @@ fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
         sleep_seconds(60).await;
         let statuses = scenario.cluster.collect_statuses();
         let cold_bytes: u64 = statuses.iter().flat_map(|s| &s.replicas).map(|r| r.cold_bytes).sum();
-        let mut percentages: Vec<_> =
-            statuses.iter().map(|s| 100 * s.nvme_bytes / s.nvme_capacity_bytes).collect();
-        let result = format!("cold_bytes={cold_bytes}, percentages={percentages:?}");
+        // The reserves are 4 MiB and 8 MiB.
+        let usable_bytes = [28, 28, 120, 120, 120].map(|size| ByteSize::mib(size).as_u64() as f64);
+        let used_bytes = statuses.iter().map(|status| status.nvme_bytes as f64);
+        let total_utilization = used_bytes.clone().sum::<f64>() / usable_bytes.iter().sum::<f64>();
+        let utilizations =
+            Vec::from_iter(used_bytes.zip(usable_bytes).map(|(used, usable)| used / usable));
+        let max_excess = utilizations.iter().copied().fold(0.0, f64::max) - total_utilization;
+        let result = format!(
+            "cold_bytes={cold_bytes}, max_excess={max_excess:.3}, utilizations={utilizations:.2?}"
+        );
         println!("{result}");
-        percentages.sort_unstable();
-        ensure!(cold_bytes == 0 && percentages[4] - percentages[0] <= 10, "{result}");
+        // A holder is avoided from an excess of 0.05, and one file is 0.018 of a small node.
+        ensure!(cold_bytes == 0 && max_excess <= 0.07, "{result}");
         Ok(())
     })
 }

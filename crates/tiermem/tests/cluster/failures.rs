@@ -131,26 +131,29 @@ async fn commits_and_local_reads_continue_without_archive() {
 #[tokio::test]
 async fn scrub_replaces_a_truncated_segment() {
     let scrub_interval = std::time::Duration::from_secs(1);
-    let mut cluster = TestCluster::start_with(|config| {
-        config.nvme.scrub_interval = scrub_interval;
-        // The segment must exist before the crash.
-        config.nvme.max_inline_commit_size = bytesize::ByteSize(0);
-    })
-    .await;
+    let mut cluster =
+        TestCluster::start_with(|config| config.nvme.scrub_interval = scrub_interval).await;
     let (group, data) = (cluster.client.group("user", "idle"), generate_data(1, 100_000));
     group.commit().put("state", data.clone()).await.unwrap();
+    let find_segment = |data: &[u8]| {
+        let directories = cluster.nodes().iter().map(|node| node.data_directory().join("segments"));
+        let mut paths = directories
+            .flat_map(|directory| std::fs::read_dir(directory).unwrap())
+            .map(|entry| entry.unwrap().path());
+        paths.find(|path| {
+            std::fs::read(path).is_ok_and(|file| file.windows(data.len()).any(|w| w == data))
+        })
+    };
+    let path =
+        wait_until("the write-back", async || find_segment(&data), Option::is_some).await.unwrap();
+    // The next write-back starts after the locations of the first one are committed.
+    let marker = generate_data(2, 1000);
+    group.commit().put("marker", marker.clone()).await.unwrap();
+    wait_until("the next write-back", async || find_segment(&marker), Option::is_some).await;
     // The restart closes the segments, and its check has passed once the cluster is healthy.
     cluster.kill_all();
     cluster.launch_healthy().await;
 
-    let directories = cluster.nodes().iter().map(|node| node.data_directory().join("segments"));
-    let path = directories
-        .flat_map(|directory| std::fs::read_dir(directory).unwrap())
-        .map(|entry| entry.unwrap().path())
-        .find(|path| {
-            std::fs::read(path).is_ok_and(|file| file.windows(data.len()).any(|w| w == data))
-        })
-        .unwrap();
     std::fs::File::options().write(true).open(&path).unwrap().set_len(50_000).unwrap();
     wait_until("the segment is replaced", async || path.exists(), |exists| !exists).await;
     assert_eq!(group.get("state").await.unwrap(), Some(data));

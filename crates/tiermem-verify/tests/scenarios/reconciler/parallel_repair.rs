@@ -50,7 +50,6 @@ fn create_options(node_count: usize, shard_count: u32) -> ClusterOptions {
     let mut options = ClusterOptions { node_count, shard_count, ..ClusterOptions::new(0) };
     options.config.nvme.capacity = ByteSize::gib(1);
     options.config.nvme.scrub_interval = DAY;
-    options.config.backup.enabled = false;
     options.config.dram.capacity = ByteSize(0);
     options
 }
@@ -62,7 +61,10 @@ fn measure_repair_rate(
     idle_time: Duration,
 ) -> Result<f64> {
     let mut link_count = 0.0;
-    run_script_with_options(create_options(node_count, 2 * node_count as u32), async |scenario| {
+    let mut options = create_options(node_count, 2 * node_count as u32);
+    // The first backup would share the links with the measured repair.
+    options.config.backup.enabled = false;
+    run_script_with_options(options, async |scenario| {
         let (cluster, node) = (&scenario.cluster, NodeId(node_count as u32));
         cluster.skip_deletion_audits();
         write_files(scenario, files_per_node * node_count, idle_time).await?;
