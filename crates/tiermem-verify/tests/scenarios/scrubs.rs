@@ -131,11 +131,16 @@ fn pack_scrub_keeps_its_budget_and_reports_no_outage_as_damage() -> Result<()> {
             scenario.write_turn(group).await?;
             scenario.move_group(group, Tier::Archive).await?;
         }
+        let list_downloads = || {
+            let nodes = scenario.cluster.collect_statuses().into_iter();
+            nodes.map(|node| node.archive_traffic.unwrap_or_default().downloaded_bytes)
+        };
+        // Each upload is read back outside the budget of the scrub.
+        let initial_downloads = list_downloads();
         sleep_seconds(100).await;
-        let nodes = scenario.cluster.collect_statuses();
-        let traffic = nodes.iter().filter_map(|node| node.archive_traffic);
-        let downloads: Vec<_> = traffic.map(|t| t.downloaded_bytes).filter(|b| *b > 0).collect();
-        let limit = BYTES_PER_SECOND * (scenario.cluster.get_elapsed_time().as_secs() + 3);
+        let downloads = list_downloads().zip(initial_downloads).map(|(end, start)| end - start);
+        let downloads = Vec::from_iter(downloads.filter(|bytes| *bytes > 0));
+        let limit = BYTES_PER_SECOND * (100 + 3);
         ensure!(matches!(downloads[..], [bytes] if bytes <= limit), "downloads: {downloads:?}");
         ensure!(sum_pack_counters(scenario, |counters| counters.pass_count) >= 5);
         scenario
