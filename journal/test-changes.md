@@ -213,6 +213,40 @@ runs pass. The conditions and the timeout are unchanged.
 `test_introductory_example` failed if the gRPC example of the manual had used its group on the same cluster. It now deletes that
 namespace first.
 
+## Strictness restored after the review of 86a5a7f
+
+No stricter test found a bug in the product.
+
+| Test | Change |
+|---|---|
+| All scenarios | Inline commits are on. `run_script` and `run_with_spares` run each script on both commit paths. Scripts with their own options, and those that expect an error, now run only the inline one; the step tests of crashes keep their mix. |
+| `commit_that_waits_for_space_holds_no_slot`, `commit_whose_copies_were_collected_…`, `release_by_the_parent_does_not_cover_the_child`, `holder_without_a_replica_…`, `script_catches_two_copies` | They aim at the holders during a commit, and keep inline commits off. |
+| Eleven scripts that select holders, damage a segment or wait for a fetch | They first wait for the write-back, which takes no time without inline commits. |
+| All scenarios | Each ends with `list_leaked_objects`: within 90 s, the archive has no backup object that no backup retains, no claim but the current one, and no tombstone of an upload that was never fenced. It skips a cluster that shares its archive with a copy. |
+| `shared_pack_is_compacted_only_after_it_has_garbage` | Backups are on. The old pack must stay for 50 s of a retention of 60 s, and be gone 40 s later. |
+| `fresh_copies_are_replaced_before_warm_ones`, `cost_stays_near_ideal_under_steady_churn` | Backups are on, in the second with durations on its aging clock. Its mean cost ratio is 1.10. |
+| `lifetime_demotes_…` | Backups are on, with scaled durations. It needs 90% of the ideal cold share, a `cost_ratio` of at most 1.15, and no GET in one pass. Six of six runs passed. |
+| `lifetime_…` and `recall_…` | They use the new counter `urgent_get_requests`, which has the GETs of reads, promotions and moves, and none of the scrub or of compaction. A read sends no HEAD. |
+| `scrub_replaces_a_truncated_segment` | It truncates the segment of a write-back. |
+| `concurrent_scans_neither_displace_groups_…` | At the slow commit of each round, three nodes must be 95% full. |
+| `has_diverged_returns_expected_decision` | An older node accepts a newer one in two cases, and the claim is counted through `ReplaceClaim`. |
+| `full_tier_refuses_a_commit_of_only_names` | It deletes one group again, not all. The tier must then take 60,000 bytes within 2 s, and the final commit 10 s later. The first version needed only that final commit of 1,500 bytes, but after 0.6 s, which raced with the compaction: that takes 0.7 to 1 s. |
+
+These tests could fail now and then:
+
+| Test | Cause | Change |
+|---|---|---|
+| `lone_conditional_writer_never_conflicts_during_migrations`, at 15 of 24 offsets with inline commits | The simulated client repeats a call after 0.5 s, and the earlier attempt keeps running, so the moves queued behind their own duplicates. The real client has no such timeout. | Its moves have no attempt timeout. The assertions are unchanged, and 24 offsets pass. |
+| `data_path_works_while_the_control_group_is_down`, 5 of 24 | It stopped the control group right after `init`, before each boot had its claim confirmed. The manual says that such uploads wait. | It starts 3 s later; 24 offsets pass. |
+| `holder_without_a_replica_…`, 4 of 24 | A heartbeat created the replica before the write arrived. | It repeats that set-up, never its assertion; 24 offsets pass. |
+| `warm_files_fill_nodes_in_proportion_to_their_capacity`, 10 of 12 | It bounded the spread by 10 points, but the rule bounds only the excess of a node, and in usable capacity. A large node with few leaderships was up to 11 points below the total. | It bounds the excess by 7 points, and **no longer has a lower bound**. 16 offsets pass, and 13 of them fail without the rule. A tolerance of 2 points in the product still failed the old test at 4 of 12. |
+| `pack_scrub_keeps_its_budget_…`, 7 of 24 | It counted the read-back of uploads. | It measures the 100 s after the uploads, with the same rate and slack; 24 offsets pass. |
+| `warm_copies_on_a_slow_node_…` | Not reproduced at 72 offsets. | None |
+| `oscillation_…`, `recall_…`, `shard_matches_the_model`, `listings_follow_objects` | Random seeds | Fixed seeds. The first still needs moves within 36 s of wall time; it passed at a load average of over 100. |
+| `test_ttl_counts_from_the_latest_commit…` | A stall could end the TTL before the second commit. | It measures that time, and then repeats its set-up with a longer TTL. |
+| `idle_group_sinks_…` | None: the residency keeps the group on NVMe. It passed with a pause of 15 s before that check. | None |
+| The four tests of `chaos.rs` | Not reproduced in one run on a busy machine. | None |
+
 ## Scenarios that depend on their seed
 
 These pass at their own seed, but failed at others (`TIERMEM_SEED_OFFSET`), so a change of timing can make them fail.
@@ -220,9 +254,6 @@ These pass at their own seed, but failed at others (`TIERMEM_SEED_OFFSET`), so a
 | Scenario | Failing offsets |
 |---|---|
 | `cluster_refuses_commits_while_all_disks_are_full_and_then_resumes` (SPACE-7) | 17 of 21 |
-| `warm_files_fill_nodes_in_proportion_to_their_capacity` | 10 of 12 |
 | `node_with_a_slow_link_is_evicted_and_returns` | 6 of 21 |
-| `lone_conditional_writer_never_conflicts_during_migrations` | 3 of 16; none before packs were read back |
-| `holder_without_a_replica_deletes_no_segment_without_a_release`, in its set-up | 4 of 24 |
-| `idle_nodes_fail_over_within_a_second_of_the_first_request` | 1 of 21 |
-| `data_path_works_while_the_control_group_is_down` | Offset 4 |
+| `idle_nodes_fail_over_within_a_second_of_the_first_request` and `idle_shard_fails_over_…` | 1 of 24 each. The votes were split: all four survivors had the next term and no leader. Two election timeouts can exceed the 900 ms, and the promise is "usually". Only the error message has changed. |
+| `copy_whose_packs_were_deleted_reports_a_problem_from_its_start` | 1 of 24. One node finished its check after 22 s instead of 20. |
