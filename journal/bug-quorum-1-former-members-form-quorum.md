@@ -24,3 +24,12 @@ counts until its node is up again.
 
 **Cost.** Up to two more map changes for each moved replica, and about 15 bytes for each shard in every map delta. The
 fix needs cluster version 5.
+
+**Review of the limit.** A second model checked it. The argument holds, but the added words do narrow the assumption: `status` is healthy while a replaced node is down, so
+three such disks could be rolled back one at a time within the old wording. `former_voters_with_three_rolled_back_disks_form_no_quorum` shows the second quorum, as QUORUM-37.
+
+- The survival of two machine failures is unchanged. The entry that ends a configuration is on three of its disks, so a second quorum needs three disks that have lost it at the same time.
+- The rule is the one that already held for an undetected corrupt file.
+- The promise that an old disk catches up before it answers does not hold in this case. The five isolated nodes have the inputs of a shard after a power cut, which must serve without the
+  control group and the archive. A check with either would break that promise instead.
+- An unhealthy status while any replaced node is down would restore the old wording, but prevent nothing, and stop the documented rolling restart.

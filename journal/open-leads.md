@@ -4,10 +4,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 
 | Section | Lead |
 |---|---|
-| QUORUM | Between `Resume` and a repeated split, a parent may delete the packs of its intact child. One attempt did not show it. |
-| QUORUM | `is_drained` may overlook the target of a redirected move. The script of QUORUM-21 failed in 1 of 9 runs. |
-| QUORUM | `shard repair` ignores the outgoing half of a joint configuration, and does not rebuild the tag index. |
-| QUORUM | With an unchanged `--join`, the script of QUORUM-29 with `--outage --control` once stayed unavailable. |
+| QUORUM | `prepare_removal` may discard the keys of a child that the map of the node lacks, which leaves one empty voter. |
 | ARCHIVE | A node may keep the old endpoint after a bucket move. A copy that has published no claim accepts any archive. |
 | ARCHIVE | After service A is copied into B and loses its volume, the nodes may register the empty A again. |
 | ARCHIVE | Under 503 answers, the scrub once called intact packs damaged, and advised deleting their groups. |

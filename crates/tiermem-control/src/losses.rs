@@ -44,7 +44,7 @@ pub type ReplicaReports = BTreeMap<NodeId, BTreeMap<ShardId, ReplicaSummary>>;
 
 /// A request to declare nodes lost, with all that the reachable nodes know.
 pub struct Declaration<'a> {
-    /// The newest map, with the newest floors.
+    /// The newest map and floors from before `reports` were requested.
     pub map: &'a ClusterMap,
     /// The nodes that the request names.
     pub named: &'a BTreeSet<NodeId>,
@@ -180,6 +180,7 @@ impl Declaration<'_> {
             }
             () => return Ok(floor),
         };
+        self.require_no_progress(id)?;
         self.require_acceptance(&cause)?;
         self.require_answers(id, &assessment.unreachable)?;
         if let Some(ReplicaSummary { applied, membership, .. }) = newest {
@@ -215,6 +216,23 @@ impl Declaration<'_> {
             "shard {id} has not repaired its copies on {} lost or damaged nodes",
             missing.len()
         ))
+    }
+
+    /// The nodes answer at different times, so a group that changes its voters can seem to lack them.
+    /// Two equal rounds of reports show one moment, and a group without a quorum yields those.
+    fn require_no_progress(&self, id: ShardId) -> Result<(), Error> {
+        let get_positions = |reports: &ReplicaReports, node| {
+            let replica = reports.get(node).and_then(|replicas| replicas.get(&id));
+            replica.map(|replica| (replica.applied, replica.tombstone)).unwrap_or_default()
+        };
+        let is_unchanged =
+            |node| get_positions(self.first_reports, node) == get_positions(self.reports, node);
+        if self.reports.keys().all(is_unchanged) {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "the replicas of shard {id} have changed during the command"
+        )))
     }
 
     fn require_acceptance(&self, cause: &str) -> Result<(), Error> {
@@ -322,5 +340,34 @@ mod tests {
             reports,
         };
         assert!(declaration.plan_floors().unwrap_err().message.contains("node-6"));
+    }
+
+    #[test]
+    fn no_loss_is_accepted_for_voters_that_are_replaced_between_the_reports() {
+        let map = create_map();
+        let create_reports = |old_voter: ReplicaSummary| {
+            let replicas =
+                BTreeMap::from_iter(map.shards.keys().map(|id| (*id, old_voter.clone())));
+            let select_replicas = |id| if id <= 5 { replicas.clone() } else { BTreeMap::new() };
+            ReplicaReports::from_iter((1..=7).map(|id| (NodeId(id), select_replicas(id))))
+        };
+        let voters = (1..=5).map(NodeId).collect();
+        let membership = Arc::new(Membership { voters, ..Default::default() });
+        let applied = LogPosition { term: 2, index: 9 };
+        let replica =
+            ReplicaSummary { applied, last_entry: applied, membership, ..Default::default() };
+        let first_reports = &create_reports(replica);
+        let mut reports =
+            create_reports(ReplicaSummary { tombstone: (2, 20).into(), ..Default::default() });
+        reports.insert(NodeId(1), first_reports[&NodeId(1)].clone());
+        let declaration = Declaration {
+            map: &map,
+            named: &[5, 8].map(NodeId).into(),
+            lost: &BTreeSet::new(),
+            accept_data_loss: true,
+            first_reports,
+            reports: &reports,
+        };
+        assert!(declaration.plan_floors().unwrap_err().message.contains("have changed"));
     }
 }

@@ -1,5 +1,6 @@
 //! The stored identity of this node and its copy of the cluster map.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -102,6 +103,8 @@ pub struct ClusterView {
     /// Whether the data directory may be a copy.
     pub history: DirectoryHistory,
     record: RwLock<ClusterRecord>,
+    /// See [`Self::confirm_floors`].
+    are_floors_confirmed: AtomicBool,
     index: Arc<dyn Index>,
 }
 
@@ -118,6 +121,7 @@ impl ClusterView {
             addresses: AddressBook::default(),
             version_refusal: OnceLock::new(),
             record: RwLock::new(record),
+            are_floors_confirmed: AtomicBool::new(false),
             index,
         }
     }
@@ -136,14 +140,21 @@ impl ClusterView {
     /// cluster version 5 on, the floor decides whether data loss is accepted.
     pub fn get_quorum_inputs(&self, shard: ShardId) -> (Arc<LostNodes>, CommitFloor) {
         let record = self.record.read();
-        let (mut lost, floor) =
+        let (mut lost, mut floor) =
             (record.lost.clone(), record.extension.commit_floors.get_floor(shard));
+        floor.is_resuming &= self.are_floors_confirmed.load(Ordering::Relaxed);
         if record.map.extension.cluster_version >= ClusterVersion::V5
             && lost.values().any(|is_accepted| *is_accepted != floor.is_resuming)
         {
             lost = Arc::new(lost.keys().map(|node| (*node, floor.is_resuming)).collect());
         }
         (lost, floor)
+    }
+
+    /// Records that the control leader or an operator has reached this boot. Until then it resumes no
+    /// group from an accepted loss, because a rolled-back disk lacks the end of that acceptance.
+    pub fn confirm_floors(&self) {
+        self.are_floors_confirmed.store(true, Ordering::Relaxed);
     }
 
     /// The floors of the declarations that the map lacks.

@@ -14,12 +14,13 @@ use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, Declaration, NodeState, ReplicaReports, ReplicaSummary};
 use tiermem_member::Member;
 use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
 
 use super::heartbeat::send_heartbeat;
-use super::unknown_nodes::check_unknown_nodes;
+use super::unknown_nodes::{check_unknown_nodes, fetch_node_names};
 use crate::node::Node;
 
 /// Exceeds the duration of a request, whose node may fail before it has ended it.
@@ -52,6 +53,15 @@ impl MergeDeclarations {
 
 impl PeerCall for MergeDeclarations {
     const NAME: &str = "MergeDeclarations";
+    type Reply = ();
+}
+
+/// Tells a node that an operator accepts the losses in its floors now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ConfirmFloors;
+
+impl PeerCall for ConfirmFloors {
+    const NAME: &str = "ConfirmFloors";
     type Reply = ();
 }
 
@@ -92,6 +102,10 @@ pub(super) fn register_calls(node: &Arc<Node>) {
     });
     calls.register(member, |member, call: MergeDeclarations| async move {
         call.apply_to(&member).await
+    });
+    calls.register(member, |member, ConfirmFloors| async move {
+        member.cluster.confirm_floors();
+        Ok(())
     });
     calls.register(member, |member, GetDeclarations| async move {
         let declared = Arc::new(member.cluster.get_map_with_lost_nodes());
@@ -222,22 +236,38 @@ async fn execute_declaration(
     first_reports: &mut ReplicaReports,
 ) -> Result<()> {
     let (cluster, named) = (&node.member.cluster, &request.nodes);
-    let mut lost = collect_first_reports(node, request, first_reports).await?;
+    let node_names = async { if accept_data_loss { fetch_node_names(node).await } else { None } };
+    let (node_names, lost) =
+        futures::join!(node_names, collect_first_reports(node, request, first_reports));
+    // A later floor may be newer than all reports.
+    let (mut lost, earlier_map) = (lost?, cluster.get_map_with_lost_nodes());
     let replies = call_peers(node, first_reports.keys(), request).await;
     let reports = &replies.into_iter().map(|(peer, report)| (peer, report.replicas)).collect();
+    reach_failpoint(node.member.id, "Declaration.after_reports").await;
     let mut declared = LostNodes::clone(&cluster.get_lost_nodes());
     lost.extend(declared.keys());
     let mut map = cluster.get_map_with_lost_nodes();
     if let Some(name) = unknown_names.iter().find(|name| map.find_node(name).is_some()) {
         return Err(Error::unavailable(format!("this node has only now learned of node {name:?}")));
     }
-    let floors =
-        Declaration { map: &map, named, lost: &lost, accept_data_loss, first_reports, reports }
-            .plan_floors()?;
+    if map.extension.commit_floors.has_newer_loss(&earlier_map.extension.commit_floors)
+        || map.extension.cluster_version != earlier_map.extension.cluster_version
+    {
+        return Err(Error::unavailable("another command has changed the cluster during this one"));
+    }
+    let floors = Declaration {
+        map: &earlier_map,
+        named,
+        lost: &lost,
+        accept_data_loss,
+        first_reports,
+        reports,
+    }
+    .plan_floors()?;
     if floors.has_newer_loss(&map.extension.commit_floors)
         && map.extension.cluster_version >= ClusterVersion::V5
     {
-        check_unknown_nodes(node, &map, unknown_names).await?;
+        check_unknown_nodes(&earlier_map, node_names, unknown_names)?;
     } else if let Some(name) = unknown_names.first() {
         map.resolve_node(name)?;
     }
@@ -254,6 +284,10 @@ async fn execute_declaration(
     }
     cluster.merge_declarations(&map).await?;
     let call = MergeDeclarations { map: cluster.get_map(), declared: Arc::new(map) };
-    call_peers(node, first_reports.keys(), &call).await;
+    let merged = call_peers(node, first_reports.keys(), &call).await;
+    if accept_data_loss {
+        let peers = Vec::from_iter(merged.iter().map(|(peer, ())| peer));
+        call_peers(node, peers, &ConfirmFloors).await;
+    }
     Ok(())
 }

@@ -123,6 +123,7 @@ pub(super) async fn send_heartbeat(
     super::declarations::adopt_lost_nodes(node, to, reply.lost).await?;
     if reply.control_leader == Some(to) {
         node.member.cluster.addresses.record_leader_contact(to);
+        node.member.cluster.confirm_floors();
     }
     Ok(reply.control_leader)
 }

@@ -4,6 +4,7 @@
 //! and in the claim of the cluster on the archive. If a partition hides both, the survivors that they
 //! call afterwards stop, because clients follow the map from one quorum to the other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,26 +33,26 @@ impl PeerCall for ReadCommittedMap {
     type Reply = Option<ClusterMap>;
 }
 
-/// Fails unless `unknown_names` are exactly those nodes of the cluster that `map` lacks.
-pub(super) async fn check_unknown_nodes(
-    node: &Node,
+/// Asks the control leader, or else the archive, for the names of all nodes.
+pub(super) async fn fetch_node_names(node: &Node) -> Option<BTreeSet<String>> {
+    if let Some(map) = read_committed_map(node).await {
+        return Some(map.nodes.into_values().map(|node| node.info.name).collect());
+    }
+    let listing = node.migrator.ownership.list_claimed_nodes();
+    tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()
+}
+
+/// Fails unless `unknown_names` are exactly those of `node_names` that `map` lacks.
+pub(super) fn check_unknown_nodes(
     map: &ClusterMap,
+    node_names: Option<BTreeSet<String>>,
     unknown_names: &[&String],
 ) -> Result<()> {
-    let listing = async {
-        let listing = node.migrator.ownership.list_claimed_nodes();
-        tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()
-    };
-    let mut names = match futures::join!(read_committed_map(node), listing) {
-        (Some(committed), _) => committed.nodes.into_values().map(|node| node.info.name).collect(),
-        (None, Some(names)) => names,
-        (None, None) => {
-            return Err(Error::invalid_argument(
-                "neither the control group nor the archive answers, so nodes that have joined \
-                 later may have a quorum; restore access to the archive, or start an empty one if \
-                 it is destroyed",
-            ));
-        }
+    let Some(mut names) = node_names else {
+        return Err(Error::invalid_argument(
+            "neither the control group nor the archive answers, so nodes that have joined later may \
+             have a quorum; restore access to the archive, or start an empty one if it is destroyed",
+        ));
     };
     for name in unknown_names.iter().filter(|name| !names.contains(**name)) {
         map.resolve_node(name)?;

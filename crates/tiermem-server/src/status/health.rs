@@ -21,6 +21,7 @@ enum Problem {
     NoQuorum,
     HaltedQuorum,
     NoLeader,
+    NoReplica,
     UnreachableVoter(String),
     LostVoter(String),
     HaltedVoter(String),
@@ -47,6 +48,13 @@ impl Problem {
                 "see \"Violated invariants\" in docs/operations.md".into(),
             ),
             Self::NoLeader => ("no_leader", "no leader".into(), String::new()),
+            Self::NoReplica => (
+                "voters_missing",
+                "no reachable node has a replica".into(),
+                "start the nodes that had one, or declare them lost with --accept-data-loss; if this \
+                 remains, rebuild the cluster from its backup with `tiermem restore`"
+                    .into(),
+            ),
             Self::UnreachableVoter(name) => (
                 "node_unreachable",
                 format!("node {name} is unreachable"),
@@ -217,6 +225,12 @@ fn find_problems(
     if missing_count > MAX_MISSING_VOTERS {
         problems.insert(Problem::TooManyMissingVoters(missing_count));
     }
+    if replicas.values().all(|replica| replica.applied_index == 0)
+        && nodes_by_id.values().any(|node| node.state == "lost")
+        && !problems.iter().any(|problem| matches!(problem, Problem::UnreachableVoter(_)))
+    {
+        problems.insert(Problem::NoReplica);
+    }
 
     let is_reachable = |node_id: &&u32| nodes_by_id.get(node_id).is_some_and(|node| node.reachable);
     let running_count = voters.iter().filter(is_reachable).filter(|id| !is_halted(id)).count();
@@ -265,6 +279,17 @@ fn format_condition(HealthCondition { cause, remedy, node_names, .. }: &HealthCo
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shard_without_a_replica_has_a_restore_as_its_remedy() {
+        for (reachable, expected) in [(true, true), (false, false)] {
+            let lost = NodeStatus { node_id: 1, state: "lost".into(), ..Default::default() };
+            let nodes = [lost, NodeStatus { node_id: 2, reachable, ..Default::default() }];
+            let status =
+                assess_health(&nodes, &[(1, vec![2])].into(), &[(1, Replicas::new())].into());
+            assert_eq!(status.problems.concat().contains("tiermem restore"), expected);
+        }
+    }
 
     #[test]
     fn down_node_is_reported_although_its_api_port_answers() {

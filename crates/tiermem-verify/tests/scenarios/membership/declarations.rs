@@ -270,3 +270,25 @@ fn control_group_keeps_the_newest_map_after_an_accepted_loss() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn accepted_loss_spares_a_shard_that_moves_during_the_command() -> Result<()> {
+    run_with_spares(12, async |scenario, voters| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(0).await?;
+        cluster.destroy(11);
+        let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
+        let move_shard = async {
+            let _hit = breakpoint.wait_for_hit().await?;
+            for machine in &voters {
+                scenario.get_service(10)?.drain(&cluster.get_machine(*machine).name()).await?;
+                wait_for_replacement(scenario, *machine).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(declare_lost(scenario, 10, &[11], true), move_shard)?;
+        let version = scenario.commit(0, scenario.build_turn()).await?;
+        ensure!(version < 1 << 32, "the shard has resumed at version {version}");
+        Ok(())
+    })
+}

@@ -169,3 +169,41 @@ fn accepted_loss_in_a_snapshot_leaves_the_ownership_with_the_running_original() 
         Ok(())
     })
 }
+
+#[test]
+fn rolled_back_survivors_do_not_use_an_accepted_loss_again() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        (2..5).for_each(|machine| cluster.destroy(machine));
+        accept_loss(cluster).await?;
+        sleep_seconds(10).await;
+        let images = [0, 1].map(|machine| cluster.capture_image(machine));
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        scenario.wait_until_healthy().await?;
+        scenario.write_turn(0).await?;
+        cluster.partition(&[0, 1]);
+        for (machine, image) in images.iter().enumerate() {
+            cluster.restore_image(machine, image);
+            cluster.get_machine(machine).reset_directory_identity();
+            cluster.power_on(machine);
+        }
+        super::ensure_unavailable(scenario, &[0, 1], 20).await
+    })
+}
+
+#[test]
+fn restarted_survivors_resume_after_a_repetition_of_the_command() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        (2..5).for_each(|machine| cluster.destroy(machine));
+        for _ in 0..2 {
+            cluster.power_off_all();
+            cluster.heal();
+            sleep_seconds(5).await;
+            accept_loss(cluster).await?;
+            scenario.read(0).await?;
+        }
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        Ok(())
+    })
+}

@@ -1,0 +1,64 @@
+"""Two rolled-back disks use an old acceptance of data loss again, and form a second quorum.
+
+Promise: G3 (a node with a rolled-back disk catches up before it votes or answers) and B2.
+
+Trigger: three of five nodes are declared lost with `--accept-data-loss`. The disks of the two
+survivors are copied before new nodes have joined. The cluster then becomes healthy, and acknowledges
+a write. Both disks are rolled back, and their nodes start behind a partition.
+
+Expected: a read through those nodes fails or returns the acknowledged value.
+
+With --control, the disks are copied after the cluster has become healthy.
+"""
+
+import shutil
+import time
+
+from _cluster import Cluster, join_endpoints, read_value, run_main, wait_until, write_value
+
+
+def copy_disks(nodes):
+    time.sleep(6)  # Covers a flush of the index.
+    for node in nodes:
+        node.pause()
+        time.sleep(0.1)
+        shutil.copytree(node.data_directory, node.mount_point / "copy")
+        node.resume()
+
+
+def main(is_control):
+    with Cluster(5) as cluster:
+        cluster.start(shard_count=1)
+        survivors, lost_nodes = cluster.nodes[:2], cluster.nodes[2:]
+        for node in lost_nodes:
+            node.destroy()
+        names = [node.name for node in lost_nodes]
+        cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
+        if not is_control:
+            copy_disks(survivors)
+        new_nodes = [cluster.join_node() for _ in lost_nodes]
+        assert cluster.wait_until_healthy(60), "the cluster is not healthy after the joins"
+        if is_control:
+            copy_disks(survivors)
+        assert write_value(cluster.endpoints, "bela", "trip", b"saved")
+        assert cluster.wait_until_healthy(30), "the cluster is not healthy before the rollback"
+        cluster.partition(survivors, new_nodes)
+        for node in survivors:
+            node.destroy()
+            (node.mount_point / "copy").rename(node.data_directory)
+        for node in survivors:
+            node.start()
+        values = set()
+
+        def is_read_stale():
+            values.add(read_value(join_endpoints(survivors), "bela", "trip"))
+            return not values <= {b"saved", "UnavailableError"}
+
+        is_stale = wait_until(is_read_stale, 12)
+        value = read_value(join_endpoints(new_nodes), "bela", "trip")
+        print(f"expected: UnavailableError, or {value} as through the other three nodes")
+        print(f"actual:   {values}")
+        return is_stale
+
+
+run_main(main)
