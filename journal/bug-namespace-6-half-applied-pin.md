@@ -25,4 +25,4 @@ One more scan of the namespace for each pin.
 
 ## Alternatives and limits
 
-Two concurrent pins can both pass the check of a later shard. Both are then stored, as when a pinned group grows.
+Two concurrent pins could both pass the check of a later shard; see [NAMESPACE-11](bug-namespace-11-concurrent-pins.md).

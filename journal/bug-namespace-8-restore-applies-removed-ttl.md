@@ -28,5 +28,4 @@ A TTL that only some of the backups have is lost, like any other recent write.
 
 Numbering the overrides would not help the backups of format 4.
 
-The leader of the first shard compares the TTL before its proposal, not in the entry. A `set_ttl` that is in flight at that
-moment, directly after a restore, can be overwritten.
+[NAMESPACE-9](bug-namespace-9-restore-discards-new-ttl.md) moved the comparison of the TTL into the entry.

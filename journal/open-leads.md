@@ -9,12 +9,9 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ARCHIVE | After service A is copied into B and loses its volume, the nodes may register the empty A again. |
 | ARCHIVE | Under 503 answers, the scrub once called intact packs damaged, and advised deleting their groups. |
 | ERASE | `erase --max-wait 60s` timed out under load in a debug build, also without faults. |
-| ERASE | After `declare-lost`, superseded backups may keep a group that exists only in the dropped history. |
-| EXPORT | A drill shares the `source_id` of its original, so an export may resume against it. |
 | SPACE | One stuck evacuation may keep others from being admitted. A write-back does not pin its copies. |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
-| NAMESPACE | Two concurrent pins can both pass the space check of a later shard. |
 | STATUS | `healthy` may be true while a learner that holds copies is dead. |
 | CLIENT | A pipe at 500 B/s once made `tiermem put` fail after 600 s, because it sends whole chunks of 1 MiB. |
 | CLIENT | A Rust client that alternated between two runtimes once took 8 s for each call. |

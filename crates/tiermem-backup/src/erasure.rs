@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use tiermem_proto::{KeyRange, PackId, Result};
 use tiermem_replica::{ReplicaHost, Shard};
+use tiermem_shard::backup::BackupStep;
 use tiermem_shard::erasure::{get_erasure, get_garbage_queue};
-use tiermem_shard::query;
+use tiermem_shard::{Command, query};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{BackupCall, call_owners};
+use crate::schedule::Schedule;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -38,6 +40,17 @@ async fn repeat_call(
         }
         wait_for_next_poll(start_time).await;
     }
+}
+
+/// Makes [`erase_backups`] wait for the deletion of the backups of `shard` that an accepted loss has
+/// dropped. A new backup replaces them first, and takes over the lost payloads that they have.
+pub async fn supersede_dropped_backups(replicas: &ReplicaHost, shard: &Shard) -> Result<()> {
+    if !Schedule::new(&replicas.member).is_enabled {
+        return shard.propose(&Command::Backup(BackupStep::Invalidate)).await.map(drop);
+    }
+    let record = replicas.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
+    let call = BackupCall::ReplaceAncestorBackup { counter: record.counter, is_forced: true };
+    repeat_call(replicas, shard, record.range, |_| call.clone()).await
 }
 
 /// Returns once no backup has, or can get, what was deleted in `shard` before the call.

@@ -23,6 +23,6 @@ pub mod restore;
 mod schedule;
 mod service;
 
-pub use erasure::{erase_backups, unpin_packs};
+pub use erasure::{erase_backups, supersede_dropped_backups, unpin_packs};
 pub use host::ArchiveAuthority;
 pub use service::BackupService;

@@ -26,6 +26,7 @@
 //! | `upload` | An abandoned upload | Fences its PUT with a tombstone |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
 //! | `pack_erasure` | Deletions of groups | Empties the packs that name them |
+//! | `trimmed_payloads` | Erasure | Rewrites payloads without their trimmed records |
 //! | `pack_scrub` | A timer | Finds missing and corrupt packs |
 //! | `housekeeping` | Applied entries | Closes attempts, collects garbage, tracks draining nodes |
 //!
@@ -58,6 +59,7 @@ mod pack_erasure;
 mod pack_scrub;
 mod packs;
 mod payload_touches;
+mod pending_pins;
 mod pins;
 mod planted;
 mod prefetch;
@@ -73,6 +75,7 @@ mod salvage;
 mod shared_packs;
 mod time_repair;
 mod touches;
+mod trimmed_payloads;
 mod upload;
 mod view;
 
@@ -80,5 +83,6 @@ pub use description::{create_absent_group_error, describe_group, get_serving_tie
 pub use leadership::Leadership;
 pub use migrator::Migrator;
 pub use ownership::ClaimManager;
+pub use pending_pins::PendingPinGuard;
 pub use prefetch::PrefetchCandidates;
 pub use resources::Counters;

@@ -32,6 +32,7 @@ pub struct Migrator {
     /// be complete together, and their uploads would compete with recalls in one burst.
     pub(crate) pack_read_lock: tokio::sync::Mutex<()>,
     pub(crate) space: NodeSpace,
+    pub(crate) pending_pins: parking_lot::Mutex<crate::pending_pins::PendingPins>,
     pub(crate) unreadable_payloads: UnreadablePayloads,
     pub(crate) reconciler: Arc<Reconciler>,
     pub(crate) leaderships: RwLock<BTreeMap<ShardId, Arc<Leadership>>>,
@@ -48,6 +49,7 @@ impl Migrator {
             counters: Counters::default(),
             pack_read_lock: Default::default(),
             space: NodeSpace::default(),
+            pending_pins: Default::default(),
             unreadable_payloads: UnreadablePayloads::default(),
             reconciler: Arc::default(),
             leaderships: RwLock::default(),
@@ -58,6 +60,7 @@ impl Migrator {
     pub fn start(self: &Arc<Self>) {
         crate::lineage::register_calls(self);
         crate::override_copies::register_calls(self);
+        crate::trimmed_payloads::register_calls(self);
         self.member.calls.register(self, |migrator, Evacuate { shard, file, groups }| async move {
             migrator
                 .get_leadership(&*migrator.replicas.get_led_shard(shard)?)?

@@ -16,11 +16,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::boundary::resolve_in_namespace;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{AgingTime, Error, Result};
 use tiermem_shard::{
     Command, Outcome, OverrideAddress, OverrideChange, Overrides, RequestKey, Target, Ttl,
-    WriteGuard, WriteOutcome, query,
+    TtlExtension, WriteGuard, WriteOutcome, query,
 };
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
@@ -41,19 +42,13 @@ impl PeerCall for ReadOverrides {
     type Reply = Overrides;
 }
 
-/// Replaces the TTL of a namespace in its first shard with `longer`, if it still is `restored`.
-/// The reply is false if a client has set `restored` since the restore, so that it stays.
+/// Proposes `Command::ExtendRestoredTtl` in the first shard of a namespace.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct ExtendRestoredTtl {
-    address: OverrideAddress,
-    restored: Ttl,
-    longer: Option<Ttl>,
-    map_version: u64,
-}
+struct ExtendRestoredTtl(TtlExtension);
 
 impl PeerCall for ExtendRestoredTtl {
     const NAME: &str = "ExtendRestoredTtl";
-    type Reply = bool;
+    type Reply = ();
 }
 
 /// Refreshes the copy of the overrides of a namespace in one of its shards.
@@ -71,20 +66,17 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
         let rows = shard.take_owning_snapshot(&address.encode_prefix()).await?.rows;
         Ok(member.check_index(query::get_overrides(&rows, &address))?.unwrap_or_default())
     });
-    replicas.register_owner_call(migrator, |migrator, shard, call: ExtendRestoredTtl| async move {
-        let ExtendRestoredTtl { address, restored, longer, map_version } = call;
-        let engine = migrator.get_leadership(&shard)?.engine.clone();
-        shard.take_owning_snapshot(&address.encode_prefix()).await?;
-        if engine.get_stored_overrides(&address)?.ttl != Some(restored) {
-            return Ok(true);
-        }
-        let client_times = *engine.task_states.client_ttl_times.lock();
-        if client_times.is_some_and(|(min, max)| (min..=max).contains(&restored.start_time)) {
-            return Ok(false);
-        }
-        let guard = WriteGuard { map_version, ..WriteGuard::default() };
-        engine.store_overrides(&address, None, longer, guard).await.map(|()| true)
-    });
+    replicas.register_owner_call(
+        member,
+        |member, shard, ExtendRestoredTtl(extension)| async move {
+            let state =
+                member.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?;
+            if state.cluster_version < ClusterVersion::V5 {
+                return Err(Error::unavailable("extending a restored TTL needs cluster version 5"));
+            }
+            shard.propose(&Command::ExtendRestoredTtl(extension)).await.map(drop)
+        },
+    );
     replicas.register_owner_call(
         migrator,
         |migrator, shard, RefreshOverrideCopy(address)| async move {
@@ -119,14 +111,6 @@ impl Leadership {
             Ok(())
         };
         self.tasks.bind(refresh).await.unwrap_or_else(|| Err(Error::not_leader(None)))
-    }
-
-    /// Records that a client sets the TTL of a namespace. `start_time` precedes the time of the restored
-    /// backup if the clocks of its source were ahead.
-    pub fn record_client_ttl(&self, start_time: AgingTime) {
-        let mut times = self.engine.task_states.client_ttl_times.lock();
-        let (min, max) = times.unwrap_or((start_time, start_time));
-        *times = Some((min.min(start_time), max.max(start_time)));
     }
 
     /// Afterwards, no refresh that has read the first shard before this call proposes an entry.
@@ -207,16 +191,20 @@ impl Engine {
         let read = || replicas.call_owner(&prefix, ReadOverrides(address.clone()), CALL_TIMEOUT);
         let mut overrides = read().await?.result;
         while let Some(restored) = overrides.ttl
+            && let Some(restore_id) = map.get_restore_id()
             && !is_ttl_change
             && self.shortens_restored_ttl(address, restored).await?
         {
-            let (longer, map_version) = (self.get_stored_overrides(address)?.ttl, map.version);
-            let call =
-                ExtendRestoredTtl { address: address.clone(), restored, longer, map_version };
-            if !replicas.call_owner(&prefix, call, CALL_TIMEOUT).await?.result {
+            let (longer, time) =
+                (self.get_stored_overrides(address)?.ttl, self.member.get_aging_time());
+            let extension =
+                TtlExtension { address: address.clone(), restored, longer, restore_id, time };
+            replicas.call_owner(&prefix, ExtendRestoredTtl(extension), CALL_TIMEOUT).await?;
+            overrides = read().await?.result;
+            // An unchanged TTL is one that a client has set since the restore.
+            if overrides.ttl == Some(restored) {
                 break;
             }
-            overrides = read().await?.result;
         }
         reach_failpoint(self.member.id, "OverrideCopy.after_read").await;
         // The leader of another term may have committed the result of a later read.

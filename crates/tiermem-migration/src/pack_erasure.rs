@@ -10,17 +10,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use tiermem_backup::{erase_backups, unpin_packs};
-use tiermem_holder::{LiveBytes, load_hashes, measure_age, request_evacuation};
+use tiermem_backup::{erase_backups, supersede_dropped_backups, unpin_packs};
+use tiermem_holder::{
+    LiveBytes, load_hashes, measure_age, request_evacuation, rewrite_trimmed_payloads,
+};
 use tiermem_placement::PACK_BYTES;
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::{FileId, GroupKey, KeyRange, PackId, Result};
+use tiermem_proto::{Error, FileId, GroupKey, KeyRange, PackId, Result};
 use tiermem_shard::erasure::{
     ErasureRecord, ErasureStep, UNKNOWN_TIME_US, UnrestoredData, get_erasure, hash_group_scopes,
 };
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
-use tiermem_shard::{Command, Lineage};
+use tiermem_shard::{Command, Lineage, query};
 use tiermem_storage::pack::ArchiveOperation;
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::{Instant, sleep};
@@ -59,6 +61,11 @@ impl Engine {
 
     async fn erase_packs_if_due(&self, contents: &mut DirectoryContents) -> Result<TaskReport> {
         let (migrator, rows) = (&self.migrator, self.shard.take_snapshot().rows);
+        let extension = self.member.check_index(query::get_shard_extension(&rows))?;
+        if extension.recorded_loss_term < extension.resume_term {
+            self.propose_erasure_step(ErasureStep::RecordDroppedWrites).await?;
+            return Ok(TaskReport::DONE.run_after(Duration::ZERO));
+        }
         let ErasureRecord {
             deletion_count,
             forced_count,
@@ -95,6 +102,12 @@ impl Engine {
             self.report_activity(format!("waits, because {reason}"));
             return Ok(TaskReport::DONE);
         }
+        // The passes of the nodes report and retry a failure, and each rewrite records a new deletion.
+        if let Err(error) = rewrite_trimmed_payloads(&self.store, vec![rows]).await {
+            tracing::debug!(shard = %self.shard.id, %error, "a pass leaves trimmed records in packs");
+        }
+        let rows = self.shard.take_snapshot().rows;
+        let deletion_count = self.member.check_index(get_erasure(&rows))?.deletion_count;
         let hashes = load_hashes(&migrator.store, &rows, archive_count..deletion_count).await?;
         drop(rows);
 
@@ -117,6 +130,10 @@ impl Engine {
             self.fence_abandoned_uploads().await?;
         }
         self.report_activity("waits until the backups with deleted data have expired".to_owned());
+        let has_dropped_writes = hashes.contains(&UnrestoredData::Dropped.compute_hash());
+        if has_dropped_writes {
+            self.register_dropped_objects().await?;
+        }
         erase_backups(&self.replicas, &self.shard).await?;
         self.report_activity("reads their directories".to_owned());
         self.complete_inventory().await?;
@@ -129,7 +146,7 @@ impl Engine {
         let is_deleted =
             |group: &GroupKey| hash_group_scopes(group).iter().any(|hash| hashes.contains(hash));
         let mut packs = self.select_packs(candidates, is_deleted).await?;
-        if hashes.contains(&UnrestoredData::InAncestorPacks.compute_hash()) {
+        if has_dropped_writes || hashes.contains(&UnrestoredData::InAncestorPacks.compute_hash()) {
             packs
                 .extend(self.find_unrestored_packs(&root_range, query, Some(&record.range)).await?);
         } else if hashes.contains(&UnrestoredData::Unreferenced.compute_hash()) {
@@ -138,6 +155,19 @@ impl Engine {
         self.evacuate_packs(&root_range, packs).await?;
         let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
         self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
+    }
+
+    /// Makes the backups and the packs of the entries that an accepted loss has dropped part of the pass.
+    async fn register_dropped_objects(&self) -> Result<()> {
+        // The child of a dropped split may refer to those packs, but is not yet a relative.
+        let (map, id) = (self.member.get_map(), self.shard.id);
+        if map.split_requests.contains_key(&id)
+            || map.shards.get(&id).is_none_or(|shard| shard.range != self.shard.get_range())
+        {
+            return Err(Error::unavailable("a split has not finished"));
+        }
+        supersede_dropped_backups(&self.replicas, &self.shard).await?;
+        self.register_orphans(&self.store.packs.list_packs(id).await?).await
     }
 
     /// Finds the packs of `query` to which no shard in `root_range` refers, and those of other shards that

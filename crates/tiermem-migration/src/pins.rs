@@ -1,5 +1,7 @@
 //! Admission of pins. A pin to a full tier is refused before it is proposed.
 
+use std::collections::BTreeMap;
+
 use tiermem_placement::dram::{
     compute_group_limit, compute_reservation_limit, estimate_dram_bytes, estimate_payload_bytes,
     list_target_payloads,
@@ -16,7 +18,8 @@ use crate::leadership::Leadership;
 const PROBE_BYTES: u64 = 2 * PACK_BYTES;
 
 impl Leadership {
-    /// Runs `propose`, which sets `target` at `address`, unless that is a pin to a full tier.
+    /// Runs `propose`, which sets `target` at `address`, unless that is a pin to a full tier. The
+    /// caller holds a [`crate::PendingPinGuard`].
     pub async fn admit_target(
         &self,
         address: &OverrideAddress,
@@ -135,16 +138,15 @@ impl Engine {
         planned_bytes: u64,
     ) -> Result<(Vec<GroupKey>, u64)> {
         let (dram, capacity_bytes) = (&self.store.dram, self.member.config.dram.capacity.as_u64());
-        let free_bytes = compute_reservation_limit(capacity_bytes, true)
-            .saturating_sub(dram.reserved_bytes() + planned_bytes);
+        let max_bytes = compute_reservation_limit(capacity_bytes, true);
         let object_bytes = self.estimate_object_pin(address)?;
-        let (mut groups, mut required_bytes, mut largest_bytes) = (Vec::new(), 0, 0);
+        let (mut groups, mut required_bytes, mut largest_bytes) = (BTreeMap::new(), 0, 0);
         let add_group = |group, record: GroupRecord| {
             let bytes = estimate_dram_bytes(&record).min(object_bytes.unwrap_or(u64::MAX));
             largest_bytes = bytes.max(largest_bytes);
             required_bytes += bytes.saturating_sub(dram.get_reservation(&group));
-            if required_bytes <= free_bytes {
-                groups.push(group);
+            if required_bytes <= max_bytes {
+                groups.insert(group, bytes);
             }
         };
         self.visit_affected_groups(address, add_group).await?;
@@ -156,6 +158,9 @@ impl Engine {
             );
             return Err(create_full_error("DRAM", detail));
         }
+        let mut pending_pins = self.migrator.pending_pins.lock();
+        let pending_bytes = planned_bytes + pending_pins.sum_other_bytes(dram, address, &groups);
+        let free_bytes = max_bytes.saturating_sub(pending_bytes + dram.reserved_bytes());
         if required_bytes > free_bytes {
             let detail = format_args!(
                 "required_bytes={required_bytes}, but pins, which may use half of dram.capacity, \
@@ -163,7 +168,8 @@ impl Engine {
             );
             return Err(create_full_error("DRAM", detail));
         }
-        Ok((groups, required_bytes))
+        pending_pins.add_groups(address, groups.clone());
+        Ok((groups.into_keys().collect(), required_bytes))
     }
 
     /// Unless NVMe `is_pinned_tier`, it needs space only for payloads without a local copy.

@@ -208,7 +208,16 @@ fn plan_due_upload(
     if has_outdated_copy_count(history, context) {
         job.versions = record.created_version..=u64::MAX;
     }
-    let rows = unsettled.observe_sample(index, &job, context.topology)?;
+    let mut rows = unsettled.observe_sample(index, &job, context.topology)?;
+    // The replacement of a trimmed payload is fresh, but has the version of a settled one.
+    let fresh_bytes: u64 = rows.iter().map(|(_, payload)| payload.usage().fresh_bytes).sum();
+    if rows.len() < SAMPLE_ROW_COUNT
+        && fresh_bytes < record.usage.fresh_bytes
+        && *job.versions.start() > record.created_version
+    {
+        (job.versions, *unsettled) = (record.created_version..=u64::MAX, Unsettled::default());
+        rows = unsettled.observe_sample(index, &job, context.topology)?;
+    }
     unsettled.update_history(history, &job, record, context.topology);
     let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
     if is_conclusive {

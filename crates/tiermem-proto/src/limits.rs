@@ -27,8 +27,8 @@ pub const MAX_PAGE_LENGTH: u64 = 10_000;
 pub const MAX_READ_PLAN_BYTES: u64 = 256 << 20;
 /// The most distinct targets among the objects of one group.
 pub const MAX_OBJECT_TARGET_COUNT: u64 = 32;
-/// The highest offset at which a trace may be created, so that no append can overflow its length.
-pub const MAX_INITIAL_OFFSET: u64 = 1 << 62;
+/// The highest length of a trace. It also bounds initial offsets, so that every trace can be copied.
+pub const MAX_TRACE_LENGTH: u64 = 1 << 63;
 /// The page length that `limit = 0` selects.
 pub const DEFAULT_PAGE_LENGTH: usize = 1000;
 
@@ -235,7 +235,7 @@ fn validate_trace_offsets(request: &CommitRequest) -> Result<()> {
         )));
     }
     offsets.iter().try_for_each(|(name, offset)| {
-        check_limit(format_args!("the initial offset of {name:?}"), *offset, MAX_INITIAL_OFFSET)
+        check_limit(format_args!("the initial offset of {name:?}"), *offset, MAX_TRACE_LENGTH)
     })
 }
 

@@ -42,6 +42,9 @@ pub struct GroupExtension {
     /// The placement of single payloads.
     #[serde(rename = "p", skip_serializing_if = "is_default")]
     pub parts: crate::parts::PartState,
+    /// The number of trimmed payloads that have been replaced.
+    #[serde(rename = "r", skip_serializing_if = "is_default")]
+    pub(crate) replacement_count: u64,
 }
 
 /// The charge for a namespace, without its groups.

@@ -177,6 +177,30 @@ pub enum Command {
     },
     /// Sets [`crate::ShardExtension::has_prompt_scheduling`]. It needs cluster version 5.
     EnablePromptScheduling,
+    /// Replaces a TTL that comes from a backup, unless a client has set the TTL since the restore.
+    ExtendRestoredTtl(TtlExtension),
+    /// Replaces payloads that begin with trimmed records, and records a deletion for each.
+    ReplaceTrimmedPayloads {
+        /// Each is applied or skipped by itself.
+        replacements: Vec<crate::trimmed_payloads::PayloadReplacement>,
+        /// The due time of the changed groups.
+        time: AgingTime,
+    },
+}
+
+/// The longer TTL that a later shard of a restored namespace sets in its first shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TtlExtension {
+    /// The namespace.
+    pub address: OverrideAddress,
+    /// The TTL that the first shard must still have.
+    pub restored: crate::Ttl,
+    /// The TTL of the later shard.
+    pub longer: Option<crate::Ttl>,
+    /// The ID of the restore that created the cluster.
+    pub restore_id: u64,
+    /// The due time of the groups whose requirement changes.
+    pub time: AgingTime,
 }
 
 /// A change of overrides. For `target` and `ttl`, `None` keeps the value and `Some(None)` removes it.

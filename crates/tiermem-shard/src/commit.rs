@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tiermem_proto::limits::{MAX_INITIAL_OFFSET, MAX_PAYLOAD_BYTES, validate_bound};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, MAX_TRACE_LENGTH, check_limit, validate_bound};
 use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, codec};
 use tiermem_storage::Result;
@@ -35,7 +36,7 @@ impl Writer<'_> {
     }
 
     fn execute_commit(&mut self, commit: Commit) -> Result<Execution> {
-        if let Err(error) = validate_commit(&commit) {
+        if let Err(error) = validate_commit(&commit, self.extension.cluster_version) {
             return Ok(Execution::Malformed(error));
         }
         // Replicas may have applied a commit of format 3 with a build that counts no metadata.
@@ -352,11 +353,17 @@ impl GroupEditor<'_, '_> {
                 }
             }
         };
+        let length = trace.length + record_sizes.len() as u64;
+        if let Err(error) =
+            check_limit(format_args!("the length of trace {name:?}"), length, MAX_TRACE_LENGTH)
+        {
+            return Ok(Err(error));
+        }
         self.receipt.first_offsets.push(trace.length);
         if !record_sizes.is_empty() {
             let payloads = self.add_payloads(ObjectKind::Trace, trace.target, payloads)?;
             trace.version = version;
-            trace.length += record_sizes.len() as u64;
+            trace.length = length;
             trace.size += payloads.size();
             trace.tail.record_sizes.extend(record_sizes);
             trace.tail.payloads.extend(payloads.iter());
@@ -420,7 +427,6 @@ impl GroupEditor<'_, '_> {
                 {
                     self.stale_segments.insert(segment);
                 }
-                self.writer.add_reference(location, slot, size)?;
             }
             let payload = PayloadRecord {
                 id,
@@ -436,17 +442,14 @@ impl GroupEditor<'_, '_> {
                 self.writer.add_inline_row(self.group, slot, data);
             }
             self.record.logical_bytes += u64::from(size);
-            self.record.usage += payload.usage();
-            self.writer.shard.usage += payload.usage();
-            self.writer.update_payload_indexes(self.group, slot, &Default::default(), &extension);
-            self.writer.create(&keys::encode_payload(self.group, slot), &payload);
+            self.writer.add_payload(self.group, &mut self.record, slot, &payload)?;
         }
         Ok(PayloadRun { first_slot, sizes })
     }
 }
 
 /// Checks what the proposer guarantees, so that a defect there cannot damage the rows.
-fn validate_commit(commit: &Commit) -> Result<(), Error> {
+fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error> {
     if !keys::is_well_formed(&commit.group) {
         let key = commit.group.as_bytes();
         return Err(Error::internal(format!("the group key {key:?} does not encode three names")));
@@ -469,9 +472,10 @@ fn validate_commit(commit: &Commit) -> Result<(), Error> {
             Operation::Delete { name } | Operation::Trim { name, .. } => {
                 validate_bound("object", name)?
             }
-            Operation::SetInitialOffset { offset: ..=MAX_INITIAL_OFFSET } => {}
             Operation::SetInitialOffset { offset } => {
-                return report(&format!("has offset={offset}, above {MAX_INITIAL_OFFSET}"));
+                let limit = if version < ClusterVersion::V5 { 1 << 62 } else { MAX_TRACE_LENGTH };
+                let quantity = format_args!("an initial offset at cluster version {}", version.0);
+                check_limit(quantity, *offset, limit)?
             }
             Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
             Operation::Put { name, payloads, .. } => {

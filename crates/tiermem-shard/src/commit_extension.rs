@@ -33,4 +33,7 @@ pub struct WriteGuard {
     /// The version that the group of a change of overrides must have.
     #[serde(rename = "g", skip_serializing_if = "is_default")]
     pub group_version: Option<u64>,
+    /// For a client's change of the TTL of a namespace, the ID of the restore that created the cluster.
+    #[serde(rename = "r", skip_serializing_if = "is_default")]
+    pub restore_id: Option<u64>,
 }

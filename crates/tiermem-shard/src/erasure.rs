@@ -63,15 +63,20 @@ pub enum ErasureStep {
     StartArchiveWait { time_us: u64 },
     /// The first `count` deletions, which were all at `start_time_us`, have left the archive.
     ConfirmArchive { count: u64, start_time_us: u64 },
+    /// Records [`UnrestoredData::Dropped`] as deleted, once for each accepted loss.
+    RecordDroppedWrites,
 }
 
-/// Data that the source of a restored shard wrote after its backup. It counts as deleted.
+/// Data that the source of a restored shard wrote after its backup, or that an accepted loss has
+/// dropped. It counts as deleted.
 #[derive(Clone, Copy, Debug)]
 pub enum UnrestoredData {
     /// It is in backups, and in packs to which no restored shard refers.
     Unreferenced = 0,
     /// It may also be in the live packs of an ancestor that was restored from a later backup.
     InAncestorPacks = 1,
+    /// As `InAncestorPacks`, after an accepted loss. No row names the backups and packs of those entries.
+    Dropped = 2,
 }
 
 impl UnrestoredData {
@@ -163,6 +168,12 @@ impl Writer<'_> {
                 }
             }
             ErasureStep::RedactResults(keys) => return self.redact_results(keys),
+            ErasureStep::RecordDroppedWrites => {
+                let term = self.extension.resume_term;
+                if std::mem::replace(&mut self.extension.recorded_loss_term, term) < term {
+                    return self.record_deletion(&UnrestoredData::Dropped.encode_scope());
+                }
+            }
             ErasureStep::ConfirmNode { node, count } => {
                 let progress = record.nodes.entry(node).or_default();
                 progress.erased_count = progress.erased_count.max(count.min(deletion_count));

@@ -4,14 +4,16 @@
 //! duplicated commands and membership changes can therefore reopen a released segment.
 
 use tiermem_proto::fault::{Bug, is_planted};
-use tiermem_proto::{BootId, FileId, Location, NodeId, PackId, SegmentId};
+use tiermem_proto::{BootId, FileId, GroupKey, Location, NodeId, PackId, SegmentId};
 use tiermem_storage::{Result, StorageError};
 
 use crate::counter::Counter;
 use crate::file_cache::CachedFile;
 use crate::query::get_fence;
 use crate::writer::Writer;
-use crate::{FileRecord, Outcome, PayloadRecord, SegmentFence, ShardRecord, Slot, keys};
+use crate::{
+    FileRecord, GroupRecord, Outcome, PayloadRecord, SegmentFence, ShardRecord, Slot, keys,
+};
 
 /// Whether the shard holds no reference to `pack` and will accept none. `file` is the row of
 /// `pack` in the same snapshot as `shard`. Once true, it stays true.
@@ -77,6 +79,24 @@ impl Writer<'_> {
             return Err(StorageError::Invariant(message));
         };
         record.live_bytes -= u64::from(size);
+        Ok(())
+    }
+
+    /// Creates the row of `payload` with its references, and counts it in the usage of `record`.
+    pub fn add_payload(
+        &mut self,
+        group: &GroupKey,
+        record: &mut GroupRecord,
+        slot: Slot,
+        payload: &PayloadRecord,
+    ) -> Result<()> {
+        for location in &payload.locations {
+            self.add_reference(location, slot, payload.size)?;
+        }
+        record.usage += payload.usage();
+        self.shard.usage += payload.usage();
+        self.update_payload_indexes(group, slot, &Default::default(), &payload.extension);
+        self.create(&keys::encode_payload(group, slot), payload);
         Ok(())
     }
 

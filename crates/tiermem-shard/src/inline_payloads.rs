@@ -120,7 +120,7 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn can_reference_copies(&mut self, locations: &[Location]) -> Result<bool> {
+    pub(crate) fn can_reference_copies(&mut self, locations: &[Location]) -> Result<bool> {
         for segment in locations.iter().filter_map(Location::segment) {
             if !self.can_reference_segment(segment)? && !is_planted(Bug::UnfencedWriteBack) {
                 return Ok(false);

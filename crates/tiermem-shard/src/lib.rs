@@ -48,6 +48,7 @@ mod split;
 pub mod tags;
 mod tenant_deletion;
 mod trace_trimming;
+pub mod trimmed_payloads;
 pub mod uploads;
 mod verify;
 mod writer;
@@ -188,6 +189,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::FenceTenant { tenant, map_version } => {
             writer.fence_tenant(&tenant, map_version)?
         }
+        Command::ExtendRestoredTtl(extension) => writer.extend_restored_ttl(&extension)?,
         Command::CountMetadata(groups) => writer.count_metadata(&groups)?,
         Command::RecordTimeBound(time) => writer.record_ttl_start(time),
         Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,
@@ -203,6 +205,11 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             writer.extension.cluster_version = writer.extension.cluster_version.max(version);
         }
         Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,
+        Command::ReplaceTrimmedPayloads { replacements, time } => {
+            replacements
+                .into_iter()
+                .try_for_each(|new| writer.replace_trimmed_payload(new, time))?;
+        }
         Command::Backup(step) => return writer.apply_backup_step(step),
         Command::Split { .. } => {}
         Command::Resume { term } => writer.skip_lost_versions(term),

@@ -13,7 +13,8 @@ use crate::request::Execution;
 use crate::rows::{Garbage, GarbageKind, NamespaceRow, get_object, get_row};
 use crate::writer::Writer;
 use crate::{
-    KindTargets, OverrideAddress, OverrideChange, Overrides, Receipt, Ttl, WriteGuard, WriteOutcome,
+    KindTargets, OverrideAddress, OverrideChange, Overrides, Receipt, Ttl, TtlExtension,
+    WriteGuard, WriteOutcome,
 };
 
 impl Overrides {
@@ -103,7 +104,7 @@ impl Writer<'_> {
             writer.record_ttl_start(ttl_time);
             let result = match &change.address {
                 OverrideAddress::Namespace { .. } => {
-                    Ok(writer.change_namespace(&prefix, &change, ttl_time)?)
+                    Ok(writer.change_namespace(&prefix, &change, ttl_time, guard.restore_id)?)
                 }
                 OverrideAddress::Group(group) => {
                     writer.change_group(group, None, &change, ttl_time, copies_targets)?
@@ -124,19 +125,46 @@ impl Writer<'_> {
         prefix: &[u8],
         change: &OverrideChange,
         ttl_time: AgingTime,
+        restore_id: Option<u64>,
     ) -> Result<()> {
         let key = keys::encode_namespace(prefix);
         let mut row = match get_row(&self.rows, &key)? {
             Some(row) => row,
             None => NamespaceRow::new(self.advance_counter()),
         };
-        let previous = row.overrides;
+        let previous = row;
         row.overrides.apply_change(change, ttl_time);
-        if row.overrides == previous {
+        row.extension.ttl_restore_id = restore_id.or(row.extension.ttl_restore_id);
+        if row != previous {
+            self.put_namespace(&key, &row);
+        }
+        if row.overrides == previous.overrides {
             return Ok(());
         }
-        self.put_namespace(&key, &row);
         self.refresh_groups(prefix, change.time)
+    }
+
+    /// Applies [`crate::Command::ExtendRestoredTtl`].
+    pub fn extend_restored_ttl(&mut self, extension: &TtlExtension) -> Result<()> {
+        let prefix = extension.address.encode_prefix();
+        if !matches!(extension.address, OverrideAddress::Namespace { .. })
+            || extension.address.validate_names().is_err()
+            || !self.shard.range.contains(&prefix)
+        {
+            return Ok(());
+        }
+        let key = keys::encode_namespace(&prefix);
+        let has_restored_ttl = |row: &NamespaceRow| {
+            row.overrides.ttl == Some(extension.restored)
+                && row.extension.ttl_restore_id != Some(extension.restore_id)
+        };
+        let Some(mut row) = get_row(&self.rows, &key)?.filter(has_restored_ttl) else {
+            return Ok(());
+        };
+        row.overrides.ttl = extension.longer;
+        self.record_ttl_start(extension.longer.map(|ttl| ttl.start_time).unwrap_or_default());
+        self.put_namespace(&key, &row);
+        self.refresh_groups(&prefix, extension.time)
     }
 
     /// Changes the group, or its `object`. An inner error refuses the change.

@@ -75,11 +75,22 @@ pub(crate) struct NamespaceRow {
     pub created_version: u64,
     pub group_count: u64,
     pub overrides: Overrides,
+    pub extension: codec::Extension<NamespaceExtension>,
+}
+
+/// The fields that a namespace row has gained since format 4.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct NamespaceExtension {
+    /// The ID of the latest restore after which a client has set the TTL.
+    #[serde(rename = "r")]
+    pub ttl_restore_id: Option<u64>,
 }
 
 impl NamespaceRow {
     pub fn new(created_version: u64) -> Self {
-        Self { created_version, group_count: 0, overrides: Overrides::default() }
+        let (group_count, overrides, extension) = Default::default();
+        Self { created_version, group_count, overrides, extension }
     }
 }
 

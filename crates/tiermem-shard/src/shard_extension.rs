@@ -22,6 +22,9 @@ pub struct ShardExtension {
     /// The term of the latest accepted loss after which the shard has resumed, or 0.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub resume_term: u64,
+    /// The `resume_term` up to which the dropped writes have been recorded as a deletion.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub recorded_loss_term: u64,
     /// The total size of the inline payloads.
     #[serde(rename = "i", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub inline_bytes: u64,

@@ -5,7 +5,7 @@
 //! queues the others for `CollectGarbage`. They count in the sizes until they are collected.
 //!
 //! Invariant: the first chunk that ends above the start offset begins at it. Its first payload may
-//! begin with bytes of trimmed records, because a payload is immutable.
+//! begin with bytes of trimmed records, until erasure replaces it; see `trimmed_payloads`.
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::GroupKey;

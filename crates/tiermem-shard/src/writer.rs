@@ -174,7 +174,7 @@ impl<'a> Writer<'a> {
 
     /// Writes a namespace row, or removes one that has neither groups nor overrides.
     pub fn put_namespace(&mut self, key: &Key, row: &NamespaceRow) {
-        if *row == NamespaceRow::new(row.created_version) {
+        if row.group_count == 0 && codec::is_default(&row.overrides) {
             self.delete(key);
         } else {
             self.put(key, row);

@@ -1,6 +1,8 @@
 //! The last step of a pass: rewrites the index and the Raft log without what has been removed.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
 
 use tiermem_consensus::Standing;
 use tiermem_proto::durable_fs::remove_directory;
@@ -56,9 +58,32 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
     };
     wait_until_done(store, describe_wait).await?;
     let directory = path.clone();
-    let removal = tokio::task::spawn_blocking(move || remove_directory(&directory)).await;
+    let removal = tokio::task::spawn_blocking(move || {
+        refuse_links(&directory).and_then(|()| remove_directory(&directory))
+    })
+    .await;
     (removal.unwrap_or_else(|error| Err(error.into())))
         .map_err(|error| Error::unavailable(format!("cannot delete {}: {error}", path.display())))
+}
+
+/// Fails if an index or a log below `directory` is a symbolic link. Its target keeps the data, and is
+/// not deleted, because it may be in use again.
+fn refuse_links(directory: &Path) -> io::Result<()> {
+    if !directory.try_exists()? {
+        return Ok(());
+    }
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_symlink() {
+            let path = path.display();
+            let message = format!("{path} is a symbolic link; delete it and its old files");
+            return Err(io::Error::other(message));
+        }
+        if path.is_dir() {
+            refuse_links(&path)?;
+        }
+    }
+    Ok(())
 }
 
 fn stop_unless_transient(store: &PayloadStore, result: Result<(), StorageError>) -> Result<()> {

@@ -13,6 +13,7 @@ mod live_bytes;
 mod metadata;
 mod replicas;
 mod segments;
+mod trims;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +36,7 @@ use crate::store::PayloadStore;
 pub use live_bytes::LiveBytes;
 pub use replicas::load_hashes;
 pub use segments::request_evacuation;
+pub use trims::{RewriteTrimmedPayloads, rewrite_trimmed_payloads};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The cluster time may jump, and the deadline may change, so a sleep until the next pass is cut into pieces.
@@ -155,6 +157,12 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
 
 async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     replicas::synchronize(store, is_forced).await?;
+    store.erasure.set_activity("has the payloads with trimmed records rewritten");
+    // A payload that cannot be rewritten must not delay the erasure of other data.
+    let rewrite_result = trims::rewrite_in_all_shards(store).await;
+    if rewrite_result != Ok(false) {
+        replicas::synchronize(store, is_forced).await?;
+    }
     let deletions = replicas::Deletions::load(store).await?;
     replicas::wait_for_collection(store).await?;
     replicas::redact_results(store).await?;
@@ -164,7 +172,32 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     replicas::synchronize(store, is_forced).await?;
     metadata::erase_metadata(store).await?;
     deletions.confirm(store).await;
-    Ok(())
+    if let Err(error) = &rewrite_result {
+        store.erasure.set_activity(format!("retries after an error: {error}"));
+        retry_rewrites(store).await;
+    }
+    rewrite_result.map(drop)
+}
+
+/// Returns once the rewrites have succeeded, or another pass is requested or due. An earlier repetition
+/// of the pass would rewrite the index without erasing anything.
+async fn retry_rewrites(store: &PayloadStore) {
+    let (start_time, state) = (Instant::now(), &store.erasure);
+    let (mut retry_time, mut retry_delay) = (start_time, POLL_INTERVAL);
+    let is_requested = |progress: &Progress| progress.requested_pass > progress.started_pass;
+    while start_time.elapsed()
+        < store.member.policy.get_config().erasure.compute_pass_interval() / 2
+        && !is_requested(&state.progress.lock())
+    {
+        if Instant::now() >= retry_time {
+            if trims::rewrite_in_all_shards(store).await.is_ok() {
+                return;
+            }
+            retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+            retry_time = Instant::now() + retry_delay;
+        }
+        sleep(retry_delay.min(MAX_SLEEP)).await;
+    }
 }
 
 /// Polls until `describe_wait` returns `None`, and publishes what it returns until then.

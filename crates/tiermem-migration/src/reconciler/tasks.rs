@@ -31,10 +31,10 @@ pub(crate) struct TaskStates {
     pub upload_batcher: Mutex<UploadBatcher>,
     pub packs: Mutex<PackState>,
     pub pack_erasure: Mutex<DirectoryContents>,
+    /// Held during a rewrite of trimmed payloads, which every member requests.
+    pub payload_rewrite: Mutex<()>,
     /// Calls and expiry also hold it, while they refresh a copy.
     pub override_copies: Mutex<OverrideCopies>,
-    /// The lowest and the highest start time of the namespace TTLs that clients have set in this term.
-    pub client_ttl_times: parking_lot::Mutex<Option<(AgingTime, AgingTime)>>,
     /// Describes the groups in which the latest repair has found a payload without a usable copy.
     pub loss_report: parking_lot::Mutex<Option<String>>,
     /// The applied index and the map version at which a status last found nothing to repair.

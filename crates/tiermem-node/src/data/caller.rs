@@ -44,7 +44,7 @@ impl TenantScope {
     }
 
     pub fn create_guard(self, digest: ContentDigest) -> WriteGuard {
-        WriteGuard { digest: Some(digest), map_version: self.map_version, group_version: None }
+        WriteGuard { digest: Some(digest), map_version: self.map_version, ..Default::default() }
     }
 
     /// An ID counts for the encoded key `target` of one incarnation of a tenant alone. The hash is

@@ -117,10 +117,10 @@ pub(crate) async fn list_groups(
         node.member.check_index(list_group_page(&rows, tenant, request.clone(), limit).await)?;
     // A leader serves a read only if its map has every deletion of a tenant that the shard has.
     let map = node.member.get_map();
-    let [restore_id, incarnation] =
-        [map.get_restore_id(), map.get_incarnation(tenant)].map(Option::unwrap_or_default);
+    let (identity, incarnation) =
+        (map.compute_identity(), map.get_incarnation(tenant).unwrap_or(0));
     Ok(api::NamePage {
-        source_id: format!("{}-{restore_id:x}-{incarnation}", map.cluster_id),
+        source_id: format!("{}-{identity:x}-{incarnation}", map.cluster_id),
         ..page
     })
 }

@@ -1,8 +1,10 @@
 //! Requests that change or read targets and TTLs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiermem_migration::PendingPinGuard;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
@@ -54,6 +56,9 @@ pub(crate) async fn set_overrides(
     let extension = query::get_shard_extension(&shard.take_snapshot().rows);
     let checks_in_apply = node.member.check_index(extension)?.cluster_version >= ClusterVersion::V5;
     guard.group_version = request.if_version.filter(|_| checks_in_apply);
+    if checks_in_apply && request.group.is_none() && request.ttl_us.is_some() {
+        guard.restore_id = node.member.get_map().get_restore_id();
+    }
     let change = OverrideChange {
         request: key,
         address: address.clone(),
@@ -62,7 +67,6 @@ pub(crate) async fn set_overrides(
         time: node.member.get_aging_time(),
     };
     let sets_value = change.target.flatten().is_some() || change.ttl.flatten().is_some();
-    let sets_namespace_ttl = request.group.is_none() && change.ttl.flatten().is_some();
     let ttl_time = node.member.get_ttl_start_time().await?;
     let command = Command::SetOverridesAt { change, guard: guard.into(), ttl_time };
     let propose = async {
@@ -82,21 +86,19 @@ pub(crate) async fn set_overrides(
         propose_write(node, &shard, id, &command).await.map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;
-    if sets_namespace_ttl {
-        leadership.record_client_ttl(ttl_time);
-    }
+    let (_pin_guard, mut leaders) = (PendingPinGuard(&node.migrator, &address), BTreeSet::new());
     let admit = async {
-        node.check_pin_in_all_shards(&shard, &address, target.flatten()).await?;
+        node.check_pin_in_all_shards(&shard, &address, target.flatten(), &mut leaders).await?;
         leadership.admit_target(&address, target.flatten(), propose).await
     };
-    if let Err(error) = admit.await {
-        resolve_failure(node, &shard, key, guard, error)?;
+    let mut result =
+        admit.await.or_else(|error| resolve_failure(node, &shard, key, guard, error).map(drop));
+    if result.is_ok() && request.group.is_none() {
+        let write = node.write_to_later_shards(&shard, &prefix, &command);
+        result = write.await.map_err(|error| error.with_request_id(id));
     }
-    if request.group.is_none() {
-        let result = node.write_to_later_shards(&shard, &prefix, &command).await;
-        result.map_err(|error| error.with_request_id(id))?;
-    }
-    Ok(api::SetOverridesResponse {})
+    node.end_pending_pins(&address, leaders).await;
+    result.map(|()| api::SetOverridesResponse {})
 }
 
 pub(crate) async fn get_overrides(

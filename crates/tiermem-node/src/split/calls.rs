@@ -134,6 +134,7 @@ impl Node {
         match command {
             Command::SetOverridesAt { change, .. } => {
                 let leadership = self.migrator.get_leadership(shard)?;
+                let _guard = tiermem_migration::PendingPinGuard(&self.migrator, &change.address);
                 leadership.admit_target(&change.address, change.target.flatten(), propose).await?;
             }
             _ => propose.await?,

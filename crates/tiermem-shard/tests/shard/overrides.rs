@@ -279,3 +279,25 @@ fn random_changes_keep_counts_and_indexes_consistent() {
     }
     assert!(expired_count > 0);
 }
+
+#[test]
+fn ttl_is_extended_only_if_no_client_has_set_it_since_the_restore() {
+    let address = OverrideAddress::of_namespace(&create_key("n", "g"));
+    let restored = Ttl { duration: std::time::Duration::from_secs(1), start_time: AgingTime(5) };
+    let (mut shard, time) = (Shard::new(), restored.start_time);
+    // The client repeats the restored TTL, which keeps its start time.
+    for restore_id in [None, Some(1)] {
+        let (request, address) = (shard.create_request(), address.clone());
+        let ttl = Some(Some(restored.duration));
+        let change = OverrideChange { request, address, target: None, ttl, time };
+        let guard = WriteGuard { restore_id, ..Default::default() }.into();
+        shard.apply(Command::SetOverridesAt { change, ttl_time: time, guard });
+    }
+    for (restore_id, expected) in [(1, Some(restored)), (2, None)] {
+        let extension =
+            TtlExtension { address: address.clone(), restored, longer: None, restore_id, time };
+        shard.apply(Command::ExtendRestoredTtl(extension));
+        let overrides = query::get_overrides(&*shard.snapshot(), &address).unwrap().unwrap();
+        assert_eq!(overrides.ttl, expected);
+    }
+}

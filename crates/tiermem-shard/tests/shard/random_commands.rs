@@ -29,6 +29,8 @@ struct Simulation {
     /// The current boot of each node, and the sequence number of its open segment.
     holders: BTreeMap<u32, (u8, u64)>,
     payload_count: u64,
+    /// By the sequence number of each replacement, the original of its first byte.
+    origins: BTreeMap<u64, ByteId>,
 }
 
 impl Simulation {
@@ -153,6 +155,30 @@ impl Simulation {
         Command::Relocate(relocate)
     }
 
+    /// Replaces the first trimmed payload of a random group, if it has one.
+    fn create_replacement(&mut self) -> Option<Command> {
+        let (group, snapshot) = (self.choose_group(), self.shard.snapshot());
+        let record = self.shard.get_group(&group)?;
+        let payloads =
+            trimmed_payloads::list_trimmed_payloads(&*snapshot, (&group, &record), &mut None, 100);
+        let (trace, old) = payloads.unwrap().into_iter().next()?;
+        assert!(record.may_have_trimmed_payloads());
+        let (old_id, trimmed_bytes) = (old.record.id, old.trimmed_bytes as u32);
+        self.payload_count += 1;
+        self.origins.insert(self.payload_count, self.find_origin((old_id.sequence, trimmed_bytes)));
+        let suffix = NewPayload {
+            locations: self.choose_segments(3),
+            ..create_payload(self.payload_count, old.record.size - trimmed_bytes)
+        };
+        let replacements = vec![trimmed_payloads::PayloadReplacement { trace, old_id, suffix }];
+        Some(Command::ReplaceTrimmedPayloads { replacements, time: AgingTime(100) })
+    }
+
+    fn find_origin(&self, (sequence, offset): ByteId) -> ByteId {
+        let (sequence, start) = self.origins.get(&sequence).copied().unwrap_or((sequence, 0));
+        (sequence, start + offset)
+    }
+
     /// Creates a command, or changes the membership and returns an earlier command.
     fn create_command(&mut self) -> Command {
         let node = self.random.random_range(1..=5);
@@ -166,7 +192,8 @@ impl Simulation {
         let packs = query::list_packs(&*snapshot, None, usize::MAX).unwrap().into_iter();
         let packs = packs.map(|(id, record)| (FileId::Pack(id), record));
         assert_eq!(segments.chain(packs).collect::<Vec<_>>(), files);
-        match self.random.random_range(0..40) {
+        match self.random.random_range(0..48) {
+            40.. => self.create_replacement().unwrap_or_else(|| self.create_commit()),
             0 => {
                 let namespace = self.choose_name(&NAMESPACES);
                 self.shard.build_namespace_deletion(&namespace)
@@ -335,6 +362,9 @@ impl Simulation {
         };
         let expected = compute_read(self.groups.get(key).unwrap_or(&Group::default()), &request);
         let mut actual = self.shard.read(key, &request).ok();
+        for byte in actual.iter_mut().flat_map(|(_, data)| data) {
+            *byte = self.find_origin(*byte);
+        }
         // Trimmed records count in the size of their trace until they are collected.
         if let (Some((actual, _)), Some((expected, _))) = (&mut actual, &expected)
             && !erasure::get_garbage_queue(&*self.shard.snapshot()).unwrap().is_empty()
@@ -394,6 +424,7 @@ proptest! {
             released_files: BTreeSet::new(),
             holders: (1..=5).map(|node| (node, (1, 0))).collect(),
             payload_count: 0,
+            origins: BTreeMap::new(),
         };
         for _ in 0..200 {
             let command = simulation.create_command();

@@ -7,7 +7,7 @@ use crate::fixture::*;
 
 fn add_guard(mut commit: Commit, digest: u64, map_version: u64) -> Commit {
     commit.extension.guard =
-        WriteGuard { digest: Some(ContentDigest(digest)), map_version, group_version: None };
+        WriteGuard { digest: Some(ContentDigest(digest)), map_version, ..Default::default() };
     commit
 }
 

@@ -59,3 +59,42 @@ fn queued_trim_spares_the_successor_of_its_trace() {
         assert_eq!(shard.get_record().usage.fresh_bytes, 20);
     }
 }
+
+#[test]
+fn replacement_gets_an_unused_slot_and_never_drops_a_remaining_record() {
+    for record_count in [8, 20] {
+        let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+        let (record_sizes, payloads) =
+            (vec![1; record_count], vec![create_payload(0, record_count as u32)]);
+        let append = Operation::Append { name: "trace".into(), record_sizes, payloads };
+        let version = shard.commit(&group, vec![append, build_trim(3)]).version;
+        let mut slots = std::collections::BTreeSet::new();
+        // The old and the new payload, the offset of its first record, and the resulting payload.
+        for (old, new, offset, expected) in [(0, 1, 4, 0), (0, 2, 1, 2), (0, 3, 3, 2), (2, 4, 3, 4)]
+        {
+            let replacements = vec![trimmed_payloads::PayloadReplacement {
+                trace: (group.clone(), "trace".into()),
+                old_id: create_payload(old, 1).id,
+                suffix: create_payload(new, record_count as u32 - offset),
+            }];
+            shard.apply(Command::ReplaceTrimmedPayloads { replacements, time: AgingTime(100) });
+            assert_eq!(read_trace(&shard, &group), (3, vec![expected; record_count - 3]));
+            slots.extend(shard.list_payloads(&group).into_iter().map(|(slot, _)| slot));
+        }
+        let record = shard.get_group(&group).unwrap();
+        assert_eq!((slots.len(), record.version), (3, version));
+        assert!(!record.may_have_trimmed_payloads());
+        shard.verify_batched_replay();
+    }
+}
+
+#[test]
+fn initial_offset_above_the_limit_of_format_4_needs_cluster_version_5() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+    let offset = Operation::SetInitialOffset { offset: (1 << 62) + 1 };
+    let commit = shard.build_commit(&group, vec![offset, build_append("trace", Vec::new())]);
+    let error = expect_refusal(shard.write(&commit));
+    assert_eq!((error.kind(), error.detail.recorded), (ErrorKind::LimitExceeded, false));
+    shard.apply(Command::ActivateVersion(codec::version::ClusterVersion::V5));
+    assert!(matches!(shard.write(&commit), WriteOutcome::Applied { .. }));
+}

@@ -1,6 +1,7 @@
 //! Erasure under migrations, crashes and outages.
 
 mod archive_requests;
+mod trims;
 mod waits;
 
 use std::time::Duration;
@@ -19,7 +20,11 @@ use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_second
 /// Lists the kinds of storage that have the key of `group`. Each payload is stored with it.
 async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static str>> {
     let (namespace, name) = scenario.workload.name_group(group);
-    let key = GroupKey::new(DEFAULT_TENANT, &namespace, &name);
+    find_bytes(scenario, GroupKey::new(DEFAULT_TENANT, &namespace, &name).as_bytes()).await
+}
+
+/// Lists the kinds of storage that have `pattern`.
+async fn find_bytes(scenario: &Scenario, pattern: &[u8]) -> Result<Vec<&'static str>> {
     let mut contents: Vec<(&str, Bytes)> = Vec::new();
     for storage in scenario.cluster.list_machines().iter().map(|machine| machine.get_storage()) {
         for (file, length) in storage.disk.list_files().await? {
@@ -37,8 +42,7 @@ async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static st
     for object in archive.list_objects() {
         contents.push(("archive", archive.objects().get(&object.location).await?.bytes().await?));
     }
-    let key = key.as_bytes();
-    contents.retain(|(_, content)| content.windows(key.len()).any(|part| part == key));
+    contents.retain(|(_, content)| content.windows(pattern.len()).any(|part| part == pattern));
     let kinds: std::collections::BTreeSet<_> = contents.into_iter().map(|(kind, _)| kind).collect();
     Ok(kinds.into_iter().collect())
 }

@@ -249,6 +249,35 @@ fn pin_that_does_not_fit_in_a_later_shard_has_no_effect() -> Result<()> {
 }
 
 #[test]
+fn concurrent_pins_do_not_share_the_space_of_a_later_shard() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.dram.capacity = ByteSize::mib(1);
+    run_script_with_options(options, async |scenario| {
+        create_namespace(scenario).await?;
+        let set_target = async |group: Option<&str>, tier| {
+            let (group, target) = (group.map(String::from), Some(api::Target::from_pin(tier)));
+            set_overrides(
+                scenario,
+                api::SetOverridesRequest { group, target, ..Default::default() },
+            )
+            .await
+        };
+        // Pins may use half of the capacity, so three of these groups fit.
+        for group in ["w", "x", "y", "z"] {
+            put_value(scenario, group, 150_000).await?;
+        }
+        set_target(Some("z"), Tier::Nvme).await?;
+        let pin_group = async {
+            let result = set_target(Some("z"), Tier::Dram).await;
+            let kind = result.as_ref().err().and_then(|e| e.downcast_ref().map(Error::kind));
+            ensure!(kind == Some(ErrorKind::TierFull), "the second pin yielded {result:?}");
+            Ok(())
+        };
+        interleave(scenario, AFTER_FIRST_SHARD, set_target(None, Tier::Dram), pin_group).await
+    })
+}
+
+#[test]
 fn prefetch_selects_by_last_use_across_shards() -> Result<()> {
     run_script(async |scenario| {
         create_namespace(scenario).await?;
@@ -321,6 +350,44 @@ fn restored_cluster_keeps_a_ttl_that_starts_before_its_backup() -> Result<()> {
         client.set_overrides(request).await?;
         sleep_seconds(70).await;
         ensure!(client.get_overrides(NAMESPACE, None).await?.ttl_us == ttl_us);
+        clone.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn new_ttl_of_a_restored_cluster_survives_an_election_during_its_call() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.initial_clock_skews_us = vec![3_600_000_000; 5];
+    run_script_with_options(options, async |scenario| {
+        create_namespace(scenario).await?;
+        let clone = restore_clone(scenario, 0).await?;
+        sleep_seconds(10).await;
+        let find_leader = || {
+            let leader = clone.find_leader(1).context("the first shard has no leader")?;
+            anyhow::Ok((leader, clone.get_machine(leader).get_service().context("no service")?))
+        };
+        let (leader, service) = find_leader()?;
+        let issue_time_us = service.get_routing()?.cluster_time_us;
+        let request = api::SetOverridesRequest {
+            namespace: NAMESPACE.into(),
+            ttl_us: Some(600_000_000),
+            request_id: Some(api::RequestId { issue_time_us, ..Default::default() }),
+            ..Default::default()
+        };
+        let breakpoint = scenario.breakpoints.set(AFTER_FIRST_SHARD);
+        tokio::select! {
+            biased;
+            hit = breakpoint.wait_for_hit() => drop(hit?),
+            result = service.set_overrides(DEFAULT_TENANT, &request) => anyhow::bail!("{result:?}"),
+        }
+        clone.power_off(leader);
+        sleep_seconds(35).await;
+        let client = SimulatedClient::new(clone.clone());
+        find_leader()?.1.set_overrides(DEFAULT_TENANT, &request).await?;
+        let ttl_us = client.get_overrides(NAMESPACE, None).await?.ttl_us;
+        ensure!(ttl_us == request.ttl_us, "ttl_us={ttl_us:?} after the retry");
+        ensure!(client.explain(NAMESPACE, GROUPS[1]).await?.expiry_delay_us.is_some());
         clone.power_off_all();
         Ok(())
     })

@@ -194,8 +194,8 @@ async fn fetch_source_id(client: &Client, namespace: Option<&str>) -> Result<Str
 fn check_source(directory: &Path, manifest: &Manifest, source_id: &str) -> Result<()> {
     ensure!(
         manifest.source_id == source_id,
-        "the export in {directory:?} began in another cluster, before a restore or an upgrade, or \
-         with a deleted tenant {:?}; choose another directory",
+        "the export in {directory:?} began in another cluster or copy, before a restore or an \
+         upgrade, or with a deleted tenant {:?}; choose another directory",
         manifest.tenant
     );
     Ok(())

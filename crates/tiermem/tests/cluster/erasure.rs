@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use tiermem_client::{Bytes, CommitBuilder, Group, NameRange, Put, Tier};
 
 use crate::support::command::expect_failure;
+use crate::support::decoded_files::find_decoded_files;
 use crate::support::files::find_files;
 use crate::support::{TIMEOUT, TestCluster, generate_data, wait_until};
 
@@ -34,8 +35,7 @@ async fn start_cluster(deadline: Duration) -> TestCluster {
 /// The files of all nodes and of the archive that have `marker`, as text or as part of a key.
 fn find_marker(cluster: &TestCluster, marker: &str) -> Vec<PathBuf> {
     let key_encoding: Vec<u8> = marker.bytes().map(|byte| byte + 1).collect();
-    let encodings = [marker.as_bytes(), &key_encoding];
-    encodings.iter().flat_map(|bytes| find_files(cluster.data_directory(), bytes)).collect()
+    find_decoded_files(cluster.data_directory(), &[marker.as_bytes(), &key_encoding])
 }
 
 fn find_all_markers(cluster: &TestCluster) -> Vec<(&'static str, PathBuf)> {
@@ -222,6 +222,56 @@ async fn erase_leaves_no_name_in_the_boundaries_of_shards() {
 }
 
 #[tokio::test]
+async fn erase_removes_text_from_compressed_index_blocks_and_backup_rows() {
+    let cluster = start_cluster(Duration::from_secs(86_400)).await;
+    let command_line = cluster.create_command_line();
+    // LZ4 stores the repetitions as references, so no compressed block has a whole marker.
+    let markers = [NAMESPACE, GROUP, OBJECT, METADATA].map(|marker| marker.repeat(8));
+    let [namespace, name, object, metadata] = &markers;
+    let groups = [cluster.client.group(namespace, "g"), cluster.client.group("shared", name)];
+    let survivor = cluster.client.group("shared", "survivor");
+    for group in groups.iter().chain([&survivor]) {
+        let commit = group.commit().put_with(object, Put::new("x").metadata("owner", metadata));
+        commit.put("state", "kept").await.unwrap();
+    }
+    cluster.client.erase_within(TIMEOUT, |_| {}).await.unwrap();
+    command_line.get_text(&["backup"]).await;
+    assert!(find_files(cluster.data_directory(), metadata.as_bytes()).is_empty());
+    for marker in &markers {
+        let paths = find_marker(&cluster, marker);
+        for directory in ["index", "buckets"] {
+            let is_in_directory = |path: &PathBuf| path.iter().any(|part| part == directory);
+            assert!(paths.iter().any(is_in_directory), "{marker} is only in {paths:?}");
+        }
+    }
+
+    cluster.client.delete_namespace(namespace.as_str()).await.unwrap();
+    groups[1].delete().await.unwrap();
+    survivor.commit().delete(object).await.unwrap();
+    // This increment has the keys of the deleted rows.
+    command_line.get_text(&["backup"]).await;
+    assert_eq!(command_line.get_text(&["erase", "--max-wait=120s"]).await, "erased\n");
+    for marker in &markers {
+        assert_eq!(find_marker(&cluster, marker), [] as [PathBuf; 0], "marker={marker}");
+    }
+    assert_eq!(survivor.get("state").await.unwrap().unwrap(), "kept");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a boundary keeps the common prefix")]
+async fn erase_removes_the_common_prefix_of_the_groups_beside_a_boundary() {
+    let cluster = start_cluster(Duration::from_secs(86_400)).await;
+    let command_line = cluster.create_command_line();
+    for suffix in ["a", "z"] {
+        put_marked(&cluster.client.group(NAMESPACE, format!("{GROUP}/{suffix}")), "x".into()).await;
+    }
+    let shard = command_line.get_text(&["shard", "split", "--at", NAMESPACE]).await;
+    command_line.get_text(&["shard", "split", shard.trim()]).await;
+    command_line.get_text(&["erase", NAMESPACE, "-r", "--max-wait=120s"]).await;
+    assert!(find_marker(&cluster, GROUP).is_empty(), "a boundary keeps the common prefix");
+}
+
+#[tokio::test]
 async fn erase_warns_of_an_absent_address() {
     let cluster = TestCluster::start().await;
     let command_line = cluster.create_command_line();
@@ -272,6 +322,25 @@ async fn erase_names_what_is_down_and_survives_restarts() {
     tokio::join!(client.erase_within(2 * TIMEOUT, |_| {}), restart_all).0.unwrap();
     assert_eq!(find_all_markers(&cluster), []);
     verify_survivors(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn erase_waits_for_the_target_of_a_link_in_the_quarantine() {
+    let (cluster, target) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let link = cluster.node(1).data_directory().join("quarantine/2/index");
+    std::fs::create_dir_all(link.parent().unwrap()).unwrap();
+    std::fs::write(target.path().join("table"), METADATA).unwrap();
+    std::os::unix::fs::symlink(target.path(), &link).unwrap();
+    let mut is_reported = false;
+    let remove_reported_link = |pending: &[String]| {
+        if pending.concat().contains("quarantine/2/index is a symbolic link") && !is_reported {
+            is_reported = true;
+            std::fs::remove_file(&link).unwrap();
+        }
+    };
+    cluster.client.erase_within(2 * TIMEOUT, remove_reported_link).await.unwrap();
+    assert!(is_reported, "the erasure ignored the target of the link");
+    assert!(target.path().join("table").exists());
 }
 
 #[tokio::test]

@@ -56,3 +56,24 @@ async fn trimmed_trace_keeps_its_offsets_in_reads_and_exports() {
         assert_eq!(commit.await.unwrap_err().kind(), expected);
     }
 }
+
+#[tokio::test]
+async fn every_reachable_start_offset_can_be_imported() {
+    let cluster = TestCluster::start().await;
+    let (cli, group) = (cluster.create_command_line(), cluster.client.group("n", "g"));
+    let commit = group.commit().append("log", ["a", "b"]).initial_offset("log", 1 << 62);
+    commit.trim_to_last("log", 1).await.unwrap();
+    let commit = group.commit().append("full", ["a"]).initial_offset("full", (1 << 63) - 1);
+    commit.trim_to_last("full", 0).await.unwrap();
+    let error = group.commit().append("full", ["b"]).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::LimitExceeded);
+
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().to_str().unwrap();
+    cli.get_text(&["export", path, "--namespace=n"]).await;
+    cli.get_text(&["import", path, "--namespace=copy"]).await;
+    let read = cluster.client.group("copy", "g").read().trace("full").trace("log");
+    let traces = read.await.unwrap().traces;
+    assert_eq!(Vec::from_iter(traces.values().map(|t| t.start_offset)), [1 << 63, (1 << 62) + 1]);
+    assert_eq!(traces["log"].records, ["b"]);
+}

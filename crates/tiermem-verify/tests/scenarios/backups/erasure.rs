@@ -181,3 +181,43 @@ fn restored_cluster_erases_the_writes_that_it_has_not_restored() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn erasure_removes_the_writes_that_an_accepted_loss_has_dropped() -> Result<()> {
+    for (has_earlier_backup, has_pack) in [(true, false), (false, false), (true, true)] {
+        run_script_with_options(create_erasure_options(), async |scenario| {
+            let cluster = &scenario.cluster;
+            scenario.write_turn(0).await?;
+            scenario.move_group(0, Tier::Archive).await?;
+            if has_earlier_backup {
+                cluster.create_backup().await?;
+            }
+            sleep_seconds(1).await;
+            cluster.partition(&[0, 1]);
+            // A survivor that still led would have the commit in its log.
+            sleep_seconds(3).await;
+            let writer = Workload::new(scenario.workload.options.clone());
+            writer.commit(&*scenario.client, 1, scenario.build_turn()).await;
+            if has_pack {
+                writer.move_group(&*scenario.client, 1, Tier::Archive).await?;
+            }
+            request_backup_of_first_shard(scenario).await?;
+            sleep_seconds(5).await;
+            cluster.accept_payload_loss();
+            cluster.skip_deletion_audits();
+            (2..5).for_each(|machine| cluster.destroy(machine));
+            let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
+            let request = api::DeclareLostRequest { names, accept_data_loss: true };
+            scenario.get_service(0)?.declare_lost(&request).await?;
+            (0..3).for_each(|_| drop(cluster.add_machine()));
+            scenario.wait_until_healthy().await?;
+            ensure!(scenario.read(1).await?.version == 0, "the group was not dropped");
+            ensure!(is_in_archive(scenario, cluster, 1).await?, "the archive lacks the group");
+            force_erasure(cluster).await?;
+            ensure!(!is_in_archive(scenario, cluster, 1).await?, "the archive has the group");
+            check_current_backup(scenario).await
+        })
+        .with_context(|| format!("has_earlier_backup={has_earlier_backup}, has_pack={has_pack}"))?;
+    }
+    Ok(())
+}

@@ -176,3 +176,27 @@ fn seed_that_the_original_lacks_stops_no_wiped_node_of_a_copy() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn drill_has_another_source_id_than_its_restarted_original() -> Result<()> {
+    run_script(async |scenario| {
+        let fetch_source_id = async |cluster: &Cluster| {
+            let leader = cluster.get_machine(cluster.find_leader(1).context("no leader")?);
+            let request = api::ListGroupsRequest { namespace: "n".into(), ..Default::default() };
+            let service = leader.get_service().context("the leader has stopped")?;
+            anyhow::Ok(
+                service.list_groups(tiermem_proto::DEFAULT_TENANT, &request).await?.source_id,
+            )
+        };
+        let source_id = fetch_source_id(&scenario.cluster).await?;
+        archive_groups(scenario, 0..1).await?;
+        scenario.cluster.power_off_all();
+        let copy = scenario.cluster.create_copy(CopyKind::Readdressed);
+        start_cluster(&copy).await?;
+        ensure!(fetch_source_id(&copy).await? != source_id, "the drill has {source_id}");
+        copy.power_off_all();
+        start_cluster(&scenario.cluster).await?;
+        ensure!(fetch_source_id(&scenario.cluster).await? == source_id);
+        Ok(())
+    })
+}

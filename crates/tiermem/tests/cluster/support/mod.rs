@@ -1,6 +1,7 @@
 //! Clusters, data and waits for the tests.
 
 pub mod command;
+pub mod decoded_files;
 pub mod files;
 pub mod workload;
 

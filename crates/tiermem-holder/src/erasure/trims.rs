@@ -1,0 +1,99 @@
+//! Has the shard leaders rewrite the payloads that trimmed records share with remaining ones. The old
+//! payloads are then dead, and the other steps of a pass erase them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{Error, Result};
+use tiermem_replica::SCAN_TIMEOUT;
+use tiermem_shard::query;
+use tiermem_shard::trimmed_payloads::{TraceAddress, list_trimmed_payloads};
+use tiermem_storage::index::Keyspace;
+use tiermem_transport::PeerCall;
+
+use crate::store::PayloadStore;
+
+const PAGE_LENGTH: usize = 256;
+const BATCH_LENGTH: usize = 32;
+/// After this many consecutive failures, the remaining batches of a tier wait for the next attempt.
+const MAX_FAILURE_COUNT: usize = 3;
+
+/// Succeeds once no live payload of these traces has a record that was trimmed before the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RewriteTrimmedPayloads(pub Vec<TraceAddress>);
+
+impl PeerCall for RewriteTrimmedPayloads {
+    const NAME: &str = "RewriteTrimmedPayloads";
+    type Reply = ();
+}
+
+/// Succeeds once no live payload has a record that is trimmed in the shard `snapshots`. Returns
+/// whether they had such a payload.
+pub async fn rewrite_trimmed_payloads(
+    store: &PayloadStore,
+    snapshots: Vec<Keyspace>,
+) -> Result<bool> {
+    let mut lists = Vec::new();
+    for rows in snapshots {
+        let version = store.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
+        if version.max(store.member.get_map().extension.cluster_version) >= ClusterVersion::V5 {
+            lists.extend(list_traces(store, &rows).await?);
+        }
+    }
+    let mut result = Ok(false);
+    for traces in lists {
+        let mut failure_count = 0;
+        for batch in traces.chunks(BATCH_LENGTH) {
+            let key = Bytes::copy_from_slice(batch[0].0.as_bytes());
+            let call = RewriteTrimmedPayloads(batch.into());
+            let reply = store.replicas.call_owner(&key, call, SCAN_TIMEOUT).await;
+            failure_count = if reply.is_ok() { 0 } else { failure_count + 1 };
+            result = result.and(reply.map(|_| true));
+            if failure_count == MAX_FAILURE_COUNT {
+                break;
+            }
+        }
+    }
+    result.map_err(|error| {
+        Error::unavailable(format!("cannot rewrite a payload with trimmed records: {error}"))
+    })
+}
+
+/// Lists the traces whose trimmed payload has a local copy, and those whose payload is cold.
+async fn list_traces(store: &PayloadStore, rows: &Keyspace) -> Result<[Vec<TraceAddress>; 2]> {
+    let (mut traces, mut last_group) = ([Vec::new(), Vec::new()], None);
+    let pace_step = async || {
+        store.segments.scheduler().acquire_cpu_step().await;
+        tokio::task::yield_now().await;
+    };
+    loop {
+        let groups = query::list_group_records(rows, last_group.as_ref(), PAGE_LENGTH);
+        let mut groups = store.member.check_index(groups)?;
+        last_group = groups.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
+        groups.retain(|(_, record)| record.may_have_trimmed_payloads());
+        for (group, record) in groups {
+            let mut cursor = None;
+            loop {
+                let page = list_trimmed_payloads(rows, (&group, &record), &mut cursor, PAGE_LENGTH);
+                for (trace, payload) in store.member.check_index(page)? {
+                    traces[usize::from(payload.record.is_cold())].push(trace);
+                }
+                pace_step().await;
+                if cursor.is_none() {
+                    break;
+                }
+            }
+        }
+        if last_group.is_none() {
+            return Ok(traces);
+        }
+        pace_step().await;
+    }
+}
+
+/// As [`rewrite_trimmed_payloads`], for all replicas of this node.
+pub(super) async fn rewrite_in_all_shards(store: &PayloadStore) -> Result<bool> {
+    let shards = store.replicas.list_data_shards();
+    let snapshots = shards.iter().map(|shard| shard.take_snapshot().rows).collect();
+    rewrite_trimmed_payloads(store, snapshots).await
+}

@@ -1,0 +1,188 @@
+//! Rewrites payloads without the trimmed records with which they begin, for erasure.
+//!
+//! A rewrite is an attempt without groups. Erasure therefore waits for it as for a migration, so it
+//! brings back no data that is deleted meanwhile.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tiermem_holder::{RewriteTrimmedPayloads, get_copy_count};
+use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{Epoch, Error, PayloadId, Result};
+use tiermem_shard::trimmed_payloads::{
+    PayloadReplacement, TraceAddress, TrimmedPayload, find_trimmed_payload,
+};
+use tiermem_shard::{Command, NewPayload, Outcome, get_inline_payload, query};
+use tiermem_storage::index::Keyspace;
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tiermem_storage::{Payload, StorageError};
+use tiermem_transport::split_by_size;
+
+use crate::engine::Engine;
+use crate::migrator::Migrator;
+
+/// The payload bytes of one entry.
+const WRITE_BYTES: u64 = 1 << 20;
+
+pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
+    migrator.replicas.register_owner_call(
+        migrator,
+        |migrator, shard, RewriteTrimmedPayloads(traces)| async move {
+            let leadership = migrator.get_leadership(&shard)?;
+            let rewrite = leadership.tasks.bind(leadership.engine.rewrite_payloads(&traces));
+            rewrite.await.unwrap_or_else(|| Err(Error::not_leader(None)))
+        },
+    );
+}
+
+/// Keeps housekeeping from closing an attempt.
+struct AttemptGuard<'a>(&'a Engine, Epoch);
+
+impl Drop for AttemptGuard<'_> {
+    fn drop(&mut self) {
+        self.0.claims.lock().epochs.remove(&self.1);
+    }
+}
+
+/// The remaining records of the payload `old_id`.
+struct Suffix {
+    trace: TraceAddress,
+    old_id: PayloadId,
+    payload: Payload,
+}
+
+impl Engine {
+    async fn rewrite_payloads(&self, traces: &[TraceAddress]) -> Result<()> {
+        let _lock = self.task_states.payload_rewrite.lock().await;
+        let rows = self.shard.take_linearizable_snapshot().await?.rows;
+        let version = self.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
+        if version < ClusterVersion::V5 {
+            return Err(Error::unavailable("the shard has not activated cluster version 5"));
+        }
+        if self.find_trimmed_payloads(&rows, traces)?.is_empty() {
+            return Ok(());
+        }
+        drop(rows);
+        let Outcome::Began(epoch) =
+            self.shard.propose(&Command::BeginMigration(Vec::new())).await?
+        else {
+            return Err(Error::internal("BeginMigration did not yield Began"));
+        };
+        self.claims.lock().epochs.insert(epoch);
+        let _attempt = AttemptGuard(self, epoch);
+        let (suffixes, mut result) = self.read_suffixes(traces).await?;
+        reach_failpoint(self.member.id, "TrimmedPayloads.after_read").await;
+        for run in split_by_size(suffixes, WRITE_BYTES, |suffix| suffix.payload.data.len() as u32) {
+            result = result.and(self.store_suffixes(&run).await);
+        }
+        result
+    }
+
+    /// Fails if a split has taken one of `traces` away.
+    fn find_trimmed_payloads(
+        &self,
+        rows: &Keyspace,
+        traces: &[TraceAddress],
+    ) -> Result<Vec<(TraceAddress, TrimmedPayload)>> {
+        let (range, mut payloads) =
+            (self.member.check_index(query::get_shard(rows))?.range, Vec::new());
+        for trace in traces {
+            if !range.contains(trace.0.as_bytes()) {
+                return Err(Error::unavailable(format!("shard {} has split", self.shard.id)));
+            }
+            let payload = self.member.check_index(find_trimmed_payload(rows, trace))?;
+            payloads.extend(payload.map(|payload| (trace.clone(), payload)));
+        }
+        Ok(payloads)
+    }
+
+    /// Returns the suffixes of the readable payloads, and the error of the first other one.
+    async fn read_suffixes(&self, traces: &[TraceAddress]) -> Result<(Vec<Suffix>, Result<()>)> {
+        let rows = self.shard.take_snapshot().rows;
+        let (inline, stored): (Vec<_>, Vec<_>) = (self.find_trimmed_payloads(&rows, traces)?)
+            .into_iter()
+            .partition(|(_, old)| old.record.is_inline());
+        let mut values = Vec::new();
+        for (_, old) in &inline {
+            let payload = self.member.check_index(get_inline_payload(&rows, old.slot))?;
+            values.push(Ok(payload.map(|payload| payload.data).unwrap_or_default()));
+        }
+        drop(rows);
+        let (cold, local): (Vec<_>, Vec<_>) =
+            stored.into_iter().partition(|(_, old)| old.record.is_cold());
+        let [cold_reads, local_reads] = [&cold, &local]
+            .map(|list| Vec::from_iter(list.iter().map(|(trace, old)| (&trace.0, &old.record))));
+        values.extend(self.store.fetch_payloads(&local_reads, Priority::Promotion).await);
+        values.extend(self.salvage_payloads(&cold_reads, Priority::Promotion).await);
+
+        let (mut suffixes, mut result) = (Vec::new(), Ok(()));
+        let rows = self.shard.take_snapshot().rows;
+        for ((trace, old), value) in inline.into_iter().chain(local).chain(cold).zip(values) {
+            match value {
+                Ok(data) if compute_checksum(&data) == old.record.checksum => {
+                    let data = Bytes::copy_from_slice(&data[old.trimmed_bytes as usize..]);
+                    let (id, checksum) =
+                        (self.store.allocate_payload_id(), compute_checksum(&data));
+                    let payload = Payload { id, checksum, data };
+                    suffixes.push(Suffix { trace, old_id: old.record.id, payload });
+                }
+                Ok(_) => {
+                    return Err(Error::internal(format!(
+                        "{:?} failed its checksum",
+                        old.record.id
+                    )));
+                }
+                // A lost pack has no bytes to erase.
+                Err(StorageError::NotFound(_))
+                    if old.record.is_cold()
+                        && find_trimmed_payload(&rows, &trace)
+                            .is_ok_and(|new| new.as_ref() == Some(&old)) => {}
+                Err(error) => result = result.and(Err(error.into())),
+            }
+        }
+        Ok((suffixes, result))
+    }
+
+    async fn store_suffixes(&self, suffixes: &[Suffix]) -> Result<()> {
+        let writes =
+            Vec::from_iter(suffixes.iter().map(|Suffix { trace, payload, .. }| SegmentWrite {
+                group: trace.0.clone(),
+                lifetime: Lifetime::Long,
+                payload: payload.clone(),
+            }));
+        let copies = self.store.replicate(&self.shard, &writes, get_copy_count(), &[]).await?;
+        let replacements =
+            Vec::from_iter(suffixes.iter().zip(copies).map(|(suffix, locations)| {
+                let Payload { id, checksum, ref data } = suffix.payload;
+                PayloadReplacement {
+                    trace: suffix.trace.clone(),
+                    old_id: suffix.old_id,
+                    suffix: NewPayload { id, size: data.len() as u32, checksum, locations },
+                }
+            }));
+        let time = self.member.get_aging_time();
+        self.shard.propose(&Command::ReplaceTrimmedPayloads { replacements, time }).await?;
+
+        let (rows, dram, mut result) = (self.shard.take_snapshot().rows, &self.store.dram, Ok(()));
+        for Suffix { trace, old_id, payload } in suffixes {
+            // A later trim may leave trimmed records again, which this call need not remove. The
+            // replacement of an interrupted call may have earlier ones.
+            let has_earlier_records = |(_, new): &(_, TrimmedPayload)| {
+                new.record.id == *old_id || new.is_replacement() && new.record.id != payload.id
+            };
+            let remaining = self.find_trimmed_payloads(&rows, std::slice::from_ref(trace))?;
+            if remaining.iter().any(has_earlier_records) {
+                result = Err(Error::unavailable("the shard has refused the new copies"));
+            } else if let Some(use_time) = dram.get_last_use_time(&trace.0)
+                && dram.get(&trace.0, &[*old_id], None)[0].is_some()
+            {
+                dram.insert(&trace.0, vec![(payload.id, payload.data.clone())], use_time);
+                dram.remove_payloads(&trace.0, &[*old_id]);
+            }
+        }
+        result
+    }
+}
