@@ -1,6 +1,6 @@
-"""Draws docs/wave.svg from two reports of `tiermem-bench wave --json`.
+"""Draws an SVG chart from two reports of `tiermem-bench wave --json`.
 
-Usage: python3 plot_wave.py ON.json OFF.json > docs/wave.svg
+Usage: python3 plot_wave.py ON.json OFF.json > wave.svg
 """
 
 import json

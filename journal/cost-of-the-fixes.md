@@ -1,0 +1,16 @@
+# What the fixes cost
+
+`tiermem-bench turn` ran on release builds of 86a5a7f and 0a2f2b8, alternately and three times each, on a 32-vCPU AMD EPYC VM with the
+servers on 8 vCPUs. Each cell has the three runs in order. No run had an error or a wrong answer.
+
+| Options | Figure | 86a5a7f | 0a2f2b8 |
+|---|---|---|---|
+| `--groups 10000 --duration 15` | Turns/s | 8,390; 13,116; 6,846 | 13,876; 10,288; 10,529 |
+| | Server CPU a turn, us | 566; 503; 741 | 538; 602; 615 |
+| `--groups 5000 --duration 12 --rate 2000` | Recall p50, ms | 0.80; 0.76; 7.79 | 1.07; 1.02; 2.01 |
+| | Commit p50, ms | 5.4; 3.4; 39.1 | 4.3; 4.0; 10.4 |
+| | Server CPU a turn, us | 2,271; 2,444; 1,908 | 2,603; 2,562; 2,593 |
+| Both | Time that the vCPUs waited for the host, s | 0; 0; 226 | 0; 30; 44 |
+
+The host was busy in the last three runs, so the throughput shows no order. In the first two pairs, a recall at a fixed rate takes
+0.26 ms longer, which fits the additional network hop of each read, and a turn takes 5% to 15% more CPU time.
