@@ -4,8 +4,9 @@
 
 **Cause.** The digest of a request covers the order of its operations, which has no meaning in Python.
 
-**Fix.** At first, the Python client sorted sets. The fix of CLIENT-16 has replaced that.
+**Fix.** The Python client sorts `deletes` and `delete_ranges` if they are sets. The digest is a stored format, and stays.
 
 **Failed attempts.** Sorting all operations caused CLIENT-14, and sorting all but files CLIENT-15.
+CLIENT-16 covers dicts and lists.
 
 **Test.** `test_retry_may_iterate_over_a_set_in_another_order`.

@@ -52,3 +52,26 @@ def test_export_is_imported(expected, tmp_path):
         for group in namespace["groups"].values():
             del group[""][0]  # An import assigns new versions.
     assert actual == expected["backup"]
+
+
+def test_commit_is_retried_before_and_after_finalization(expected, tmp_path):
+    class ReversedSet(set):
+        def __iter__(self):
+            return reversed(list(super().__iter__()))
+
+    (tmp_path / "cluster/cluster.json").unlink(missing_ok=True)
+    with start_on_free_ports(tmp_path / "cluster") as endpoints:
+        wait_until((tmp_path / "cluster/cluster.json").exists)
+        client = tiermem.Client(endpoints, timeout=60)
+        group, request_id = client.group("retries", "group"), client.create_request_id()
+        group.commit(appends={"b": [b"first"]})
+
+        def commit_records(set_type):
+            appends = {"b": [b"record"], "a": [b"record"]}
+            return group.commit(appends=appends, deletes=set_type("cdef"), request_id=request_id)
+
+        result = commit_records(set)
+        assert commit_records(ReversedSet) == result
+        run_command("upgrade", "finalize", "--endpoints", endpoints)
+        assert commit_records(set) == result
+        assert result.first_offsets == {"a": 0, "b": 1}

@@ -67,6 +67,11 @@ def check_mapping(parameter: str, value: Mapping[str, _Item] | None) -> list[tup
     return [(check_string(f"a key of {parameter}", key), item) for key, item in value.items()]
 
 
+def sort_if_set(value: Iterable[_Item] | None) -> Iterable[_Item] | None:
+    """A retry must have the same order, also in a process with another hash seed."""
+    return sorted(value, key=repr) if isinstance(value, (set, frozenset)) else value
+
+
 def convert_bytes(parameter: str, value: Any) -> bytes:
     """Copy a mutable buffer, because a retry must send the same bytes."""
     if isinstance(value, bytes):

@@ -132,11 +132,13 @@ def commit(
         "trim_to_last": arguments.convert_integers("trim_to_last", trim_to_last),
         "deletes": [
             arguments.check_string("an item of deletes", name)
-            for name in arguments.check_list("deletes", deletes)
+            for name in arguments.check_list("deletes", arguments.sort_if_set(deletes))
         ],
         "delete_ranges": [
             arguments.convert_delete_range(name_range)
-            for name_range in arguments.check_list("delete_ranges", delete_ranges)
+            for name_range in arguments.check_list(
+                "delete_ranges", arguments.sort_if_set(delete_ranges)
+            )
         ],
         "delete_group": delete_group,
         "if_version": arguments.check_optional_integer("if_version", if_version),
