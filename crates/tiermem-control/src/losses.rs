@@ -192,7 +192,7 @@ impl Declaration<'_> {
             let survivors = voters.filter(|node| !self.is_lost(node) && !is_ahead(node)).collect();
             let term = self.compute_resume_term();
             floor.losses.push(AcceptedLoss { position: *applied, term, survivors });
-            (floor.position, floor.is_resuming) = (*applied, true);
+            (floor.position, floor.is_resuming, floor.configuration_index) = (*applied, true, 0);
         }
         Ok(floor)
     }

@@ -55,6 +55,9 @@ pub struct CommitFloor {
     /// All accepted losses of the group, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<AcceptedLoss>,
+    /// The index of a configuration entry at or before `position`, or 0.
+    #[serde(rename = "c", skip_serializing_if = "crate::codec::is_default")]
+    pub configuration_index: u64,
 }
 
 impl CommitFloor {

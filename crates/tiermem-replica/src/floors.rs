@@ -56,7 +56,7 @@ impl ReplicaHost {
             index: membership.configuration_index,
         };
         (position.index > 1 && position > floor.position && floor.find_loss(position).is_none())
-            .then_some(CommitFloor { position, ..floor })
+            .then_some(CommitFloor { position, configuration_index: position.index, ..floor })
     }
 
     /// Fails with `Unavailable` while `shard` has the keys of a child again, because an accepted loss

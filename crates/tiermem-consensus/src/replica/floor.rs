@@ -18,6 +18,10 @@ impl Replica {
             self.options.tombstone = Tombstone::default();
         }
         self.floor = floor;
+        if self.is_leader() && self.has_diverged() {
+            self.raw.raft.become_follower(self.term(), raft::INVALID_ID);
+            self.observe_role();
+        }
         if self.is_dropped(self.applied.get_position()) && self.is_dropped(self.get_last_position())
         {
             self.output.removal = Some(Tombstone::default());
@@ -30,6 +34,13 @@ impl Replica {
         self.floor
             .find_loss(position)
             .is_some_and(|loss| !loss.survivors.contains(&self.options.node))
+    }
+
+    /// Whether the replica has passed the floor without its configuration, as in a quorum of former
+    /// voters. A higher term must not let it replace the log of the real one.
+    pub(super) fn has_diverged(&self) -> bool {
+        self.applied.get_position() >= self.floor.position
+            && self.applied.membership.configuration_index < self.floor.configuration_index
     }
 
     /// The last entry of the log.

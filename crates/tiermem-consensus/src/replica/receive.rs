@@ -168,7 +168,7 @@ impl Replica {
 
     /// Computes the value that a quorum has reached, given the value of this replica.
     pub(super) fn compute_quorum(&self, own_value: u64, get_report: fn(&Peer) -> Report) -> u64 {
-        if self.get_last_position() < self.floor.position {
+        if self.get_last_position() < self.floor.position || self.has_diverged() {
             return 0;
         }
         let own_report = (self.standing(), own_value);

@@ -40,7 +40,7 @@ fn former_voters_with_three_rolled_back_disks_form_no_quorum() {
 #[test]
 fn quorum_of_former_voters_deletes_no_pack_or_replica() -> Result<()> {
     // Among twelve nodes, the former voters of the data shard are no control quorum.
-    for (node_count, restart_count) in [(5, 1), (5, 12), (12, 1)] {
+    for (node_count, restart_count) in [(5, 1), (5, 12), (12, 1), (12, 12)] {
         let mut options = ClusterOptions { node_count, ..ClusterOptions::new(0) };
         options.config.cluster.max_moves_per_node = 0;
         options.config.scrub.metadata_interval = Duration::from_secs(20);

@@ -1,0 +1,10 @@
+# QUORUM-37: five former voters with three old disks form a second quorum
+
+Open, and outside the assumptions of `docs/guarantees.md`. All five voters of a shard have been replaced, three of their disks are rolled back or wiped at the same time, and
+the five return in isolation. `former_voters_with_three_rolled_back_disks_form_no_quorum` is an expected failure. The review in the file of QUORUM-1 says why no rule can refuse them.
+
+**Fixed part.** If such a quorum had reached a higher term than the floor, it outlasted the partition, and the cluster then returned the old version even after the five had stopped. A floor now also
+has the index of its configuration. A replica that has passed the floor in an older configuration steps down, and has no quorum. The case with twelve nodes and twelve
+restarts in `quorum_of_former_voters_deletes_no_pack_or_replica` failed without that.
+
+**Remainder.** The five serve their own clients during the partition. A floor that was recorded before this change has no such index until the next move.
