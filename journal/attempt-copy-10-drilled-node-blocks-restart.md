@@ -11,3 +11,7 @@ Neither was built. The choice stays with the operator, who now gets the cause on
 the peers that contradicted it, and their status shows `foreign_node` with its name and the remedy.
 
 `known_issues.rs` in the scenarios of copies has the expected failure, which also checks that warning.
+`four_nodes_resume_once_the_drilled_directory_is_emptied` shows that the remedy suffices.
+
+Limiting either option to a node that all four others contradict does not make it safe. After four of five identical disks were rolled
+back, the fifth has the same inputs, and the only copy of acknowledged writes. Resuming would turn a reported outage into a silent loss.

@@ -1,20 +1,26 @@
 # COPY-8: a node of an identical snapshot is accepted
 
-Open. No fix has been built. Both cases need a step that the manual forbids.
+Both cases are fixed in part. Both need a step that the manual forbids.
 
 ## The snapshot was killed before its start was confirmed
 
-`known_issues.rs` in the scenarios of copies shows it as an expected failure: a deletion in the snapshot reaches the original.
+Shards accepted writes before any disk had recorded the start. A node now drops the Raft messages of data shards until it has flushed
+the confirmed start, or hears from an active replica, which proves that not all nodes have restarted. A single restart is not delayed.
+`leftover_node_of_an_identical_snapshot_that_was_killed_early_exits` had a linearizability violation without that hold.
 
-Shards accept writes before any disk records the start, because they must not depend on the control group. Two fixes remain to try:
+It delays the shards after a start of all nodes until the control group has a leader and each node has flushed twice. A shard must
+resume without the control group, so the hold ends 5 s after the first message of each peer.
 
-- After a start of all nodes, hold the data shards until the start is confirmed, or for at most some seconds. That adds about a second
-  to each such start, and leaves the case in which the control group is down.
-- Each node stores its own boot IDs, and flushes the boot ID of a peer before it processes its messages. A node whose stored IDs three
-  peers deny has run in a copy. That needs no control group, but an index flush for each restart of a peer, also on a full disk.
+**Open:** A snapshot whose control group confirms no start in that time. The expected failure is
+`original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum`. A hold without a limit would bring COPY-6 back.
+Not built: each node flushes the boot IDs of its peers, and exits if three deny them. Three peers that were wiped in turn while
+it was down would deny them too, and a restart on a full disk would need a flush.
 
 ## The snapshot has the `--join` of its original
 
-A block-level snapshot of a stopped node at a new address has the inputs of that disk after a move, which needs no option.
-Only `--moved-from` for every change of address would separate the two, and that breaks the documented move. Adding the device
-IDs to the `inode` file would narrow the case to snapshots that keep those.
+The file `device` now has the serial number or WWID with which the node was last a member. Another one marks copied files, which need
+`--moved-from` at a new address. `snapshot_on_another_device_has_copied_files` tests that with given identifiers; it cannot be
+compiled without the fix, and no real snapshot was tried. The `inode` file is unchanged, because 86a5a7f compares all of it.
+
+**Open:** A snapshot on a device with the same identifiers, or with none. It has the inputs of that disk after a move, which the
+manual allows without an option, so no fix is possible.

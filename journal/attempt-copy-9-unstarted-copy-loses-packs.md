@@ -7,8 +7,10 @@ Copying the directories of a stopped cluster writes nothing that the original re
 Without a copy, the erasure deadline requires the deletion of a pack, so it is deleted with a copy too. Only the operator can add
 an input: starting the copy once writes its claim, and a longer `erasure.restart_hold` delays the deletion.
 
-The loss is reported. A copy with other files or addresses is unhealthy from before its first request, and `status` then names the missing
-packs; `copy_whose_packs_were_deleted_reports_a_problem_from_its_start` tests that. From reading the code, two gaps remain in which a
-copy can be healthy until its first listing: an identical snapshot, which learns from the claims that it is a copy, and a copy that restarts.
+The loss is reported. After each start of all nodes, the cluster is unhealthy from before its first request until its shards have
+compared their packs with a listing, and `status` then names the missing ones. At first only a new copy with other files or addresses
+did that, so an identical snapshot and a restarted copy were healthy meanwhile. The three tests
+`*_whose_packs_were_deleted_reports_a_problem_from_its_start` cover the cases, and those two failed before. Each such start now costs a
+listing for each shard with packs. While the archive fails, only a known copy stays unhealthy.
 
 `known_issues.rs` in the scenarios of copies has the expected failure.

@@ -21,5 +21,13 @@ A restore starts at version 5 if all its nodes support it, as `init` does.
 
 ## Cost
 
-Such a cluster cannot roll back to 86a5a7f, which cannot restore its backups either. A cluster that 86a5a7f has restored is protected
-only after `upgrade finalize`.
+Such a cluster cannot roll back to 86a5a7f, which cannot restore its backups either.
+
+## A cluster that 86a5a7f has restored
+
+It stays at version 4 until `upgrade finalize`. With `RESTORE_WITH_RELEASE=1`, the script showed that its upgraded nodes accepted two old
+ones, and stayed degraded. An upgraded node now drops the messages of a peer without a restore ID until it has fetched the map of that peer,
+which has the ID in every build. It does the same before it learns an address. That costs one call for each such peer and boot.
+`sender_without_a_restore_id_needs_a_check_after_each_change_of_its_build` tests the rule; only the script tests the calls.
+
+A node that still runs 86a5a7f has no check, and its address stays trusted until it has been upgraded.

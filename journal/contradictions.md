@@ -14,7 +14,7 @@ A model that listed the promises of 86a5a7f found sixteen.
 | Z8 | The documented deployment with the bundled archive has no backups. | operations.md now says that before the first command. Backups on one disk would promise a restore that one failure prevents. |
 | Z9 | The archive copy is verified, or not read back. | The system was wrong. Each new pack is read back. |
 | Z10 | A scan evicts only itself; month-old files were evicted before one. | The backfill before the scan did that: SPACE-6. |
-| Z11 | Without a control quorum, migrations continue, but uploads of restarted nodes wait. | Open. |
+| Z11 | Without a control quorum, migrations continue, but uploads of restarted nodes wait. | The system was wrong: a running peer now confirms the claim (ARCHIVE-14). If all peers have restarted too, the node may run in a copy whose original would delete its packs, so it waits, and guarantees.md says so. |
 | Z12 | Inconsistent counters are a damaged index, or a violated invariant. | A violated invariant. The changelog was out of date. |
 | Z13 | The first upload follows `upload_delay`, or 5 to 10 minutes. | The first backup comes first. archive.md was out of date. |
 | Z14 | Probes run every 1, 9 or 10 s. | A leader measures the latency every 9 s, or every second while it changes. Any node checks availability after 10 s without a GET. The pages now agree. |

@@ -5,9 +5,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | Section | Lead |
 |---|---|
 | QUORUM | `prepare_removal` may discard the keys of a child that the map of the node lacks, which leaves one empty voter. |
-| ARCHIVE | A node may keep the old endpoint after a bucket move. A copy that has published no claim accepts any archive. |
-| ARCHIVE | After service A is copied into B and loses its volume, the nodes may register the empty A again. |
-| ARCHIVE | Under 503 answers, the scrub once called intact packs damaged, and advised deleting their groups. |
 | ERASE | `erase --max-wait 60s` timed out under load in a debug build, also without faults. |
 | SPACE | One stuck evacuation may keep others from being admitted. A write-back does not pin its copies. |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |

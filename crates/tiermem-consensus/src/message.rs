@@ -38,6 +38,11 @@ impl Envelope {
         self.is_idle
     }
 
+    /// Whether the sender has rejoined its shard since its last start.
+    pub fn is_from_active_replica(&self) -> bool {
+        self.standing == Standing::Active
+    }
+
     /// Whether the message is an append. Appends may be large, and one that overtakes another is
     /// rejected. All other messages are small, and may overtake appends.
     pub fn is_append(&self) -> bool {

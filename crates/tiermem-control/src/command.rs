@@ -85,6 +85,8 @@ pub enum Command {
     RaiseFloors(tiermem_proto::codec::Extension<tiermem_proto::CommitFloors>),
     /// Continues from the newest map of any node, once after each accepted loss.
     Resume(Box<ClusterMap>),
+    /// Changes what the cluster knows of the contents of its archive.
+    Archive(crate::ArchiveCommand),
 }
 
 impl ClusterMap {
@@ -119,6 +121,7 @@ impl ClusterMap {
             Command::Ownership(command) => {
                 self.extension.ownership.get_or_insert_default().apply(command);
             }
+            Command::Archive(command) => self.extension.archive.apply(command),
             Command::RecordBackups(backups) => self.extension.backups = backups,
             Command::RepairRows(repair) => drop(self.extension.row_repairs.insert(repair)),
             Command::Drain(node) => self.drain(node)?,

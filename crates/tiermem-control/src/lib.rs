@@ -4,6 +4,7 @@
 //! path keeps working while the control group is down.
 
 mod access;
+mod archive_state;
 mod assignment;
 mod backup;
 mod balancer;
@@ -27,6 +28,7 @@ mod succession;
 mod tenant_deletion;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
+pub use archive_state::{ArchiveCommand, ArchiveState};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
 pub use backup::{ControlBackup, RestoreOrigin};
 pub use balancer::{Balancer, BalancerOptions, ShardReport};

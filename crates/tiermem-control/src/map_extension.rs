@@ -11,6 +11,9 @@ pub struct MapExtension {
     /// directories for the first time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ownership: Option<Box<crate::ArchiveOwnership>>,
+    /// What the archive must contain.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub archive: crate::ArchiveState,
     /// The configuration values that all nodes follow.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub policy: crate::ClusterPolicy,

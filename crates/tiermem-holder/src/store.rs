@@ -11,7 +11,7 @@ use tiermem_proto::{KeyRange, PayloadId, Result, SegmentId};
 use tiermem_replica::{ReplicaHost, ShardSnapshot};
 use tiermem_shard::{FileRecord, query};
 use tiermem_storage::dram::DramTier;
-use tiermem_storage::pack::PackStore;
+use tiermem_storage::pack::{ExpectedArchive, PackStore};
 use tiermem_storage::segment::SegmentStore;
 use tokio::sync::Notify;
 
@@ -64,10 +64,14 @@ impl PayloadStore {
         let member = replicas.member.clone();
         let (archive, admission) = (member.environment.archive.clone(), Admission::default());
         let owner = member.clone();
-        let get_published_claim = move || {
+        let get_expected_archive = move || {
             let map = owner.get_map();
-            let ownership = map.extension.ownership.as_ref()?;
-            Some((ownership.published_claim?, ownership.list_outdated_claims()))
+            let ownership = tiermem_member::get_ownership(&map);
+            ExpectedArchive {
+                claim: ownership.published_claim,
+                outdated_claims: ownership.list_outdated_claims(),
+                sequence: map.extension.archive.sequence,
+            }
         };
         Arc::new(Self {
             packs: PackStore::with_admission(archive, member.cluster.cluster_id, admission.clone())
@@ -75,7 +79,7 @@ impl PayloadStore {
                 .with_identity(
                     member.environment.archive_service_count,
                     member.boot,
-                    get_published_claim,
+                    get_expected_archive,
                 ),
             member,
             replicas,

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use crate::directory_identity::DirectoryIdentity;
 use crate::node_rows::{FINGERPRINT_KEY, PEER_STARTS_KEY, encode_row, load_row};
+use crate::start_hold::StartHold;
 use crate::view::{ClusterRecord, ClusterView};
 
 /// The ownership state of `map`, or the default if it has none yet.
@@ -45,6 +46,8 @@ pub struct DirectoryHistory {
     peer_start_counts: Mutex<Option<BTreeMap<NodeId, usize>>>,
     /// Messages of peers suggest that the directory has run in another copy of the cluster.
     pub contradiction: Notify,
+    /// Applies to an unchanged directory too.
+    pub start_hold: StartHold,
 }
 
 /// What a directory tells about the copy of the cluster in which it has run.
@@ -150,6 +153,7 @@ impl DirectoryHistory {
             first_served_generation: if is_unchanged { generation.into() } else { OnceLock::new() },
             peer_start_counts: Mutex::new(peer_start_counts),
             contradiction: Notify::new(),
+            start_hold: StartHold::default(),
         })
     }
 
@@ -202,11 +206,16 @@ impl DirectoryHistory {
     }
 
     /// Flushes `index` if the history in the map of `cluster` has changed.
-    pub async fn flush_changes(&self, cluster: &ClusterView, index: &dyn Index) {
+    pub async fn flush_changes(&self, cluster: &ClusterView, own_id: NodeId, index: &dyn Index) {
         // The row follows the adoption of the leader's map, so it must be read before the map.
         let has_fingerprint_row = self.has_written_row();
         let map = &cluster.get_map();
         let ArchiveOwnership { lineage, starts, .. } = get_ownership(map);
+        let may_end_hold = !self.start_hold.has_ended()
+            && cluster
+                .list_unconfirmed_peers(own_id, index)
+                .iter()
+                .all(|id| !map.is_up(*id) || map.shards[&ShardId::CONTROL].replicas.contains(id));
         let state = HistoryState {
             generation: lineage.position.generation,
             start_count: starts.get_position().count,
@@ -214,13 +223,16 @@ impl DirectoryHistory {
             has_fingerprint_row,
             peer_start_sum: self.peer_start_counts.lock().iter().flat_map(BTreeMap::values).sum(),
         };
-        if state == *self.flushed.lock() || index.flush().await.is_err() {
+        if state != *self.flushed.lock() && index.flush().await.is_err() {
             return;
         }
         *self.flushed.lock() = state;
         let is_start_confirmed = state.confirmed_start_count == state.start_count;
         if has_fingerprint_row && (is_start_confirmed || !self.is_new_copy(map)) {
             self.first_served_generation.get_or_init(|| state.generation);
+        }
+        if has_fingerprint_row && is_start_confirmed && may_end_hold {
+            self.start_hold.end_hold();
         }
     }
 

@@ -18,6 +18,7 @@ mod policy;
 mod probes;
 mod senders;
 mod slowness;
+mod start_hold;
 mod view;
 mod warnings;
 

@@ -13,7 +13,7 @@ use tiermem_replica::{ReplicaHost, Shard};
 
 use crate::latency_probes::run_latency_probes;
 use crate::leadership::Leadership;
-use crate::ownership::{ClaimManager, SweepForeignPacks};
+use crate::ownership::{ClaimManager, MarkMissingPacks, SweepForeignPacks};
 use crate::reconciler::{Reconciler, run_observer};
 use crate::relief::NodeSpace;
 use crate::resources::Counters;
@@ -73,6 +73,12 @@ impl Migrator {
                 .sweep_foreign_packs()
                 .await
         });
+        self.member.calls.register(self, |migrator, MarkMissingPacks(shard)| async move {
+            migrator
+                .get_leadership(&*migrator.replicas.get_led_shard(shard)?)?
+                .mark_missing_packs()
+                .await
+        });
         self.member.tasks.spawn(self.reconciler.clone().run_dispatcher());
         self.member.tasks.spawn(run_observer(self.clone()));
         self.member.tasks.spawn(run_latency_probes(self.clone()));
@@ -121,7 +127,9 @@ impl Migrator {
 #[async_trait::async_trait]
 impl ArchiveAuthority for Migrator {
     async fn authorize_upload(&self) -> Result<()> {
-        Ok(crate::ownership::authorize_upload(&self.ownership).await?)
+        crate::ownership::authorize_upload(&self.ownership).await?;
+        self.ownership.record_archive_change();
+        Ok(())
     }
 
     async fn authorize_deletions(&self) -> Result<()> {

@@ -46,6 +46,35 @@ impl Leadership {
         self.engine.compare_listing_with_rows().await
     }
 
+    /// As [`Self::compare_packs_with_listing`], for a single check that must not wait for the budget
+    /// of the scrub. It reads no pack, and sends no request for a shard without packs.
+    pub(crate) async fn mark_missing_packs(&self) -> Result<()> {
+        let (engine, mut cursor) = (&self.engine, None);
+        let (mut listed_shards, mut sizes) = (BTreeSet::new(), BTreeMap::new());
+        loop {
+            let mut packs = engine.read_pack_page(&mut cursor)?;
+            for (pack, _) in &packs {
+                if listed_shards.insert(pack.shard) {
+                    sizes.extend(engine.store.packs.list_packs(pack.shard).await?);
+                }
+            }
+            packs.retain(|(pack, _)| !sizes.contains_key(pack));
+            let mut packs = Vec::from_iter(packs.into_iter().map(|(pack, _)| pack));
+            // A pack may be newer than the listing.
+            sizes.extend(engine.measure_packs(packs.clone()).await?);
+            packs.retain(|pack| !sizes.contains_key(pack));
+            for pack in packs {
+                let path = format_pack_path(engine.member.cluster.cluster_id, pack);
+                let error = StorageError::NotFound(format!("pack {path} is not in the archive"));
+                engine.mark_damaged_pack(pack, error).await?;
+            }
+            if cursor.is_none() {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// One message for each of the first damaged packs that still hold live payloads, and one for the
     /// payloads that have lost their local copies.
     pub fn describe_damaged_packs(&self) -> Vec<String> {
@@ -56,7 +85,8 @@ impl Leadership {
             Some(format!(
                 "archive object {} is damaged or missing, with {live_bytes} live bytes; payloads \
                  with an intact copy are repaired, and those that remain cannot be read: \
-                 restore the object from a backup, or delete their groups",
+                 wait if the archive only fails for a while, or restore the object from a backup; \
+                 if it is lost for good, delete their groups",
                 format_pack_path(self.engine.member.cluster.cluster_id, *pack)
             ))
         };
@@ -177,21 +207,22 @@ impl Engine {
         match self.verify_pack_with_retries(pack, length).await {
             Ok(()) => self.update_pack_counters(|counters| counters.verified_bytes += length),
             Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) => {
-                // A pack is deleted after its last reference, which a deposed leader may still see.
-                let snapshot = self.shard.take_linearizable_snapshot().await?;
-                let record = query::get_file(&snapshot.rows, FileId::Pack(pack));
-                if self
-                    .member
-                    .check_index(record)?
-                    .is_some_and(|r| r.live_bytes > 0 && !r.is_damaged)
-                {
-                    tracing::error!(shard = %self.shard.id, %error, "the scrub found a damaged pack");
-                    self.shard.propose(&Command::MarkDamaged(vec![FileId::Pack(pack)])).await?;
-                    self.update_pack_counters(|counters| counters.damaged_file_count += 1);
-                }
+                self.mark_damaged_pack(pack, error).await?;
             }
             Err(error @ StorageError::Fatal(_)) => tracing::warn!(%error, "cannot scrub a pack"),
             Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    async fn mark_damaged_pack(&self, pack: PackId, error: StorageError) -> Result<()> {
+        // A pack is deleted after its last reference, which a deposed leader may still see.
+        let snapshot = self.shard.take_linearizable_snapshot().await?;
+        let record = query::get_file(&snapshot.rows, FileId::Pack(pack));
+        if self.member.check_index(record)?.is_some_and(|r| r.live_bytes > 0 && !r.is_damaged) {
+            tracing::error!(shard = %self.shard.id, %error, "the scrub found a damaged pack");
+            self.shard.propose(&Command::MarkDamaged(vec![FileId::Pack(pack)])).await?;
+            self.update_pack_counters(|counters| counters.damaged_file_count += 1);
         }
         Ok(())
     }

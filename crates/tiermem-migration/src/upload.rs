@@ -14,7 +14,7 @@ use tiermem_shard::{Command, Outcome};
 use tiermem_storage::pack::{OpenRequests, PackBuilder, SentPack};
 
 use crate::engine::Engine;
-use crate::ownership::authorize_upload;
+use crate::ownership::{advance_after_upload, authorize_upload};
 use crate::packs::REQUEST_CONCURRENCY;
 
 /// An upload whose PUT has succeeded. No entry may refer to it before [`Engine::finish_upload`].
@@ -52,6 +52,7 @@ impl Engine {
     /// Reads the pack of `upload` back, and records its end.
     pub(crate) async fn finish_upload(&self, upload: PendingUpload) -> Result<()> {
         let PendingUpload { pack, sent, contents, open_requests } = upload;
+        advance_after_upload(&self.migrator.ownership).await;
         let result = self.store.packs.verify_upload(sent, &open_requests).await;
         self.upload_backoff.record_upload(result.is_ok());
         let size = result?;

@@ -83,7 +83,8 @@ impl ReplicaHost {
         if (cluster_id, to) == (member.cluster.cluster_id, member.id)
             && member.accept_sender(from, batch.extension)
         {
-            if !member.cluster.history.may_run_data_shards() {
+            let history = &member.cluster.history;
+            if history.start_hold.holds_batch(&batch) || !history.may_run_data_shards() {
                 batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);
             }
             member.record_contact(&batch);

@@ -8,6 +8,7 @@ command lines, while the new node-5 is being restarted.
 Expected: the restored cluster refuses the old nodes, returns every write that it has acknowledged, and
 becomes healthy.
 With --control, `upgrade finalize` follows the restore.
+With RESTORE_WITH_RELEASE=1, the released build restores, and a rolling upgrade without `finalize` follows.
 """
 
 import collections
@@ -67,10 +68,19 @@ def check_old_nodes(is_control: bool) -> bool:
         time.sleep(5)
         source.kill_all_nodes()
 
-        _deployment.BINARY = os.environ["TIERMEM_BINARY"]
+        is_upgraded_later = os.environ.get("RESTORE_WITH_RELEASE") == "1"
+        if not is_upgraded_later:
+            _deployment.BINARY = os.environ["TIERMEM_BINARY"]
         restored = deployment.start_empty_nodes(ports=[*source.ports[:3], 7500, 7504])
         restored.run_command("restore")
         restored.wait_until_healthy()
+        if is_upgraded_later:
+            _deployment.BINARY = os.environ["TIERMEM_BINARY"]
+            for index in range(5):
+                restored.processes[index].terminate()
+                restored.processes[index].wait()
+                restored.start_node(index)
+                restored.wait_until_healthy()
         if is_control:
             restored.run_command("upgrade", "finalize")
         time.sleep(10)

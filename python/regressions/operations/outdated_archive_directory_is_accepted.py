@@ -8,9 +8,10 @@ the service restarts before the volume is mounted, and serves the old directory,
 operator then mounts the intact volume and restarts the service.
 
 Expected: the moved group is readable, and after `erased` no file of the volume has the deleted value.
-With `--control`, the old directory has been emptied.
+With `--control`, the old directory has been emptied. With KEEP_CLAIM=1, it still has the current claim.
 """
 
+import os
 import shutil
 import signal
 import subprocess
@@ -50,8 +51,9 @@ def reproduce_bug(is_control: bool) -> bool:
             write_groups(client, "kept", 1, 5_000),
             write_groups(client, "erased", 1, 5_000),
         )
+        time.sleep(12)
         cluster.check_command("move", "erased-0/group", "archive")
-        for boundary in ["x", "y", "z"]:
+        for boundary in [] if os.environ.get("KEEP_CLAIM") == "1" else ["x", "y", "z"]:
             cluster.check_command("shard", "split", "--at", boundary)
             time.sleep(7)
 

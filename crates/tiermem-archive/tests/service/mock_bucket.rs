@@ -27,6 +27,8 @@ pub struct Bucket {
     pub select_refusal: Option<SelectRefusal>,
     /// The reply to a PUT, and that to a HEAD of its key, takes this long.
     pub put_delay: std::time::Duration,
+    /// The path of the endpoint, which precedes the name of the bucket.
+    pub endpoint_path: &'static str,
     key: String,
     /// The path and the body of the latest PUT.
     upload: (String, Bytes),
@@ -46,15 +48,16 @@ impl Bucket {
                 .unwrap();
         }
         let query = urlencoding::decode(request.uri.query().unwrap_or_default()).unwrap();
+        let path = request.uri.path().strip_prefix(self.endpoint_path).unwrap();
         match (request.method.as_str(), query.strip_prefix("versionId=")) {
             ("GET", _) if query == "versioning=" => {
-                assert_eq!(request.uri.path(), "/bucket");
+                assert_eq!(path, "/bucket");
                 let status = if self.is_versioned { "<Status>Suspended</Status>" } else { "" };
                 body = format!("<VersioningConfiguration>{status}</VersioningConfiguration>");
             }
             ("GET", _) => {
                 let expected_query = format!("prefix={}&versions=", self.key);
-                assert_eq!((request.uri.path(), &*query), ("/bucket", &*expected_query));
+                assert_eq!((path, &*query), ("/bucket", &*expected_query));
                 body = self.format_versions();
             }
             ("HEAD", _) => {
@@ -65,7 +68,7 @@ impl Bucket {
             }
             ("DELETE", Some(id)) => self.versions.retain(|version| version.0.to_string() != id),
             (method, _) => {
-                let path = urlencoding::decode(request.uri.path()).unwrap();
+                let path = urlencoding::decode(path).unwrap();
                 self.key = path.strip_prefix("/bucket/").unwrap().to_owned();
                 let (id, size) = (self.requests.len(), (method == "PUT").then_some(body_size));
                 self.versions.push((id, size));

@@ -160,6 +160,17 @@ async fn removal_of_a_pack_leaves_no_version_with_its_bytes() {
 }
 
 #[tokio::test]
+async fn endpoint_with_a_path_leaves_no_version_of_a_deleted_pack() {
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().is_versioned = true;
+    bucket.lock().endpoint_path = "/storage/s3";
+    let packs = connect_packs(&format!("{endpoint}/storage/s3/"), "").unwrap();
+    packs.upload(PACK, PackBuilder::default()).await.unwrap();
+    packs.delete(PACK).await.unwrap();
+    assert_eq!(bucket.lock().list_sizes(), []);
+}
+
+#[tokio::test]
 async fn deletion_fails_while_a_version_cannot_be_deleted() {
     for refused_query in ["versions=", "versionId="] {
         let (endpoint, bucket) = start_bucket().await;

@@ -5,7 +5,7 @@
 //!
 //! - Only the answer of a seed leads into another cluster.
 //! - A minority of the seeds never leads a new client into a copy.
-//! - A client does not leave its cluster for a copy while a node of its routing answers from there.
+//! - A client leaves its cluster for a copy only through a node that has served both.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -18,7 +18,8 @@ use crate::peer::Peer;
 use crate::shard_map::ShardMap;
 
 const REFUSAL: &str = "it is, or may be, in another copy or restore of the cluster; to use that \
-                       one, list only its nodes in endpoints";
+                       one, create a client with only its nodes in endpoints, or finish a \
+                       move with `tiermem archive take-ownership`";
 
 fn is_majority<'a>(
     peers: impl ExactSizeIterator<Item = &'a Arc<Peer>>,
@@ -101,11 +102,10 @@ impl Router {
         // Another cluster may have replaced the selected one at its endpoints.
         let nodes = state.peers_by_node.values();
         let has_ended = nodes.clone().all(|peer| peer.has_left_cluster(reporter));
-        let has_most_nodes = is_majority(nodes, has_reported);
+        // The selected cluster may return after a drill, so a copy must first take the ownership.
         !is_provisional
-            && match has_ended {
-                true => has_most_nodes || is_majority(seeds.iter(), has_reported),
-                false => has_most_nodes && !identity.may_be_copy,
-            }
+            && !identity.may_be_copy
+            && (is_majority(nodes, has_reported)
+                || has_ended && is_majority(seeds.iter(), has_reported))
     }
 }

@@ -22,6 +22,11 @@ async fn fetch_selected_id(cluster: &MockCluster, client: &Client) -> u64 {
     cluster.state.lock().expected_identity
 }
 
+async fn expect_refusal(client: &Client) {
+    let client = client.with_timeout(Duration::from_secs(1));
+    client.list_groups("n", "").try_collect::<Vec<_>>().await.unwrap_err();
+}
+
 /// Connects to the source. Then node 2 leads, and node 1 reports `seed_identity`.
 async fn replace_seed(seed_identity: Identity) -> (MockCluster, Client) {
     let cluster = MockCluster::start([]).await;
@@ -44,7 +49,7 @@ async fn client_calls_a_node_that_is_upgraded_before_its_seed() {
 }
 
 #[tokio::test]
-async fn client_follows_its_seed_into_a_copy_only_after_the_end_of_the_source() {
+async fn client_follows_its_seed_only_into_an_owner_after_the_end_of_the_source() {
     let (cluster, client) = replace_seed(create_identity(COPY_ID)).await;
     for _ in 0..5 {
         // The `NotLeader` replies lead to probes of node 1.
@@ -58,7 +63,19 @@ async fn client_follows_its_seed_into_a_copy_only_after_the_end_of_the_source() 
     }
     cluster.proxies[1..].iter().for_each(|proxy| proxy.kill());
     cluster.elect(1);
+    expect_refusal(&client).await;
+    let owner = Identity { may_be_copy: false, ..create_identity(COPY_ID) };
+    cluster.state.lock().identities[0] = Some(owner);
     assert_eq!(fetch_selected_id(&cluster, &client).await, COPY_ID);
+}
+
+#[tokio::test]
+async fn running_client_refuses_a_copy_at_all_endpoints_of_its_source() {
+    let (cluster, client) = replace_seed(create_identity(COPY_ID)).await;
+    cluster.state.lock().identities.fill(Some(create_identity(COPY_ID)));
+    expect_refusal(&client).await;
+    cluster.state.lock().identities.fill(Some(create_identity(SOURCE_ID)));
+    assert_eq!(fetch_selected_id(&cluster, &client).await, SOURCE_ID);
 }
 
 #[tokio::test]
@@ -66,8 +83,7 @@ async fn running_client_selects_no_provisional_identity() {
     let identity = Identity { previous_ids: Vec::new(), ..create_identity(COPY_ID) };
     let (cluster, client) = replace_seed(identity).await;
     cluster.proxies[1..].iter().for_each(|proxy| proxy.kill());
-    let client = client.with_timeout(Duration::from_secs(1));
-    client.list_groups("n", "").try_collect::<Vec<_>>().await.unwrap_err();
+    expect_refusal(&client).await;
     cluster.proxies[0].kill();
     cluster.proxies[1..].iter().for_each(|proxy| proxy.cut_connections());
     assert_eq!(fetch_selected_id(&cluster, &client).await, SOURCE_ID);

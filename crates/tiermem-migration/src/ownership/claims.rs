@@ -33,7 +33,7 @@ const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(30);
 /// A snapshot of a running cluster does not know the claim that the archive has after this time.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(300);
 /// Covers the listing of all packs of a shard.
-const SWEEP_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const SWEEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Makes the leader of a shard register the packs that a forgotten cluster has left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,7 +67,7 @@ pub(super) struct ClaimKeeper {
 }
 
 /// The highest ID of an existing or reserved shard.
-fn find_last_shard_id(map: &ClusterMap) -> u32 {
+pub(super) fn find_last_shard_id(map: &ClusterMap) -> u32 {
     let reserved = map.split_requests.values().map(|request| &request.child);
     map.shards.keys().chain(reserved).max().map_or(0, |id| id.0)
 }
@@ -118,19 +118,21 @@ fn report_missing_claims(manager: &ClaimManager) -> ClaimError {
 }
 
 /// Makes the services that this node reaches the archive of the cluster, whatever they have lost.
-async fn adopt_archive(manager: &ClaimManager) -> Result<(), StorageError> {
+async fn adopt_archive(manager: &ClaimManager) -> Result<(), ClaimError> {
     let packs = &manager.store.packs;
     if packs.check_identity(ArchiveOperation::Read).await.is_ok() {
         return Ok(());
     }
+    super::adoption::begin_adoption(manager).await?;
     packs.register_services(manager.member.environment.archive_service_count).await?;
     let ownership = get_ownership(manager);
-    match ownership.published_claim {
-        Some(id) if lacks_current_claim(&ownership, &packs.list_claims().await?) => {
-            packs.write_claim(id, describe_cluster(&manager.member.get_map())).await
-        }
-        _ => Ok(()),
+    if let Some(id) = ownership.published_claim
+        && lacks_current_claim(&ownership, &packs.list_claims().await?)
+    {
+        packs.write_claim(id, describe_cluster(&manager.member.get_map())).await?;
     }
+    packs.adopt_sequence().await?;
+    Ok(super::sequence::record_sequence(manager).await?)
 }
 
 impl ClaimKeeper {
@@ -162,10 +164,11 @@ impl ClaimKeeper {
     /// Lists the claims, replaces that of this cluster if it is due, and records the others.
     async fn reconcile_claims(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        // A later leader may publish a claim that the listing lacks.
+        let previous = get_ownership(manager);
         let mut listed = manager.store.packs.list_claims().await?;
         manager.store.packs.require_all_services().await?;
         self.challenge.adopt_dropped_claims(manager, &listed).await?;
-        let previous = get_ownership(manager);
         let is_required = previous.published_claim.is_some();
         if is_required && lacks_current_claim(&previous, &listed) {
             return Err(report_missing_claims(manager));
@@ -184,12 +187,18 @@ impl ClaimKeeper {
                     || listed.contains(id) && !is_expired && *written == content
             })
         };
-        let claim = match previous.claim.filter(is_current) {
+        let current_claim = previous.claim.filter(is_current);
+        if current_claim.is_none() || current_claim != previous.published_claim {
+            // A claim in an outdated copy of the archive must not replace its predecessor.
+            manager.store.packs.require_sequence().await?;
+        }
+        let claim = match current_claim {
             Some(id) => id,
             None => {
                 let id = manager.member.draw_random();
                 propose_command(manager, OwnershipCommand::ReplaceClaim(id)).await?;
                 self.replacement = Some((Instant::now(), content.clone()));
+                manager.record_archive_change();
                 id
             }
         };
@@ -202,7 +211,8 @@ impl ClaimKeeper {
                 // Of two clusters that write and then list, at least one sees the other.
                 Ok(()) => {
                     // A claim on a service without its volume must not replace its predecessor.
-                    manager.store.packs.require_all_services().await?;
+                    let packs = &manager.store.packs;
+                    futures::try_join!(packs.require_all_services(), packs.require_sequence())?;
                     listed = manager.store.packs.list_claims().await?;
                     let other_claims =
                         Vec::from_iter(listed.iter().copied().filter(|id| *id != claim));
@@ -211,6 +221,12 @@ impl ClaimKeeper {
                         && listed.contains(&claim)
                         && lacks_current_claim(&previous, &other_claims)
                     {
+                        // A later leader may have published `claim`, and deleted its predecessor.
+                        let control = manager.replicas.get_led_shard(ShardId::CONTROL)?;
+                        control.take_linearizable_snapshot().await?;
+                        if get_ownership(manager).published_claim == Some(claim) {
+                            return Err(Error::not_leader(None).into());
+                        }
                         manager.store.packs.delete_claim(claim).await?;
                         return Err(report_missing_claims(manager));
                     }

@@ -1,30 +1,35 @@
 //! Checks that the archive still has the packs of a cluster that runs on copied directories.
 //!
 //! The original may have deleted some before this copy had a claim. The scrub would find them later,
-//! so a new copy is not healthy until its shards have compared their packs with a listing.
+//! so a copy is not healthy until its shards have compared their packs with a listing. An identical
+//! snapshot looks like a restart, so each start of the whole cluster causes that check.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tiermem_member::{Warning, get_ownership};
-use tiermem_proto::ShardId;
+use tiermem_proto::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::claims::{CHECK_INTERVAL, TAKEOVER_DELAY};
-use super::{TICK_INTERVAL, confirm_claim};
+use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, TAKEOVER_DELAY};
+use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim};
 use crate::Migrator;
 
 const PROBLEM_CODE: &str = "copy_unverified";
 /// An original of format 3 ignores claims, and can delete a pack at any time.
 const MAX_UNCLAIMED_INTERVAL: Duration = Duration::from_secs(300);
 
-/// The problem of a node that has just recognized its cluster as a copy.
-pub(super) fn create_problem() -> Warning {
-    let cause = "this cluster runs on copied directories, and has not checked yet that the archive \
-                 still has its packs";
-    Warning::new(PROBLEM_CODE, cause, "wait; if it lasts, restore access to the archive")
-        .mark_unhealthy()
+/// Makes this node unhealthy until its shards have looked for missing packs.
+pub(super) fn request_check(manager: &ClaimManager) {
+    manager.needs_pack_check.store(true, Ordering::Relaxed);
+    let cause = "all nodes have restarted or run on copied directories, and have not checked yet \
+                 that the archive still has their packs";
+    let problem =
+        Warning::new(PROBLEM_CODE, cause, "wait; if it lasts, restore access to the archive");
+    manager.member.warnings.set(problem.mark_unhealthy());
 }
 
 impl Migrator {
@@ -34,18 +39,60 @@ impl Migrator {
     }
 }
 
+/// Returns once each shard of this node is checked, or has a leader and another member that asks for it.
+async fn run_first_check(migrator: &Migrator) {
+    let (member, mut checked_shards) = (&migrator.member, BTreeSet::new());
+    loop {
+        let is_copy = get_ownership(&member.get_map()).is_copy;
+        if is_copy && confirm_claim(&migrator.ownership).await.is_err() {
+            sleep(CHECK_INTERVAL).await;
+            continue;
+        }
+        let mut shards = migrator.replicas.list_data_shards();
+        // The leader may change during the check, so the first running member asks for it.
+        let is_running =
+            |id: &&NodeId| **id == member.id || member.get_peer_health(**id).is_responsive;
+        shards.retain(|shard| {
+            let is_first =
+                shard.get_membership().members.keys().find(is_running) == Some(&member.id);
+            !checked_shards.contains(&shard.id) && (is_first || shard.get_leader().is_none())
+        });
+        if shards.is_empty() {
+            return;
+        }
+        let checks =
+            shards.iter().filter(|shard| shard.get_leader().is_some()).map(|shard| async {
+                let call = MarkMissingPacks(shard.id);
+                migrator
+                    .replicas
+                    .call_leader_within(shard.id, call, SWEEP_TIMEOUT)
+                    .await
+                    .map(|()| shard.id)
+            });
+        checked_shards.extend(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
+        let has_failure = migrator.store.packs.get_health().has_failure();
+        // Only a known copy stays unhealthy while its archive fails.
+        match has_failure && !is_copy {
+            true => member.warnings.clear(PROBLEM_CODE),
+            false => request_check(&migrator.ownership),
+        }
+        sleep(if has_failure { CHECK_INTERVAL } else { TICK_INTERVAL }).await;
+    }
+}
+
 async fn run_copy_checks(migrator: Arc<Migrator>) {
     let (member, start_time) = (&migrator.member, Instant::now());
     let mut next_check_times = BTreeMap::<ShardId, Instant>::new();
-    let mut is_verified = false;
     loop {
         member.activity.sleep_until_tick(TICK_INTERVAL).await;
-        if is_verified {
+        if migrator.ownership.needs_pack_check.load(Ordering::Relaxed) {
+            run_first_check(&migrator).await;
+            migrator.ownership.needs_pack_check.store(false, Ordering::Relaxed);
             member.warnings.clear(PROBLEM_CODE);
         }
-        let (map, history) = (member.get_map(), &member.cluster.history);
+        let map = member.get_map();
         let ownership = get_ownership(&map);
-        if !(ownership.is_copy || history.is_new_copy(&map) && !is_verified) {
+        if !ownership.is_copy {
             continue;
         }
         if confirm_claim(&migrator.ownership).await.is_err() {
@@ -58,20 +105,17 @@ async fn run_copy_checks(migrator: Arc<Migrator>) {
             false => Duration::MAX,
         };
         let interval = start_time.elapsed().clamp(TAKEOVER_DELAY, max_interval);
-        let mut is_complete = true;
         for shard in migrator.replicas.list_data_shards() {
-            let leader = shard.get_leader();
-            if next_check_times.get(&shard.id).is_none_or(|time| *time <= Instant::now())
+            let check_time =
+                next_check_times.entry(shard.id).or_insert(Instant::now() + TAKEOVER_DELAY);
+            if *check_time <= Instant::now()
                 && let Ok(leadership) = migrator.get_leadership(&shard)
             {
                 match leadership.compare_packs_with_listing().await {
-                    Ok(()) => drop(next_check_times.insert(shard.id, Instant::now() + interval)),
+                    Ok(()) => *check_time = Instant::now() + interval,
                     Err(_) => sleep(CHECK_INTERVAL).await,
                 }
             }
-            is_complete &= next_check_times.contains_key(&shard.id)
-                || leader.is_some_and(|leader| leader != member.id);
         }
-        is_verified |= is_complete;
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{OwnershipCommand, detect_copy};
-use tiermem_member::Member;
+use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{BootId, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -46,14 +46,16 @@ pub(super) fn register_calls(member: &Arc<Member>, is_founding_boot: bool) {
 
 pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {
     let (Member { cluster, environment, .. }, mut answers) = (&*manager.member, BTreeMap::new());
-    let mut has_reported_copy = false;
+    let mut has_requested_check = false;
     loop {
         manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
-        cluster.history.flush_changes(cluster, &*environment.index).await;
-        // This precedes the first message of a data shard, so the copy is never healthy before it.
-        if cluster.history.is_new_copy(&cluster.get_map()) && !has_reported_copy {
-            has_reported_copy = true;
-            manager.member.warnings.set(super::copy_check::create_problem());
+        cluster.history.flush_changes(cluster, manager.member.id, &*environment.index).await;
+        // This precedes the first message of a data shard, so a copy is never healthy before it.
+        let map = cluster.get_map();
+        let has_restarted = get_ownership(&map).starts.get_position() != manager.initial_start;
+        if (has_restarted || cluster.history.is_new_copy(&map)) && !has_requested_check {
+            has_requested_check = true;
+            super::copy_check::request_check(&manager);
         }
         if manager.replicas.is_control_leader()
             && let Err(error) = compare_fingerprints(&manager, &mut answers).await

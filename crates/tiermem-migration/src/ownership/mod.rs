@@ -8,12 +8,15 @@
 //! The control leader sends all requests for claims, so their number does not grow with the
 //! cluster. See `journal/archive-ownership.md`.
 
+mod adoption;
 mod claims;
 mod copy_check;
 mod dropped_claims;
 mod fingerprints;
 mod operator;
+mod peer_claims;
 mod restart_hold;
+mod sequence;
 mod starts;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,9 +24,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ArchiveOwnership, Command, OwnershipCommand};
+use tiermem_control::{ArchiveCommand, ArchiveOwnership, Command, OwnershipCommand, StartPosition};
 use tiermem_holder::PayloadStore;
 use tiermem_member::Member;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::ReplicaHost;
 use tiermem_storage::StorageError;
@@ -33,7 +37,9 @@ use tokio::time::{Instant, sleep};
 
 use self::operator::describe_sharing;
 
+pub(crate) use self::adoption::MarkMissingPacks;
 pub(crate) use self::claims::SweepForeignPacks;
+pub(crate) use self::sequence::advance_after_upload;
 
 /// The most packs that one call of [`authorize_deletions`] covers, so that its listing is recent.
 pub(crate) const DELETION_BATCH_LENGTH: usize = 64;
@@ -79,7 +85,12 @@ pub struct ClaimManager {
     has_compared_fingerprints: AtomicBool,
     /// From this time on, another cluster that had the same claim has written a new one.
     first_deletion_time: OnceLock<Instant>,
+    /// The latest start of the whole cluster that precedes this boot.
+    initial_start: StartPosition,
+    /// The cluster has started, and the shards of this node have not looked for missing packs yet.
+    needs_pack_check: AtomicBool,
     keeper: tokio::sync::Mutex<claims::ClaimKeeper>,
+    sequence: sequence::SequenceState,
 }
 
 impl ClaimManager {
@@ -87,11 +98,16 @@ impl ClaimManager {
         Arc::new(Self {
             member: store.member.clone(),
             replicas: store.replicas.clone(),
+            initial_start: tiermem_member::get_ownership(&store.member.get_map())
+                .starts
+                .get_position(),
+            needs_pack_check: AtomicBool::new(false),
             store,
             is_claim_confirmed: AtomicBool::new(false),
             has_compared_fingerprints: AtomicBool::new(false),
             first_deletion_time: OnceLock::new(),
             keeper: Default::default(),
+            sequence: Default::default(),
         })
     }
 
@@ -101,12 +117,20 @@ impl ClaimManager {
         calls.register(self, |manager, call| async move { serve_call(&manager, call).await });
         fingerprints::register_calls(&self.member, is_founding_boot);
         starts::register_calls(&self.member);
+        peer_claims::register_calls(self);
+        sequence::start(self);
+        tasks.spawn(adoption::run_adoption_checks(self.clone()));
         tasks.spawn(starts::run_peer_confirmations(self.member.clone()));
         tasks.spawn(restart_hold::run_restart_hold(self.clone()));
         tasks.spawn(fingerprints::run_comparisons(self.clone()));
         tasks.spawn(claims::run_claim_maintenance(self.clone()));
         tasks.spawn(operator::run_warning_updates(self.clone()));
         tasks.spawn(run_first_confirmation(self.clone(), is_founding_boot));
+    }
+
+    /// Makes the present copies of the archive outdated within seconds.
+    pub(crate) fn record_archive_change(&self) {
+        self.sequence.request_advance();
     }
 
     /// Whether this node is the control leader, and its map shows whether the cluster is a new copy.
@@ -118,6 +142,10 @@ impl ClaimManager {
 /// The state in the map of `manager`.
 fn get_ownership(manager: &ClaimManager) -> ArchiveOwnership {
     manager.member.get_map().extension.ownership.as_deref().cloned().unwrap_or_default()
+}
+
+fn has_version_5(manager: &ClaimManager) -> bool {
+    manager.member.get_map().extension.cluster_version >= ClusterVersion::V5
 }
 
 /// Why the archive may keep packs with deleted data, whatever an erasure pass does.
@@ -137,6 +165,11 @@ async fn propose_command(manager: &ClaimManager, command: OwnershipCommand) -> R
         .get_led_shard(ShardId::CONTROL)?
         .propose_control(&Command::Ownership(command))
         .await
+}
+
+async fn propose_archive_command(manager: &ClaimManager, command: ArchiveCommand) -> Result<()> {
+    let control = manager.replicas.get_led_shard(ShardId::CONTROL)?;
+    control.propose_control(&Command::Archive(command)).await
 }
 
 async fn call_control_leader(
@@ -172,6 +205,9 @@ async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> 
                 manager.is_claim_confirmed.store(true, Ordering::Relaxed);
             }
             Err(_) if Instant::now() < deadline => sleep(TICK_INTERVAL).await,
+            Err(_) if peer_claims::confirm_with_peers(manager).await => {
+                manager.is_claim_confirmed.store(true, Ordering::Relaxed);
+            }
             Err(error) => {
                 return Err(StorageError::Unavailable(format!(
                     "cannot confirm the claim of this cluster on the archive: {error}"
@@ -192,7 +228,10 @@ pub(crate) async fn authorize_deletions(manager: &Arc<ClaimManager>) -> Result<(
     match describe_sharing(&ownership) {
         Some((cause, _)) => Err(Error::unavailable(cause)),
         None if ownership.is_shared() => Err(Error::unavailable(restart_hold::HOLD_CAUSE)),
-        None => Ok(()),
+        None => {
+            manager.record_archive_change();
+            Ok(())
+        }
     }
 }
 
@@ -208,9 +247,17 @@ async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<
     let result = match call {
         OwnershipCall::ConfirmClaim if keeper.has_claim() => Ok(()),
         OwnershipCall::AuthorizeDeletions if get_ownership(manager).is_shared() => Ok(()),
-        OwnershipCall::ConfirmClaim
-        | OwnershipCall::ListClaims
-        | OwnershipCall::AuthorizeDeletions => keeper.refresh_claims(manager, call_time).await,
+        OwnershipCall::ConfirmClaim | OwnershipCall::ListClaims => {
+            keeper.refresh_claims(manager, call_time).await
+        }
+        // The caller may know an earlier sequence number.
+        OwnershipCall::AuthorizeDeletions => {
+            let (listing, sequence) = futures::join!(
+                keeper.refresh_claims(manager, call_time),
+                manager.store.packs.require_sequence()
+            );
+            listing.and(sequence.map_err(Into::into))
+        }
         OwnershipCall::ForgetClaim(id) => keeper.forget_claims(manager, Some(id)).await,
         OwnershipCall::TakeOwnership => keeper.forget_claims(manager, None).await,
         OwnershipCall::EndRestartHold => {

@@ -19,6 +19,7 @@ impl Leadership {
     /// Deletes or registers the packs that a forgotten copy of the cluster has written as this shard.
     pub async fn sweep_foreign_packs(&self) -> Result<()> {
         let engine = &self.engine;
+        self.mark_missing_packs().await?;
         engine.shard.propose(&Command::Backup(BackupStep::Invalidate)).await?;
         let listed = engine.store.packs.list_packs(engine.shard.id).await?;
         // No attempt of this cluster had an epoch above `last_epoch` during the listing.

@@ -113,6 +113,22 @@ fn check_cluster(node: &Node, report: &AddressReport) -> Result<()> {
     Ok(())
 }
 
+/// A build that sends no restore ID has it in its map, which the sender returns at its new address.
+async fn check_restore(node: &Node, report: &AddressReport) -> Result<()> {
+    let (own_id, network) = (node.member.cluster.restore_id, &node.member.environment.network);
+    if report.extension.restore_id != own_id
+        && let Some((_, address, _)) = report.addresses.first()
+    {
+        let description = network.call_address(address, &Describe, EXCHANGE_INTERVAL).await?;
+        if description.map.and_then(|map| map.get_restore_id()) != own_id {
+            return Err(Error::unavailable(format!(
+                "{address} is in another restore of the cluster"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Keeps the latest announcement of each node.
 fn adopt_report(node: &Node, report: AddressReport) -> Result<()> {
     check_cluster(node, &report)?;
@@ -133,6 +149,7 @@ pub(crate) async fn answer_address_exchange(
     report: AddressReport,
 ) -> Result<AddressReport> {
     check_cluster(node, &report)?;
+    check_restore(node, &report).await?;
     let (book, map) = (&node.member.cluster.addresses, node.member.get_map());
     if !book.accept_sender(&map, report.sender) {
         let is_known_copy = map.extension.ownership.as_deref().is_some_and(|own| own.is_copy);
@@ -210,6 +227,8 @@ async fn exchange_addresses(
             tracing::error!(address, %error, "a seed refuses the new address of this node");
         }
     })?;
+    check_cluster(node, &report)?;
+    check_restore(node, &report).await?;
     votes.check_answer(node, address, &report)?;
     let (sender, leader_address) = (report.sender, report.leader_address.take());
     adopt_report(node, report)?;

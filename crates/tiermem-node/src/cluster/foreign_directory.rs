@@ -10,12 +10,12 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{ClusterMap, NodeInfo, NodeState};
-use tiermem_member::get_ownership;
+use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::admission::Describe;
+use super::admission::{Describe, Description};
 use crate::node::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,6 +31,34 @@ impl PeerCall for ReportForeignNode {
 
 pub(super) fn start(node: &Arc<Node>) {
     node.member.tasks.spawn(run_checks(node.clone()));
+    node.member.tasks.spawn(run_restore_checks(node.clone()));
+}
+
+/// Asks the peers that send no restore ID for their maps.
+async fn run_restore_checks(node: Arc<Node>) {
+    let (member, checks) = (&node.member, &node.member.cluster.restore_checks);
+    let check_peer = |id| async move {
+        let map = member.get_map();
+        let description = fetch_description(member, &map, id).await?;
+        match description.map?.get_restore_id() == map.get_restore_id() {
+            true => checks.confirm_peer(id),
+            false => member.report_foreign_node(&map.nodes[&id].info.name),
+        }
+        Some(())
+    };
+    loop {
+        checks.request.notified().await;
+        let peers = checks.list_unverified_peers();
+        join_all(Vec::from_iter(peers.iter().copied().map(check_peer))).await;
+        if checks.list_unverified_peers().iter().any(|id| peers.contains(id)) {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
+
+async fn fetch_description(member: &Member, map: &ClusterMap, id: NodeId) -> Option<Description> {
+    let address = member.cluster.addresses.resolve_address(map, id)?;
+    member.environment.network.call_address(&address, &Describe, CALL_TIMEOUT).await.ok()
 }
 
 async fn run_checks(node: Arc<Node>) {
@@ -65,9 +93,7 @@ async fn list_contradicting_peers(node: &Node, map: &ClusterMap) -> Vec<NodeInfo
     peers.extend(own_shards.flat_map(|shard| &shard.replicas));
     peers.retain(|id| !matches!(map.nodes[id].state, NodeState::Lost { .. }));
     let check_peer = |id: NodeId| async move {
-        let address = member.cluster.addresses.resolve_address(map, id)?;
-        let call = member.environment.network.call_address(&address, &Describe, CALL_TIMEOUT);
-        let description = call.await.ok()?;
+        let description = fetch_description(member, map, id).await?;
         let peer_map = description.map.filter(|other| other.cluster_id == map.cluster_id)?;
         (description.identity.info.name == map.nodes[&id].info.name
             && peer_map.get_restore_id() == map.get_restore_id()

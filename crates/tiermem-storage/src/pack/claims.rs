@@ -61,8 +61,19 @@ impl PackStore {
         format!("{}/{}", self.format_claim_prefix(), format_claim_id(id)).into()
     }
 
-    /// Runs `send_request` with the retries and timeouts of all archive requests.
+    /// As [`Self::send_claim_request`], and records the result in the health of the archive.
     pub(super) async fn run_claim_request<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        operation: ArchiveOperation,
+        path: &Path,
+        send_request: impl Fn() -> F,
+    ) -> Result<T> {
+        let result = self.send_claim_request(operation, path, send_request).await;
+        self.client.health.record(operation, result)
+    }
+
+    /// Runs `send_request` with the retries and timeouts of all archive requests.
+    pub(super) async fn send_claim_request<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         operation: ArchiveOperation,
         path: &Path,
@@ -77,8 +88,7 @@ impl PackStore {
         };
         let (overlap, progress) = (self.client.overlap_on_stall(), Progress::default());
         let description = || format!("{operation:?} {path}");
-        let result = run_attempts(&description, overlap, &progress, start_attempt).await;
-        self.client.health.record(operation, result)
+        run_attempts(&description, overlap, &progress, start_attempt).await
     }
 
     /// Reports and returns the `error` of a claim request that keeps `operation` on a pack from starting.

@@ -119,9 +119,16 @@ fn open_bucket(
     is_unsigned: bool,
 ) -> Result<Arc<dyn ObjectStore>> {
     let (bucket_name, prefix) = parse_bucket_url(url)?;
+    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint);
+    let endpoint = endpoint.as_deref().map(parse_endpoint).transpose()?;
+    let endpoint_path = endpoint.as_ref().map_or("", |url| url.path().trim_end_matches('/'));
+    let path = match settings.is_enabled(VIRTUAL_HOSTED_STYLE)? {
+        true => endpoint_path.to_owned(),
+        false => format!("{endpoint_path}/{bucket_name}"),
+    };
     let bucket = Arc::new(BucketAccess {
         region: builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or("us-east-1".into()),
-        is_virtual_hosted: settings.is_enabled(VIRTUAL_HOSTED_STYLE)?,
+        path,
         is_request_payer: settings.is_request_payer()?,
         ..BucketAccess::default()
     });

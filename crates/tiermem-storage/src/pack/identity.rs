@@ -4,6 +4,7 @@
 //! correctly. But their uploads are lost later, their deletions erase nothing, and their `NotFound`
 //! proves no loss. So such a result counts only between two successful checks of these invariants:
 //! - Once a cluster has published a claim, the archive has that one, a later one, or one of a copy.
+//! - The archive has at least the sequence number that the node knows; see `sequence`.
 //! - If `services/count` says `N-ID`, then the N markers `services/N-ID/INDEX` exist. A node with a
 //!   new service writes one marker to each service, and then replaces `services/count` on all. A
 //!   marker is copied together with the packs of its service, so services can be merged.
@@ -24,8 +25,16 @@ use crate::{Result, StorageError};
 /// A request needs no check before it if one has succeeded this recently.
 const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
 
-/// The ID of the published claim, and the IDs of its predecessors.
-type ClaimHistory = (u64, Vec<u64>);
+/// What the cluster map has recorded about the archive.
+#[derive(Default)]
+pub struct ExpectedArchive {
+    /// The ID of the published claim.
+    pub claim: Option<u64>,
+    /// The IDs of its predecessors.
+    pub outdated_claims: Vec<u64>,
+    /// A sequence number that the archive has reached.
+    pub sequence: u64,
+}
 
 /// What a node finds of the latest registration of the services. All 0 if there has only been one.
 #[derive(Default)]
@@ -40,7 +49,7 @@ struct ServiceCounts {
 
 /// What a node expects of its archive.
 pub(super) struct ArchiveIdentity {
-    get_published_claim: Box<dyn Fn() -> Option<ClaimHistory> + Send + Sync>,
+    get_expected: Box<dyn Fn() -> ExpectedArchive + Send + Sync>,
     /// Separates the markers of nodes that list the services in different orders.
     boot_id: BootId,
     service_count: usize,
@@ -54,12 +63,19 @@ impl PackStore {
         mut self,
         service_count: usize,
         boot_id: BootId,
-        get_published_claim: impl Fn() -> Option<ClaimHistory> + Send + Sync + 'static,
+        get_expected: impl Fn() -> ExpectedArchive + Send + Sync + 'static,
     ) -> Self {
-        let (get_published_claim, last_check) = (Box::new(get_published_claim), Default::default());
-        self.identity =
-            Some(ArchiveIdentity { get_published_claim, boot_id, service_count, last_check });
+        let (get_expected, last_check) = (Box::new(get_expected), Default::default());
+        self.identity = Some(ArchiveIdentity { get_expected, boot_id, service_count, last_check });
         self
+    }
+
+    pub(super) fn get_expected_archive(&self) -> ExpectedArchive {
+        self.identity.as_ref().map(|identity| (identity.get_expected)()).unwrap_or_default()
+    }
+
+    pub(super) fn get_service_count(&self) -> usize {
+        self.identity.as_ref().map_or(0, |identity| identity.service_count)
     }
 
     /// Runs `request`, which is part of `operation`, between two checks.
@@ -109,9 +125,10 @@ impl PackStore {
     pub async fn check_identity(&self, operation: ArchiveOperation) -> Result<()> {
         let Some(identity) = &self.identity else { return Ok(()) };
         let check = async {
-            let claim = self.check_claim((identity.get_published_claim)());
-            match futures::try_join!(claim, self.check_services())? {
-                ((), true) => Ok(()),
+            let (claim, services, sequence) =
+                futures::join!(self.check_claim(), self.check_services(), self.check_sequence());
+            match (services?, claim?, sequence?) {
+                (true, (), ()) => Ok(()),
                 _ => match self.register_services(identity.service_count).await {
                     // Only deletions make space in a full archive.
                     Err(StorageError::Full(_)) if operation != ArchiveOperation::Write => Ok(()),
@@ -126,17 +143,24 @@ impl PackStore {
 
     /// The error for an archive without any claim, after this cluster has published one.
     pub fn create_missing_claim_error(&self) -> StorageError {
+        self.create_wrong_archive_error("has no claim, or only an outdated claim,")
+    }
+
+    pub(super) fn create_wrong_archive_error(&self, cause: &str) -> StorageError {
         StorageError::Unavailable(format!(
-            "the archive has no claim of cluster {}, or only an outdated one, so it is not the \
-             archive with its packs; mount the volume of the archive service, or correct \
-             archive.endpoint or --archive. If the packs are lost for good, run \
-             `tiermem archive take-ownership`",
+            "the archive {cause} of cluster {}, so it is not the archive with its packs; mount the \
+             volume of the archive service, correct archive.endpoint or --archive, or copy all \
+             objects of the archive that the cluster used last into this one. If the packs are \
+             lost for good, run `tiermem archive take-ownership`",
             self.cluster_id
         ))
     }
 
-    async fn check_claim(&self, published_claim: Option<ClaimHistory>) -> Result<()> {
-        let Some((id, outdated_claims)) = published_claim else { return Ok(()) };
+    async fn check_claim(&self) -> Result<()> {
+        let ExpectedArchive { claim: Some(id), outdated_claims, .. } = self.get_expected_archive()
+        else {
+            return Ok(());
+        };
         let is_current = |id: &u64| !outdated_claims.contains(id);
         // A proxy may answer every GET with one page. A listing can miss a claim that is being replaced.
         if self.read_claim(id).await?.is_some_and(|claim| claim != Claim::default())
@@ -279,7 +303,7 @@ mod tests {
             let packs = PackStore::new(store, BootId::default()).with_identity(
                 indexes.len(),
                 BootId([ordinal; 16]),
-                || None,
+                ExpectedArchive::default,
             );
             let pack = PackId {
                 shard: ShardId(1),

@@ -19,6 +19,7 @@ mod overload;
 mod pacing;
 mod prefix_listing;
 mod retry;
+mod sequence;
 mod settings;
 mod signing_time;
 mod single_flight;
@@ -31,6 +32,7 @@ mod versions;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,6 +49,7 @@ pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
 pub use self::health::{ArchiveHealth, ArchiveOperation};
+pub use self::identity::ExpectedArchive;
 pub use self::latency::PROBE_INTERVAL;
 pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
@@ -84,6 +87,7 @@ pub struct PackStore {
     single_flight: SingleFlight,
     put_options: PutOptions,
     identity: Option<identity::ArchiveIdentity>,
+    min_sequence: AtomicU64,
 }
 
 impl PackStore {
@@ -106,6 +110,7 @@ impl PackStore {
             cluster_id,
             single_flight: SingleFlight::default(),
             identity: None,
+            min_sequence: AtomicU64::new(0),
             put_options: PutOptions {
                 mode: PutMode::Create,
                 attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),

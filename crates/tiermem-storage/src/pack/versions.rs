@@ -59,7 +59,8 @@ impl ArchiveClient {
 #[derive(Debug, Default)]
 pub(super) struct BucketAccess {
     pub region: String,
-    pub is_virtual_hosted: bool,
+    /// The path of the URL of the bucket, without a final slash.
+    pub path: String,
     pub is_request_payer: bool,
     /// It is set once the store exists, unless requests are unsigned.
     pub credentials: OnceLock<AwsCredentialProvider>,
@@ -197,10 +198,10 @@ impl HttpService for VersionService {
 impl VersionService {
     /// Splits the `url` of an object into that of its bucket and its encoded key.
     fn split_url<'a>(&self, url: &'a Url) -> (Url, &'a str) {
-        let (path, mut bucket_url) = (&url.path()[1..], url.clone());
-        let (bucket_path, encoded_key) =
-            path.split_once('/').filter(|_| !self.bucket.is_virtual_hosted).unwrap_or(("", path));
-        bucket_url.set_path(bucket_path);
+        let segment_count = self.bucket.path.split('/').count();
+        let encoded_key = url.path().splitn(segment_count + 1, '/').last().unwrap_or_default();
+        let mut bucket_url = url.clone();
+        bucket_url.set_path(&self.bucket.path);
         (bucket_url, encoded_key)
     }
 

@@ -94,10 +94,10 @@ impl SimulatedArchive {
         &self.0.objects
     }
 
-    /// Lists the stored objects, except claims and the empty tombstones of fenced uploads.
+    /// Lists the stored objects, except claims, markers and the empty tombstones of fenced uploads.
     pub fn list_objects(&self) -> Vec<ObjectMeta> {
         let is_pack = |object: &ObjectMeta| {
-            ready(object.size > 0 && !object.location.as_ref().contains("/claims/"))
+            ready(object.size > 0 && object.location.extension() == Some("pack"))
         };
         let objects = self.0.objects.list(None).try_filter(is_pack);
         let listing = objects.try_collect().now_or_never();

@@ -18,7 +18,7 @@ use tiermem_control::NodeInfo;
 use tiermem_member::{Environment, NodeOptions};
 use tiermem_node::NodeService;
 use tiermem_proto::{BootId, Location, NodeId, api};
-use tiermem_storage::pack::format_pack_path;
+use tiermem_storage::pack::{format_pack_path, stripe_stores};
 use tiermem_storage::{StorageError, Tasks};
 use tokio::time::Instant;
 
@@ -95,6 +95,8 @@ pub struct Cluster {
     pub options: ClusterOptions,
     /// The shared archive.
     pub archive: SimulatedArchive,
+    /// A second archive service for the boots from now on. The audit does not see its packs.
+    pub appended_archive: Mutex<Option<Arc<dyn object_store::ObjectStore>>>,
     /// The faults of the network.
     pub network: Mutex<NetworkFaults>,
     /// The source of all randomness.
@@ -115,6 +117,7 @@ impl Cluster {
         let mut random = SmallRng::seed_from_u64(options.seed);
         Arc::new(Self {
             archive: SimulatedArchive::new(random.random()),
+            appended_archive: Mutex::default(),
             network: Mutex::default(),
             random: Mutex::new(random),
             auditor: Mutex::default(),
@@ -251,15 +254,18 @@ impl Cluster {
             config: self.configs.lock().get(&index).unwrap_or(&self.options.config).clone(),
         };
         let (cluster, weak_boot) = (Arc::downgrade(self), Arc::downgrade(&boot));
+        let mut services = vec![Arc::new(self.archive.clone()) as _];
+        services.extend(self.appended_archive.lock().clone());
+        let archive_service_count = if services.len() > 1 { services.len() } else { 0 };
         let environment = Environment {
             clock: machine.clock.clone(),
             network: Arc::new(SimulatedNetwork { cluster, boot: weak_boot, index }),
             disk: storage.disk,
             index: storage.index,
             log: storage.log,
-            archive: Arc::new(self.archive.clone()),
+            archive: stripe_stores(services),
             directory_identity: machine.get_directory_identity(),
-            archive_service_count: 0,
+            archive_service_count,
             quarantine_path: None,
             has_earlier_files: false,
             tasks: boot.tasks.clone(),

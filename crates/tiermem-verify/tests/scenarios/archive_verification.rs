@@ -1,17 +1,31 @@
 //! A local copy is dropped only after the right archive has returned the same bytes.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use tiermem_proto::Tier;
 use tiermem_verify::simulation::{ArchiveFaults, ObjectFaults};
 
+use crate::cluster_copies::list_problems;
 use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
 use crate::placement::create_options;
 
 /// Makes the archive have exactly the objects of `volume`.
 async fn replace_volume(scenario: &Scenario, volume: &dyn ObjectStore) -> Result<()> {
-    let objects = scenario.cluster.archive.objects();
+    replace_objects(scenario.cluster.archive.objects(), volume).await
+}
+
+async fn list_claims(service: &dyn ObjectStore) -> Result<Vec<String>> {
+    let mut paths: Vec<_> =
+        service.list(None).map_ok(|o| o.location.to_string()).try_collect().await?;
+    paths.retain(|path| path.contains("/claims/"));
+    Ok(paths)
+}
+
+async fn replace_objects(objects: &dyn ObjectStore, volume: &dyn ObjectStore) -> Result<()> {
     for object in objects.list(None).try_collect::<Vec<_>>().await? {
         objects.delete(&object.location).await?;
     }
@@ -43,7 +57,7 @@ fn archive_without_its_volume_takes_no_pack() -> Result<()> {
         scenario.write_turns().await?;
         sleep_seconds(5).await;
         let volume = scenario.cluster.archive.objects().fork();
-        replace_volume(scenario, &object_store::memory::InMemory::new()).await?;
+        replace_volume(scenario, &InMemory::new()).await?;
         check_refused_move(scenario, 1).await?;
         let objects: Vec<_> = scenario.cluster.archive.objects().list(None).try_collect().await?;
         ensure!(objects.is_empty(), "objects={objects:?}");
@@ -67,12 +81,170 @@ fn outdated_copy_of_the_archive_takes_no_pack_until_it_is_adopted() -> Result<()
     })
 }
 
+/// Copies the archive, uploads one pack, and then replaces the archive with the copy.
+async fn check_recent_copy_is_refused(scenario: &Scenario, restarts_nodes: bool) -> Result<()> {
+    let outdated_volume = scenario.cluster.archive.objects().fork();
+    scenario.move_group(0, Tier::Archive).await?;
+    // The audit requires the pack, which is no input of the check.
+    let volume = scenario.cluster.archive.objects().fork();
+    for path in scenario.list_referenced_packs() {
+        let data = volume.get(&path.as_str().into()).await?.bytes().await?;
+        outdated_volume.put(&path.into(), data.into()).await?;
+    }
+    if restarts_nodes {
+        scenario.cluster.power_off_all();
+    }
+    replace_volume(scenario, &outdated_volume).await?;
+    scenario.wait_until_healthy().await?;
+    check_refused_move(scenario, 1).await.context("the outdated copy was accepted")?;
+    replace_volume(scenario, &volume).await?;
+    scenario.move_group(1, Tier::Archive).await
+}
+
+#[test]
+fn copy_of_the_archive_from_before_the_latest_upload_takes_no_pack() -> Result<()> {
+    for restarts_nodes in [false, true] {
+        run_script(async |scenario| {
+            scenario.write_turns().await?;
+            sleep_seconds(30).await;
+            check_recent_copy_is_refused(scenario, restarts_nodes).await
+        })
+        .with_context(|| format!("restarts_nodes={restarts_nodes}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the outdated copy was accepted")]
+fn copy_of_the_archive_that_is_one_second_old_takes_no_pack() {
+    let result = run_script(async |scenario| {
+        scenario.write_turns().await?;
+        scenario.write_turn(2).await?;
+        sleep_seconds(30).await;
+        scenario.move_group(2, Tier::Archive).await?;
+        check_recent_copy_is_refused(scenario, false).await
+    });
+    result.unwrap();
+}
+
+async fn append_service(scenario: &Scenario) -> Result<Arc<InMemory>> {
+    let appended = Arc::new(InMemory::new());
+    *scenario.cluster.appended_archive.lock() = Some(appended.clone());
+    scenario.cluster.power_off_all();
+    scenario.wait_until_healthy().await?;
+    // The first listing of the shard registers the services.
+    sleep_seconds(20).await;
+    Ok(appended)
+}
+
+#[test]
+fn paused_control_leader_keeps_the_claim_that_its_successor_has_published() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, objects) = (&scenario.cluster, scenario.cluster.archive.objects());
+        // Only a successor that has led before continues with the same claim.
+        for round in 0..10 {
+            sleep_seconds(10).await;
+            let leader = cluster.find_leader(0).context("the control group has no leader")?;
+            // `take-ownership` makes the leader replace its claim.
+            let get_claim = || cluster.get_ownership().and_then(|ownership| ownership.claim);
+            let (service, old_claim) = (scenario.get_service((leader + 1) % 5)?, get_claim());
+            let pause_during_put = async {
+                while get_claim().is_none_or(|claim| Some(claim) == old_claim) {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+                tokio::time::sleep(Duration::from_millis(30)).await;
+                let machine = cluster.get_machine(cluster.find_leader(0).unwrap_or(leader));
+                machine.set_paused(true);
+                sleep_seconds(4).await;
+                machine.set_paused(false);
+            };
+            let _ = tokio::join!(service.take_archive_ownership(), pause_during_put);
+            sleep_seconds(5).await;
+            ensure!(
+                !list_claims(objects).await?.is_empty(),
+                "round={round}: the archive has no claim"
+            );
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn claim_stays_on_its_service_while_another_lacks_its_volume() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, appended) = (&scenario.cluster, append_service(scenario).await?);
+        let mut services = [cluster.archive.objects(), &*appended];
+        if list_claims(services[0]).await?.is_empty() {
+            services.reverse();
+        }
+        let [intact, unmounted] = services;
+        let (claims, volume) = (list_claims(intact).await?, unmounted.fork());
+        replace_objects(unmounted, &InMemory::new()).await?;
+        // The claim is due for its replacement after 300 s.
+        sleep_seconds(360).await;
+        ensure!(list_claims(intact).await? == claims, "the claim was replaced");
+        let cause = scenario.wait_for_condition("archive_read_failing").await?.cause;
+        ensure!(cause.contains("spread over 2 archive services"), "cause={cause}");
+        replace_objects(unmounted, &volume).await?;
+        cluster.forget_copies(0).await
+    })
+}
+
+#[test]
+fn outdated_copy_of_the_archive_with_an_unknown_claim_takes_no_pack() -> Result<()> {
+    run_script(async |scenario| {
+        sleep_seconds(10).await;
+        let outdated_volume = scenario.cluster.archive.objects().fork();
+        // The map forgets the ID of a claim after five hours.
+        for object in outdated_volume.list(None).try_collect::<Vec<_>>().await? {
+            if let Some((prefix, _)) = object.location.as_ref().split_once("/claims/") {
+                let data = outdated_volume.get(&object.location).await?.bytes().await?;
+                let path = format!("{prefix}/claims/0123456789abcdef").into();
+                outdated_volume.put(&path, data.into()).await?;
+                outdated_volume.delete(&object.location).await?;
+            }
+        }
+        sleep_seconds(360).await;
+        scenario.write_turns().await?;
+        let volume = scenario.cluster.archive.objects().fork();
+        replace_volume(scenario, &outdated_volume).await?;
+        check_refused_move(scenario, 1).await?;
+        replace_volume(scenario, &volume).await?;
+        scenario.move_group(1, Tier::Archive).await?;
+        scenario.cluster.forget_copies(0).await
+    })
+}
+
+#[test]
+fn adopted_archive_gets_the_warm_payloads_again() -> Result<()> {
+    let mut options = create_options(3600);
+    options.config.backup.enabled = false;
+    options.config.scrub = tiermem_config::Config::default().scrub;
+    run_script_with_options(options, async |scenario| {
+        write_warm_group(scenario, 0).await?;
+        sleep_seconds(10).await;
+        scenario.cluster.excuse_packs_of(&scenario.cluster);
+        replace_volume(scenario, &InMemory::new()).await?;
+        scenario.get_service(0)?.take_archive_ownership().await?;
+        for _ in 0..300 {
+            let packs = scenario.list_referenced_packs();
+            if !packs.is_empty() && packs.is_subset(&scenario.list_stored_packs()) {
+                return Ok(());
+            }
+            let has_problem = !list_problems(&scenario.cluster).is_empty();
+            ensure!(has_problem || packs.is_empty(), "no node reports the missing pack");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        anyhow::bail!("the group has no new pack after 30 s")
+    })
+}
+
 #[test]
 fn operator_can_adopt_an_empty_archive() -> Result<()> {
     run_script(async |scenario| {
         scenario.write_turns().await?;
         sleep_seconds(5).await;
-        replace_volume(scenario, &object_store::memory::InMemory::new()).await?;
+        replace_volume(scenario, &InMemory::new()).await?;
         check_refused_move(scenario, 0).await?;
         scenario.get_service(0)?.take_archive_ownership().await?;
         scenario.move_group(1, Tier::Archive).await
@@ -115,7 +287,7 @@ fn repair_keeps_the_warm_copy_of_a_failed_node_while_the_archive_is_down() -> Re
 #[test]
 fn scrub_replaces_a_pack_whose_reads_keep_failing() -> Result<()> {
     let mut options = create_options(3600);
-    options.config.scrub.pack_interval = std::time::Duration::from_secs(10);
+    options.config.scrub.pack_interval = Duration::from_secs(10);
     run_script_with_options(options, async |scenario| {
         write_warm_group(scenario, 0).await?;
         let path = scenario.list_referenced_packs().pop_first().context("no pack")?;
@@ -129,7 +301,7 @@ fn scrub_replaces_a_pack_whose_reads_keep_failing() -> Result<()> {
 #[test]
 fn status_names_a_group_without_a_usable_copy_until_its_holder_returns() -> Result<()> {
     let mut options = create_options(3600);
-    options.config.scrub.pack_interval = std::time::Duration::from_secs(10);
+    options.config.scrub.pack_interval = Duration::from_secs(10);
     run_script_with_options(options, async |scenario| {
         let holder = write_warm_group(scenario, 0).await?;
         let unreadable_path = scenario.list_referenced_packs().pop_first();

@@ -39,6 +39,17 @@ async fn archive_groups(scenario: &Scenario, groups: std::ops::Range<usize>) -> 
     Ok(())
 }
 
+/// The causes for which the nodes of `cluster` report it as unhealthy.
+pub(crate) fn list_problems(cluster: &Cluster) -> Vec<String> {
+    let mut problems = Vec::new();
+    for node in cluster.collect_statuses() {
+        let conditions = node.conditions.into_iter().filter(|condition| condition.is_problem);
+        problems.extend(conditions.map(|condition| condition.cause));
+        problems.extend(node.scrub.unwrap_or_default().problems);
+    }
+    problems
+}
+
 async fn start_cluster(cluster: &Arc<Cluster>) -> Result<()> {
     cluster.heal();
     cluster.wait_until_healthy(Duration::from_secs(60)).await

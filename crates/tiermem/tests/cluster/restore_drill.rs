@@ -27,8 +27,11 @@ async fn wait_for_warning(command_line: &CommandLine, expected_command: &str) {
     assert_contains(&text, &["leak", "erasure in the archive is held"]);
 }
 
+/// Leaves out the markers of the sequence number. Each file contains the key of its object.
 fn count_archive_objects(directory: &Path) -> usize {
-    directory.join("archive/buckets/tiermem").read_dir().unwrap().count()
+    let files = directory.join("archive/buckets/tiermem").read_dir().unwrap();
+    let objects = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
+    objects.filter(|data| !String::from_utf8_lossy(data).contains("/sequence/")).count()
 }
 
 #[tokio::test]

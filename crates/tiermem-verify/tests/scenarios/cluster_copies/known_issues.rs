@@ -1,32 +1,7 @@
 //! Cases in which no node can tell a copy from its original. The README lists them as known issues.
 
+use super::restarts::run_with_overlapping_shard;
 use super::*;
-
-#[test]
-#[should_panic(expected = "the original has the deletion of the snapshot")]
-fn original_refuses_a_node_of_an_identical_snapshot_that_was_killed_early() {
-    for seed in 0..4 {
-        let result = run_script_with_options(ClusterOptions::new(seed), async |scenario| {
-            let cluster = &scenario.cluster;
-            archive_groups(scenario, 0..1).await?;
-            sleep_seconds(10).await;
-            cluster.power_off_all();
-            let copy = cluster.create_copy(CopyKind::Identical);
-            copy.heal();
-            let workload = Workload::new(scenario.workload.options.clone());
-            let deletion = Commit { deletes_group: true, ..Commit::default() };
-            workload.commit(&SimulatedClient::new(copy.clone()), 0, deletion).await;
-            copy.power_off_all();
-            cluster.set_foreign_machine(Some(0));
-            cluster.take_disk(0, &copy);
-            cluster.heal();
-            let version = scenario.read(0).await?.version;
-            ensure!(version > 0, "the original has the deletion of the snapshot");
-            Ok(())
-        });
-        result.unwrap();
-    }
-}
 
 #[test]
 #[should_panic(expected = "the original has deleted a pack of the copy")]
@@ -67,6 +42,39 @@ fn four_nodes_resume_beside_a_drilled_node() {
             { conditions }.any(|c| c.code == "foreign_node" && c.cause.contains("node-0"));
         ensure!(is_reported, "no node reports the drilled directory");
         twin.find_leader(1).context("the data shard has no leader").map(drop)
+    });
+    result.unwrap();
+}
+
+#[test]
+fn four_nodes_resume_once_the_drilled_directory_is_emptied() -> Result<()> {
+    run_script(async |scenario| {
+        let twin = restart_with_drilled_node(scenario).await?;
+        twin.wipe(0);
+        twin.set_foreign_machine(None);
+        start_cluster(&twin).await?;
+        twin.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+#[should_panic(expected = "the shard has resumed with a node of the snapshot")]
+fn original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum() {
+    let result = run_with_overlapping_shard(async |scenario, _, (shard_id, members)| {
+        let [copy, mixed] = [(); 2].map(|()| scenario.cluster.create_copy(CopyKind::Identical));
+        members.iter().for_each(|index| copy.power_on(*index));
+        sleep_seconds(15).await;
+        copy.find_leader(shard_id).context("the shard of the snapshot has no leader")?;
+        copy.power_off_all();
+        mixed.set_foreign_machine(Some(members[0]));
+        mixed.take_disk(members[0], &copy);
+        mixed.heal();
+        sleep_seconds(15).await;
+        let leader = mixed.find_leader(shard_id);
+        mixed.power_off_all();
+        ensure!(leader.is_none(), "the shard has resumed with a node of the snapshot");
+        Ok(())
     });
     result.unwrap();
 }

@@ -3,21 +3,21 @@
 use super::*;
 
 /// Runs `script`, which returns a stopped copy, and then starts the original with the disk that the
-/// machine `index` had in that copy. That node must exit.
+/// first machine had in that copy. That node must exit.
 fn check_leftover_node_exits(
-    index: usize,
+    seed: u64,
     script: impl AsyncFnOnce(&Scenario) -> Result<Arc<Cluster>>,
 ) -> Result<()> {
-    let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
+    let result = run_script_with_options(ClusterOptions::new(seed), async |scenario| {
         let copy = script(scenario).await?;
-        scenario.cluster.set_foreign_machine(Some(index));
-        scenario.cluster.take_disk(index, &copy);
+        scenario.cluster.set_foreign_machine(Some(0));
+        scenario.cluster.take_disk(0, &copy);
         scenario.cluster.heal();
         sleep_seconds(15).await;
         Ok(())
     });
     let error = format!("{:#}", result.err().context("the leftover node kept running")?);
-    let expected = [&format!("machine {index} stopped"), "has run in a copy"];
+    let expected = ["machine 0 stopped", "has run in a copy"];
     ensure!(expected.iter().all(|part| error.contains(part)), "{error}");
     Ok(())
 }
@@ -74,20 +74,24 @@ fn leftover_node_does_not_spread_to_a_node_outside_the_control_group() -> Result
     })
 }
 
+async fn kill_copy_after_first_write(scenario: &Scenario, kind: CopyKind) -> Result<Arc<Cluster>> {
+    archive_groups(scenario, 0..3).await?;
+    sleep_seconds(5).await;
+    scenario.cluster.power_off_all();
+    let copy = scenario.cluster.create_copy(kind);
+    copy.heal();
+    let workload = Workload::new(scenario.workload.options.clone());
+    let deletion = Commit { deletes_group: true, ..Commit::default() };
+    let outcome = workload.commit(&SimulatedClient::new(copy.clone()), 0, deletion).await;
+    ensure!(matches!(outcome, CommitOutcome::Applied { .. }), "outcome: {outcome:?}");
+    copy.power_off_all();
+    Ok(copy)
+}
+
 #[test]
 fn copy_accepts_no_write_before_its_disks_identify_it() -> Result<()> {
     check_leftover_node_exits(0, async |scenario| {
-        archive_groups(scenario, 0..3).await?;
-        sleep_seconds(5).await;
-        scenario.cluster.power_off_all();
-        let copy = scenario.cluster.create_copy(CopyKind::Files);
-        copy.heal();
-        let workload = Workload::new(scenario.workload.options.clone());
-        let deletion = Commit { deletes_group: true, ..Commit::default() };
-        let outcome = workload.commit(&SimulatedClient::new(copy.clone()), 0, deletion).await;
-        ensure!(matches!(outcome, CommitOutcome::Applied { .. }), "outcome: {outcome:?}");
-        copy.power_off_all();
-        Ok(copy)
+        kill_copy_after_first_write(scenario, CopyKind::Files).await
     })
 }
 
@@ -138,4 +142,15 @@ fn node_that_was_down_during_two_moves_stops_no_other_node() -> Result<()> {
         };
         wait_until("the sixth node is up", 30, has_returned).await
     })
+}
+
+#[test]
+fn leftover_node_of_an_identical_snapshot_that_was_killed_early_exits() -> Result<()> {
+    for seed in 0..8 {
+        check_leftover_node_exits(seed, async |scenario| {
+            kill_copy_after_first_write(scenario, CopyKind::Identical).await
+        })
+        .with_context(|| format!("seed={seed}"))?;
+    }
+    Ok(())
 }

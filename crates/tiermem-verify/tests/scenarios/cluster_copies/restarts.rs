@@ -61,7 +61,7 @@ fn cluster_resumes_after_three_or_four_nodes_have_changed_their_addresses() -> R
 
 /// Runs `script` on ten nodes, with the machines of the control group and of a data shard that has
 /// two of them.
-fn run_with_overlapping_shard(
+pub(super) fn run_with_overlapping_shard(
     script: impl AsyncFnOnce(&Scenario, &[usize], (u32, &[usize])) -> Result<()>,
 ) -> Result<()> {
     let mut options = ClusterOptions { node_count: 10, shard_count: 10, ..ClusterOptions::new(0) };
@@ -126,4 +126,29 @@ fn shard_without_the_control_group_does_not_resume_with_two_leftover_nodes() -> 
         .with_context(|| format!("kind: {kind:?}"))?;
     }
     Ok(())
+}
+
+#[test]
+fn restarted_nodes_upload_without_a_control_quorum() -> Result<()> {
+    run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
+        let cluster = &scenario.cluster;
+        restart_cluster(cluster).await?;
+        sleep_seconds(5).await;
+        let count_groups =
+            || scenario.get_replica_status(members[0], shard_id).map(|r| r.group_count);
+        let mut group = 0;
+        while count_groups() == Some(0) {
+            group += 1;
+            scenario.write_turn(group).await?;
+            sleep_seconds(2).await;
+        }
+        control.iter().filter(|index| !members.contains(index)).for_each(|i| cluster.power_off(*i));
+        for index in members {
+            cluster.power_off(*index);
+            cluster.power_on(*index);
+            sleep_seconds(10).await;
+        }
+        ensure!(cluster.find_leader(0).is_none(), "the control group has a leader");
+        scenario.move_group(group, Tier::Archive).await
+    })
 }

@@ -73,34 +73,60 @@ fn forced_erasure_ends_the_restart_hold() -> Result<()> {
     })
 }
 
-#[test]
-fn copy_whose_packs_were_deleted_reports_a_problem_from_its_start() -> Result<()> {
+/// Starts a copy of `kind` whose original has deleted one of its packs. With `has_run`, the copy has
+/// already run without access to the archive.
+fn check_missing_pack_is_reported(kind: CopyKind, has_run: bool) -> Result<()> {
     run_script(async |scenario| {
         archive_groups(scenario, 0..3).await?;
         sleep_seconds(5).await;
-        let copy = scenario.cluster.create_copy(CopyKind::Files);
+        let copy = scenario.cluster.create_copy(kind);
+        if kind == CopyKind::Identical {
+            super::mixed_nodes::restart_cluster(&scenario.cluster).await?;
+        }
         scenario.delete_group(1).await?;
         scenario.wait_for_pack_collection(COLLECTION_SECONDS).await?;
         copy.excuse_packs_of(&scenario.cluster);
-        copy.heal();
-        let mut problems = Vec::new();
-        for _ in 0..200 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            let statuses = copy.collect_statuses();
-            let replicas = statuses.iter().flat_map(|node| &node.replicas);
-            let is_serving = { replicas }.any(|replica| replica.shard_id > 0 && replica.active);
-            problems.clear();
-            for node in statuses {
-                let conditions = node.conditions.into_iter().filter(|c| c.is_problem);
-                problems.extend(conditions.map(|condition| condition.cause));
-                problems.extend(node.scrub.unwrap_or_default().problems);
-            }
-            ensure!(!is_serving || !problems.is_empty(), "the incomplete copy reports no problem");
+        if has_run {
+            copy.archive.set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
+            (0..5).for_each(|index| copy.power_on(index));
+            sleep_seconds(10).await;
+            copy.power_off_all();
         }
+        copy.heal();
+        let mut has_named_pack = false;
+        for _ in 0..2000 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            let mut replicas =
+                Vec::from_iter(copy.collect_statuses().into_iter().flat_map(|node| node.replicas));
+            replicas.retain(|replica| replica.shard_id > 0 && replica.active);
+            let problems = list_problems(&copy);
+            has_named_pack |= problems.iter().any(|problem| problem.contains("damaged or missing"));
+            // Only the leader names the pack. Until the next one does, the shard is unhealthy anyway.
+            let is_electing = copy.find_leader(1).is_none()
+                || replicas.iter().any(|r| r.pending_repair_count > 0);
+            let has_problem = !problems.is_empty() || has_named_pack && is_electing;
+            ensure!(replicas.is_empty() || has_problem, "the incomplete copy reports no problem");
+        }
+        let problems = list_problems(&copy);
         copy.power_off_all();
         let is_reported =
             matches!(&problems[..], [problem] if problem.contains("damaged or missing"));
         ensure!(is_reported, "problems={problems:?}");
         Ok(())
     })
+}
+
+#[test]
+fn copy_whose_packs_were_deleted_reports_a_problem_from_its_start() -> Result<()> {
+    check_missing_pack_is_reported(CopyKind::Files, false)
+}
+
+#[test]
+fn identical_snapshot_whose_packs_were_deleted_reports_a_problem_from_its_start() -> Result<()> {
+    check_missing_pack_is_reported(CopyKind::Identical, false)
+}
+
+#[test]
+fn restarted_copy_whose_packs_were_deleted_reports_a_problem_from_its_start() -> Result<()> {
+    check_missing_pack_is_reported(CopyKind::Files, true)
 }
