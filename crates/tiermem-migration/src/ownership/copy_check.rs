@@ -15,7 +15,7 @@ use tiermem_proto::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, TAKEOVER_DELAY};
-use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim};
+use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim, has_version_5};
 use crate::Migrator;
 
 const PROBLEM_CODE: &str = "copy_unverified";
@@ -53,9 +53,13 @@ async fn run_first_check(migrator: &Migrator) {
         let is_running =
             |id: &&NodeId| **id == member.id || member.get_peer_health(**id).is_responsive;
         shards.retain(|shard| {
-            let is_first =
-                shard.get_membership().members.keys().find(is_running) == Some(&member.id);
-            !checked_shards.contains(&shard.id) && (is_first || shard.get_leader().is_none())
+            let caller = match has_version_5(&migrator.ownership) {
+                true => shard.get_membership().members.keys().find(is_running).copied(),
+                // Another node may not know the call.
+                false => shard.get_leader(),
+            };
+            !checked_shards.contains(&shard.id)
+                && (caller == Some(member.id) || shard.get_leader().is_none())
         });
         if shards.is_empty() {
             return;
