@@ -239,7 +239,7 @@ These tests could fail now and then:
 | `lone_conditional_writer_never_conflicts_during_migrations`, at 15 of 24 offsets with inline commits | The simulated client repeats a call after 0.5 s, and the earlier attempt keeps running, so the moves queued behind their own duplicates. The real client has no such timeout. | Its moves have no attempt timeout. The assertions are unchanged, and 24 offsets pass. |
 | `data_path_works_while_the_control_group_is_down`, 5 of 24 | It stopped the control group right after `init`, before each boot had its claim confirmed. The manual says that such uploads wait. | It starts 3 s later; 24 offsets pass. |
 | `holder_without_a_replica_…`, 4 of 24 | A heartbeat created the replica before the write arrived. | It repeats that set-up, never its assertion; 24 offsets pass. |
-| `warm_files_fill_nodes_in_proportion_to_their_capacity`, 10 of 12 | It bounded the spread by 10 points, but the rule bounds only the excess of a node, and in usable capacity. A large node with few leaderships was up to 11 points below the total. | It bounds the excess by 7 points, and **no longer has a lower bound**. 16 offsets pass, and 13 of them fail without the rule. A tolerance of 2 points in the product still failed the old test at 4 of 12. |
+| `warm_files_fill_nodes_in_proportion_to_their_capacity`, 10 of 12 | It bounded the spread by 10 points, but the rule bounds only the excess of a node, and in usable capacity. A large node with few leaderships was up to 11 points below the total. | It bounds the excess by 7 points, and **no longer has a lower bound**. Its last 80 files come every 2 s, because the fresh copies of a fast writer raise the total: the excess then reached 8.7 points, and now 5.1 in 40 seeds. Without the rule, 13 of 16 seeds fail, so it runs three. A tolerance of 2 points in the product still failed the old test at 4 of 12. |
 | `pack_scrub_keeps_its_budget_…`, 7 of 24 | It counted the read-back of uploads. | It measures the 100 s after the uploads, with the same rate and slack; 24 offsets pass. |
 | `warm_copies_on_a_slow_node_…` | Not reproduced at 72 offsets. | None |
 | `oscillation_…`, `recall_…`, `shard_matches_the_model`, `listings_follow_objects` | Random seeds | Fixed seeds. The first still needs moves within 36 s of wall time; it passed at a load average of over 100. |
@@ -256,4 +256,5 @@ These pass at their own seed, but failed at others (`TIERMEM_SEED_OFFSET`), so a
 | `cluster_refuses_commits_while_all_disks_are_full_and_then_resumes` (SPACE-7) | 17 of 21 |
 | `node_with_a_slow_link_is_evicted_and_returns` | 6 of 21 |
 | `idle_nodes_fail_over_within_a_second_of_the_first_request` and `idle_shard_fails_over_…` | 1 of 24 each. The votes were split: all four survivors had the next term and no leader. Two election timeouts can exceed the 900 ms, and the promise is "usually". Only the error message has changed. |
+| `node_with_packet_loss_is_evicted_and_returns` | 6 of 48 without the fix of STATUS-7, and the same four of the first 24 with it. At offset 8, each leadership moved once, but later than the 5 s that the test allows. |
 | `copy_whose_packs_were_deleted_reports_a_problem_from_its_start` | 1 of 24. One node finished its check after 22 s instead of 20. |

@@ -10,9 +10,15 @@ use tiermem_verify::workload::Store;
 use crate::fixture::{run_script_with_options, sleep_seconds};
 use crate::placement::{build_put, create_options};
 
+/// With some seeds, the leaderships alone balance the nodes.
 #[test]
 fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
+    (0..3).try_for_each(check_utilizations)
+}
+
+fn check_utilizations(seed: u64) -> Result<()> {
     let mut options = create_options(3600);
+    options.seed = seed;
     options.shard_count = 10;
     options.config.policy.upload_delay = Duration::from_secs(1);
     options.config.nvme.scrub_interval = Duration::from_secs(3600);
@@ -26,7 +32,8 @@ fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
             let namespace = format!("user-{index}");
             let request = api::CommitRequest { namespace, ..build_put("files", "file", 512 << 10) };
             scenario.client.commit(request).await?;
-            tokio::time::sleep(Duration::from_millis(200)).await;
+            // Fresh copies raise the total utilization, and thus the limit, so the last files come slowly.
+            tokio::time::sleep(Duration::from_millis(if index < 320 { 200 } else { 2000 })).await;
         }
         sleep_seconds(60).await;
         let statuses = scenario.cluster.collect_statuses();
