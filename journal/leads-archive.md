@@ -11,3 +11,6 @@
 | A restarted drill shows the original's endpoint of a draining node. | The code | It does, but that node refuses calls with the identity of the drill. |
 
 Not tried: `archive forget` after a lost reply, which by the code fails although it was applied; and a restore from an unmounted directory.
+
+Six of the seven users' cases on the archive pass unchanged. The one on versioned buckets counts every non-empty object outside `claims/` and
+`backups/` as erased data, so it fails on the markers below `sequence/`, which hold one newline. It passes if it skips those too.
