@@ -1,6 +1,6 @@
 # ERASE-11: `erased` left the writes that an accepted loss had dropped
 
-**Found** as a lead from the code, and then by a model tester.
+**Found** as a lead from the code, and then by a model tester (`backup/erase_after_accepted_loss_keeps_discarded_group`).
 
 **Symptom.** A group was written and backed up only on nodes that were then declared lost. After `erased`, the archive had it.
 

@@ -5,7 +5,8 @@ Model testers and the authors of the fixes reported these from reading the code,
 | Section | Lead |
 |---|---|
 | QUORUM | `prepare_removal` may discard the keys of a child that the map of the node lacks, which leaves one empty voter. |
-| ERASE | `erase --max-wait 60s` timed out under load in a debug build, also without faults. |
+| ERASE | On a busy machine, a model tester saw `erase` miss limits of 60 s and 90 s with 90 idle shards, and a deadline of 90 s missed with 20 to 41 shards under faults. |
+| ERASE | A `.rewrite` file of the Raft log whose deletion has failed may stay behind a gap. |
 | SPACE | One stuck evacuation may keep others from being admitted. A write-back does not pin its copies. |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |

@@ -64,6 +64,39 @@ def test_import_continues_after_a_refused_pin(tmp_path):
         assert client.group("copy", "a").get_overrides().ttl == pinned.get_overrides().ttl
 
 
+def test_import_continues_after_a_refused_pin_of_a_namespace(tmp_path):
+    with run_cluster('[dram]\ncapacity = "16 MiB"\n') as cluster:
+        client = tiermem.Client(cluster.endpoints, timeout=60)
+        client.set_target("source", "dram")
+        client.group("source", "grown").commit({"file": bytes(5 << 20)})
+        client.group("source", "deleted").commit({"state": b"value"})
+        export_namespace(cluster, "source", tmp_path)
+        for keeps_pin in (True, False):
+            if not keeps_pin:
+                client.set_target("source", None)
+            client.set_ttl("source", 3600)
+            client.group("source", "deleted").delete()
+            process = start_import(cluster, tmp_path, "--overwrite")
+            assert ('"source" lacks a target' in process.communicate()[1]) != keeps_pin
+            assert process.returncode == (0 if keeps_pin else 1)
+            assert client.group("source", "deleted").get("state") == b"value"
+            assert client.get_overrides("source").ttl is None
+
+
+@pytest.mark.parametrize("arguments", [(), ("--overwrite",)])
+def test_import_warns_of_a_ttl_that_only_the_target_has(
+    cluster, client, group, tmp_path, arguments
+):
+    group.commit({"state": b"value"})
+    export_namespace(cluster, group.namespace, tmp_path)
+    assert "warning" not in start_import(cluster, tmp_path, *arguments).communicate()[1]
+    client.set_ttl(group.namespace, 3600)
+    process = start_import(cluster, tmp_path, *arguments)
+    assert "its TTL applies to the imported groups" in process.communicate()[1]
+    assert process.returncode == 0
+    assert client.get_overrides(group.namespace).ttl is not None
+
+
 def test_objects_with_the_most_metadata_keys_are_exported(cluster, client, group, tmp_path):
     characters = list(map(chr, range(128)))
     pairs = itertools.islice(map("".join, itertools.product(characters, repeat=2)), 1983)

@@ -47,7 +47,7 @@ impl PeerCall for ReadOverrides {
 struct ExtendRestoredTtl(TtlExtension);
 
 impl PeerCall for ExtendRestoredTtl {
-    const NAME: &str = "ExtendRestoredTtl";
+    const NAME: &str = "ProposeTtlExtension";
     type Reply = ();
 }
 

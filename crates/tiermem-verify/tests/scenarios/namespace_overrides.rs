@@ -227,6 +227,31 @@ fn unconfirmed_ttl_delays_no_other_expiry() -> Result<()> {
 }
 
 #[test]
+fn ttl_is_set_and_ends_while_the_link_between_the_leaders_is_cut() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.cluster.failure_timeout = Duration::from_secs(120);
+    run_script_with_options(options, async |scenario| {
+        create_namespace(scenario).await?;
+        let find_leaders = || {
+            let [first, second] = [1, SECOND_SHARD].map(|id| scenario.cluster.find_leader(id));
+            first.zip(second).filter(|(first, second)| first != second)
+        };
+        wait_until("the leaders differ", 120, async || find_leaders().is_some()).await?;
+        let (first, second) = find_leaders().context("one node leads both shards")?;
+        scenario.cluster.network.lock().cuts.extend([(first, second), (second, first)]);
+        sleep_seconds(3).await;
+        let start_time = tokio::time::Instant::now();
+        set_ttl(scenario, None, 2).await?;
+        ensure!(start_time.elapsed().as_secs() < 10, "the call took {:?}", start_time.elapsed());
+        sleep_seconds(15).await;
+        let names = scenario.list_groups(NAMESPACE, "", 0).await?;
+        ensure!(names.is_empty(), "the remaining groups are {names:?}");
+        ensure!(find_leaders() == Some((first, second)), "a leader has changed");
+        Ok(())
+    })
+}
+
+#[test]
 fn pin_that_does_not_fit_in_a_later_shard_has_no_effect() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.dram.capacity = ByteSize::mib(1);

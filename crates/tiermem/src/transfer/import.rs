@@ -5,6 +5,7 @@
 //! - A group that takes several calls holds a marker object until it is complete. The commit of a
 //!   page also records the page count in the marker, so a rerun applies no page twice.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -98,15 +99,20 @@ fn scan_groups<'a>(
     stream::iter(ends.iter().enumerate()).then(scan_file).try_flatten()
 }
 
-/// Returns the number of groups and the size of their data.
-async fn verify_export(directory: &Path, ends: &[Position]) -> Result<(u64, u64)> {
+/// Returns the number of groups, the size of their data, and their namespaces.
+async fn verify_export(
+    directory: &Path,
+    ends: &[Position],
+) -> Result<(u64, u64, BTreeSet<String>)> {
     let progress =
         create_progress_bar("verifying", BYTE_COUNTER, ends.iter().map(|end| end.size).sum());
+    let mut namespaces = BTreeSet::new();
     let totals = scan_groups(directory, ends).try_fold((0, 0), |(count, size), (_, group)| {
         progress.inc(group.boundaries[group.boundaries.len() - 1].size - group.boundaries[0].size);
+        namespaces.insert(group.header.namespace);
         std::future::ready(Ok((count + 1, size + group.data_bytes)))
     });
-    totals.await
+    totals.await.map(|(count, size)| (count, size, namespaces))
 }
 
 impl ImportArguments {
@@ -124,7 +130,7 @@ impl ImportArguments {
             "--namespace needs the export of one namespace, but {directory:?} holds the tenant {:?}",
             manifest.tenant
         );
-        let (group_count, data_bytes) = verify_export(&directory, ends).await?;
+        let (group_count, data_bytes, mut namespaces) = verify_export(&directory, ends).await?;
         if self.verify_only {
             let size = format_bytes(data_bytes);
             print_diagnostic(format_args!("verified {group_count} groups with {size} of data"));
@@ -138,10 +144,12 @@ impl ImportArguments {
             buffered_bytes: Semaphore::new(MAX_BUFFERED_BYTES),
             progress: create_progress_bar("importing", BYTE_COUNTER, data_bytes),
         });
-        stream::iter(&manifest.overrides)
-            .map(|(namespace, overrides)| importer.import_namespace(namespace, (*overrides).into()))
+        namespaces.extend(manifest.overrides.keys().cloned());
+        let get_overrides = |name| manifest.overrides.get(name).map(|value| (*value).into());
+        let unpinned_namespace_count = stream::iter(&namespaces)
+            .map(|name| importer.import_namespace(name, get_overrides(name).unwrap_or_default()))
             .buffer_unordered(concurrency)
-            .try_collect::<()>()
+            .try_fold(0, |count, has_target| std::future::ready(Ok(count + u64::from(!has_target))))
             .await?;
         let import_group = |(path, stored)| {
             let task = tokio::spawn(importer.clone().import_group(path, stored));
@@ -169,6 +177,10 @@ impl ImportArguments {
              them, and repeat the command"
         );
         ensure!(unpinned_count == 0, "{unpinned_count} groups have their data, but lack a target");
+        ensure!(
+            unpinned_namespace_count == 0,
+            "{unpinned_namespace_count} namespaces lack a target"
+        );
         Ok(())
     }
 }
@@ -201,20 +213,37 @@ impl Importer {
     }
 
     /// An existing namespace keeps its overrides, because a TTL would delete its other groups.
-    async fn import_namespace(&self, exported_name: &str, overrides: Overrides) -> Result<()> {
+    /// Returns false if the cluster has no space for the exported target.
+    async fn import_namespace(&self, exported_name: &str, overrides: Overrides) -> Result<bool> {
         let namespace = self.map_namespace(exported_name);
         let request = GetOverridesRequest { namespace: namespace.to_owned(), ..Default::default() };
         let current = self.client.get_overrides(request).await?;
         if current == overrides {
-            return Ok(());
+            return Ok(true);
         }
+        let owner = format!("the namespace {namespace:?}");
         let has_groups = self.client.list_groups(namespace, "").try_next().await?.is_some();
-        if self.arguments.overwrite || (!has_groups && current == Overrides::default()) {
-            let result = self.set_overrides(namespace, None, overrides).await;
-            return result.with_context(|| format!("cannot set the overrides of {namespace:?}"));
+        let exists = has_groups || current != Overrides::default();
+        if overrides == Overrides::default() || exists && !self.arguments.overwrite {
+            let effect =
+                current.ttl_us.map_or("", |_| ", so its TTL applies to the imported groups");
+            self.print_warning(format!("{owner} exists and keeps its overrides{effect}"));
+            return Ok(true);
         }
-        self.print_warning(format!("the namespace {namespace:?} exists and keeps its overrides"));
-        Ok(())
+        let describe_failure = || format!("cannot set the overrides of {namespace:?}");
+        // Setting the same pin again fails if a group has grown since.
+        let has_target = current.target == overrides.target;
+        if !has_target {
+            let result = self.set_overrides(namespace, None, overrides).await;
+            if self.check_target(&owner, result).with_context(describe_failure)? {
+                return Ok(true);
+            }
+        }
+        let ttl_us = Some(overrides.ttl_us.unwrap_or_default());
+        let request =
+            SetOverridesRequest { namespace: namespace.into(), ttl_us, ..Default::default() };
+        self.client.set_overrides(request).await.with_context(describe_failure)?;
+        Ok(has_target)
     }
 
     async fn import_group(
@@ -251,11 +280,10 @@ impl Importer {
     }
 
     /// Returns whether the target was set. A group that has grown since it was pinned may be too large.
-    fn check_target(&self, group: &Group, result: Result<()>) -> Result<bool> {
+    fn check_target(&self, owner: &str, result: Result<()>) -> Result<bool> {
         match result {
             Err(error) if get_error_kind(&error) == Some(ErrorKind::TierFull) => {
-                let address = format_group(group.namespace(), group.name());
-                self.print_warning(format!("'{address}' lacks a target: {}", format_error(&error)));
+                self.print_warning(format!("{owner} lacks a target: {}", format_error(&error)));
                 Ok(false)
             }
             result => result.map(|()| true),
@@ -304,6 +332,7 @@ impl Importer {
             SystemTime::UNIX_EPOCH + Duration::from_micros(stored.header.last_access_time_us);
         let begin_commit = |version| group.commit().if_version(version).last_access_time(time);
 
+        let owner = format!("'{}'", format_group(group.namespace(), group.name()));
         let mut has_all_targets = true;
         // The targets of the last committed page may be missing, so the loop starts there.
         let pages = stored.boundaries.windows(2).enumerate();
@@ -342,13 +371,13 @@ impl Importer {
                     ..Default::default()
                 };
                 let result = self.client.set_overrides(request).await.map(drop);
-                has_all_targets &= self.check_target(group, result.map_err(Into::into))?;
+                has_all_targets &= self.check_target(&owner, result.map_err(Into::into))?;
             }
         }
         if let Some(overrides) = overrides {
             let set_overrides =
                 |value| self.set_overrides(group.namespace(), Some((group.name(), version)), value);
-            if !self.check_target(group, set_overrides(overrides).await)? {
+            if !self.check_target(&owner, set_overrides(overrides).await)? {
                 has_all_targets = false;
                 set_overrides(Overrides { target: None, ..overrides }).await?;
             }
