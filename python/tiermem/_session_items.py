@@ -28,7 +28,7 @@ from ._adapter import (
     read_ranges,
     strip_format_version,
 )
-from ._errors import ConflictError
+from ._errors import ConflictError, LimitExceededError
 from ._group import GroupBase
 from ._operation import Operation
 from ._types import NameRange, Object, ObjectRead, RangeRead
@@ -56,6 +56,12 @@ class Tail(NamedTuple):
 
 def encode_items(items: Iterable[object]) -> list[bytes]:
     return [add_format_version(json.dumps(item).encode(), _FORMAT_VERSION) for item in items]
+
+
+def decode_values(values: Iterable[bytes]) -> list[Any]:
+    """The inverse of `encode_items`."""
+    header = add_format_version(b"", _FORMAT_VERSION)
+    return [json.loads(value.removeprefix(header)) for value in values]
 
 
 def _decode_item(stored: Object) -> Any:
@@ -121,6 +127,17 @@ def append_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
             yield from _group.commit(group, _assign_names(values, next_index), if_version=version)
             return
         yield from backoff.wait()
+
+
+def append_batches(group: GroupBase, values: list[bytes]) -> Operation[None]:
+    """Append `values` in as many commits as the limits of a commit require."""
+    try:
+        yield from append_values(group, values)
+    except LimitExceededError:
+        if not (middle := len(values) // 2):
+            raise
+        yield from append_batches(group, values[:middle])
+        yield from append_batches(group, values[middle:])
 
 
 def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
@@ -234,6 +251,13 @@ def remove_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
         yield from backoff.wait()
 
 
+def check_versions(group: GroupBase, version: int, expected_versions: Iterable[int]) -> None:
+    if any(expected != version for expected in expected_versions):
+        raise ConflictError(
+            f"another writer changed {group!r} during the compaction, so it is not stored"
+        )
+
+
 def clear_items(group: GroupBase, expected_versions: Collection[int]) -> Operation[None]:
     """Delete the items conditionally, so that a delayed commit cannot delete later ones.
 
@@ -242,10 +266,7 @@ def clear_items(group: GroupBase, expected_versions: Collection[int]) -> Operati
     """
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
     while (version := (yield from _group.stat(group)).version) or expected_versions:
-        if any(expected != version for expected in expected_versions):
-            raise ConflictError(
-                f"another writer changed {group!r} during the compaction, so it is not stored"
-            )
+        check_versions(group, version, expected_versions)
         with suppress(ConflictError):
             ranges = [NameRange()] * keeps_group
             yield from _group.commit(

@@ -1,0 +1,203 @@
+"""A replacement through a session class of the application commits once, or not at all."""
+
+import asyncio
+import random
+from contextlib import suppress
+
+import pytest
+from agents import SQLiteSession
+from test_openai_agents_dispatch import HISTORY, run_in_empty_context
+from test_openai_agents_wrappers import ITEM, REFUSED, SUMMARY, ForwardingSession, wrap_session
+
+from tiermem import Client, ConflictError
+from tiermem.openai_agents import TiermemSession
+
+WITHOUT_CONTEXT = pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, pytest.fail.Exception),
+    reason="ADAPTER-50: the session cannot tell the compaction's calls from other calls",
+)
+
+
+@pytest.fixture
+def create_session(client, namespace):
+    def create(**methods):
+        return type("Subclass", (TiermemSession,), methods)("chat", client, namespace=namespace)
+
+    asyncio.run(create().add_items(HISTORY))
+    return create
+
+
+@pytest.mark.parametrize("name", ["clear_session", "add_items"])
+@pytest.mark.parametrize("has_context", [True, pytest.param(False, marks=WITHOUT_CONTEXT)])
+def test_call_after_a_cancellation_is_refused(create_session, name, has_context):
+    async def run_scenario():
+        has_ended, calls = asyncio.Event(), []
+
+        async def delay_call(*args):
+            compaction.cancel()
+            await has_ended.wait()
+            call = getattr(TiermemSession, name)(*args)
+            await (call if has_context else run_in_empty_context(call))
+
+        async def shield_first_call(*args):
+            if calls:
+                return await getattr(TiermemSession, name)(*args)
+            calls.append(asyncio.create_task(delay_call(*args)))
+            return await asyncio.shield(calls[0])
+
+        session = create_session(**{name: shield_first_call})
+        compaction = asyncio.create_task(wrap_session(session).run_compaction())
+        await asyncio.wait([compaction])
+        has_ended.set()
+        with pytest.raises(ConflictError, match="has ended"):
+            await calls[0]
+        assert await session.get_items() == HISTORY
+
+    asyncio.run(run_scenario())
+
+
+def test_rollback_after_an_expiry_duplicates_nothing(create_session):
+    expired_items = []
+
+    async def get_items(self, limit=None):
+        return [i for i in await TiermemSession.get_items(self, limit) if i not in expired_items]
+
+    async def clear_session(self):
+        expired_items.append(HISTORY[0])
+        raise OSError("injected")
+
+    session = create_session(get_items=get_items, clear_session=clear_session)
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(session).run_compaction())
+    assert asyncio.run(create_session().get_items()) == HISTORY
+
+
+@pytest.mark.parametrize("name_without_context", ["pop_item", "clear_session", "add_items"])
+def test_failure_keeps_more_items_than_fit_in_a_commit(create_session, name_without_context):
+    async def call_method(*args):
+        await run_in_empty_context(getattr(TiermemSession, name_without_context)(*args))
+
+    session = create_session(**{name_without_context: call_method})
+
+    class FailingSession(ForwardingSession):
+        async def add_items(self, items):
+            await session.add_items(items)
+            if items == [SUMMARY]:
+                raise OSError("injected")
+
+    for _ in range(2):
+        asyncio.run(session.add_items([ITEM] * 5000))
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(FailingSession(lambda: [session])).run_compaction())
+    assert asyncio.run(session.get_items()) == HISTORY + [ITEM] * 10_000
+
+
+@WITHOUT_CONTEXT
+def test_rollback_that_adds_copies_without_the_context_duplicates_nothing(create_session):
+    async def add_copies(self, items):
+        if items == [SUMMARY]:
+            raise OSError("injected")
+        await run_in_empty_context(TiermemSession.add_items(self, [dict(i) for i in items]))
+
+    session = create_session(add_items=add_copies)
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(session).run_compaction())
+    assert asyncio.run(session.get_items()) == HISTORY
+
+
+def test_sessions_of_different_tenants_have_different_addresses(client):
+    sessions = [TiermemSession("chat", Client(client._endpoints, token=t * 32)) for t in "aab"]
+    assert len({session._get_address() for session in sessions}) == 2
+
+
+def test_replacement_reads_its_own_writes_and_accepts_a_generator(create_session):
+    async def add_new_items(self, items):
+        stored_items = await self.get_items()
+        await super(type(self), self).add_items(i for i in [*items, ITEM] if i not in stored_items)
+        assert await self.get_items(1) == [await self.pop_item()] == [ITEM]
+
+    session, output = create_session(add_items=add_new_items), [HISTORY[0], SUMMARY]
+    asyncio.run(wrap_session(session, output=output).run_compaction())
+    assert asyncio.run(session.get_items()) == output
+
+
+def test_rollback_restores_a_mirror_in_another_store(create_session):
+    sessions = [create_session(), SQLiteSession("chat")]
+    asyncio.run(sessions[1].add_items(HISTORY))
+    compacting = wrap_session(ForwardingSession(lambda: sessions), output=[SUMMARY, REFUSED])
+    with pytest.raises(ValueError, match="refused"):
+        asyncio.run(compacting.run_compaction())
+    assert [asyncio.run(session.get_items()) for session in sessions] == [HISTORY] * 2
+    sessions[1].close()
+
+
+def test_sdk_session_with_the_same_id_keeps_its_rollback(create_session, monkeypatch):
+    unrelated, session = create_session(), SQLiteSession("chat")
+
+    async def get_items(limit=None):
+        await run_in_empty_context(unrelated.get_items())
+        return await SQLiteSession.get_items(session, limit)
+
+    async def add_items(items):
+        if items == [SUMMARY]:
+            await run_in_empty_context(unrelated.add_items([ITEM]))
+            with suppress(ConflictError):
+                await run_in_empty_context(unrelated.clear_session())
+            raise OSError("injected")
+        await SQLiteSession.add_items(session, items)
+
+    monkeypatch.setattr(session, "get_items", get_items)
+    monkeypatch.setattr(session, "add_items", add_items)
+    asyncio.run(add_items(HISTORY))
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(session).run_compaction())
+    assert [asyncio.run(s.get_items()) for s in (session, unrelated)] == [HISTORY, []]
+    session.close()
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_cancellations_keep_the_history_and_concurrent_items(create_session, seed):
+    generator = random.Random(seed)
+    added_items = [{"role": "user", "content": f"added {index}"} for index in range(seed % 3)]
+    dispatchers = [
+        asyncio.shield,
+        lambda call: asyncio.wait_for(call, 60),
+        lambda call: asyncio.shield(asyncio.to_thread(asyncio.run, call)),
+    ]
+
+    async def sleep_randomly():
+        await asyncio.sleep(generator.choice([0, generator.random() / 100]))
+
+    async def run_scenario():
+        is_replacing = asyncio.Event()
+
+        def create_method(name):
+            async def call_method(*args):
+                is_replacing.set()
+                await generator.choice(dispatchers)(getattr(TiermemSession, name)(*args))
+                await sleep_randomly()
+
+            return call_method
+
+        async def add_concurrently():
+            for item in added_items:
+                await sleep_randomly()
+                await create_session().add_items([item])
+
+        session = create_session(**{n: create_method(n) for n in ("add_items", "clear_session")})
+        compaction = asyncio.create_task(wrap_session(session).run_compaction())
+        await asyncio.wait_for(is_replacing.wait(), 60)
+        writer = asyncio.create_task(add_concurrently())
+        for _ in range(generator.randrange(4)):
+            await sleep_randomly()
+            compaction.cancel()
+        with suppress(ConflictError, asyncio.CancelledError):
+            await compaction
+        await writer
+        tasks = asyncio.all_tasks() - {asyncio.current_task()}
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    asyncio.run(run_scenario())
+    items = asyncio.run(create_session().get_items())
+    assert items in (HISTORY + added_items, [SUMMARY, *added_items])
