@@ -107,7 +107,8 @@ def test_rollback_that_adds_copies_without_the_context_duplicates_nothing(create
 
 
 def test_sessions_of_different_tenants_have_different_addresses(client):
-    sessions = [TiermemSession("chat", Client(client._endpoints, token=t * 32)) for t in "aab"]
+    tokens = [f"tiermem.{tenant}.1.{0:064}" for tenant in "aab"]
+    sessions = [TiermemSession("chat", Client(client._endpoints, token=token)) for token in tokens]
     assert len({session._get_address() for session in sessions}) == 2
 
 

@@ -4,8 +4,8 @@ Below a session class of the application, a compaction is a sequence of ordinary
 of the SDK reaches the session. Importing this module therefore wraps the steps of
 `OpenAIResponsesCompactionSession`. A compaction that involves no `TiermemSession` is unaffected.
 
-The rule: a clear in the context of a replacement begins a transaction, which buffers the later calls
-and commits when the replacement succeeds. The SDK's rollback changes only that buffer.
+The rule: a clear in the context of a replacement begins a transaction, which buffers the later
+calls and commits when the replacement succeeds. The SDK's rollback changes only that buffer.
 
 A call outside the context matches a step by its session ID. It may come from another writer, so it
 commits at once: a clear requires the version that the compaction has read, and needs a rollback.

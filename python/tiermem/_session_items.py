@@ -240,13 +240,15 @@ def remove_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
     backoff = Backoff(group)
     while True:
         tail = yield from read_tail(group, None)
-        counts, kept_values = Counter(values), []
-        for value in encode_items(tail.items):
+        counts, kept_values, start = Counter(values), [], len(tail.items)
+        for index, value in enumerate(encode_items(tail.items)):
             counts[value] -= 1
-            if counts[value] < 0:
+            if counts[value] >= 0:
+                start = min(start, index)
+            elif index > start:
                 kept_values.append(value)
-        is_unchanged = len(kept_values) == len(tail.items)
-        if is_unchanged or (yield from replace_suffix(group, tail, 0, kept_values, None)):
+        is_unchanged = start == len(tail.items)
+        if is_unchanged or (yield from replace_suffix(group, tail, start, kept_values, None)):
             return
         yield from backoff.wait()
 
