@@ -59,6 +59,7 @@ class FaultInjector:
             "disk-full": [
                 self.fill_two_filesystems,
                 self.fill_all_filesystems,
+                self.fill_all_but_log_reserves,
                 self.kill_all_while_full,
                 self.kill_two,
             ],
@@ -372,12 +373,17 @@ class FaultInjector:
         self._set_archive_faults({})
         self._wait_for_commit("filler", 2**20)
 
-    def _fill_filesystems(self, nodes: list[Server], killed_nodes: list[Server]) -> None:
+    def _fill_filesystems(
+        self, nodes: list[Server], killed_nodes: list[Server], keeps_log_reserves: bool = False
+    ) -> None:
+        """The ballast also takes the reserves of the Raft logs, unless `keeps_log_reserves`."""
         paths = [node.data_directory / "ballast" for node in nodes]
         self.recorder.events.append(period := Event("nvme_full", "", "", None, time.monotonic()))
         deadline = time.monotonic() + 6
         while time.monotonic() < deadline:
-            for path in paths:
+            for node, path in zip(nodes, paths, strict=True):
+                if not keeps_log_reserves:
+                    node.release_log_reserve()
                 try:
                     with path.open("ab", buffering=0) as file:
                         usage = os.statvfs(path)
@@ -403,6 +409,9 @@ class FaultInjector:
 
     def fill_all_filesystems(self) -> None:
         self._fill_filesystems(self.cluster.nodes, [])
+
+    def fill_all_but_log_reserves(self) -> None:
+        self._fill_filesystems(self.cluster.nodes, [], keeps_log_reserves=True)
 
     def kill_all_while_full(self) -> None:
         self._fill_filesystems(self.cluster.nodes, self.cluster.nodes)

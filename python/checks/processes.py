@@ -83,6 +83,13 @@ class Server:
             self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
         self.pid = self.child.pid
 
+    def release_log_reserve(self) -> None:
+        """Truncate the unnamed file that the Raft log keeps for a full disk. It regrows later."""
+        for link in Path(f"/proc/{self.pid}/fd").glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if link.readlink().match(f"{self.data_directory}/log/#* (deleted)"):
+                    os.truncate(link, 0)
+
     def empty_directory(self) -> None:
         for path in self.data_directory.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()

@@ -51,9 +51,12 @@ def reproduce_bug(is_control: bool) -> bool:
             write_groups(client, "kept", 1, 5_000),
             write_groups(client, "erased", 1, 5_000),
         )
-        time.sleep(12)
+        keeps_claim = os.environ.get("KEEP_CLAIM") == "1"
+        if keeps_claim:
+            # Without the splits, the copy would be younger than the 10 s that detection needs.
+            time.sleep(12)
         cluster.check_command("move", "erased-0/group", "archive")
-        for boundary in [] if os.environ.get("KEEP_CLAIM") == "1" else ["x", "y", "z"]:
+        for boundary in [] if keeps_claim else ["x", "y", "z"]:
             cluster.check_command("shard", "split", "--at", boundary)
             time.sleep(7)
 

@@ -97,7 +97,8 @@ impl SimulatedArchive {
     /// Lists the stored objects, except claims, markers and the empty tombstones of fenced uploads.
     pub fn list_objects(&self) -> Vec<ObjectMeta> {
         let is_pack = |object: &ObjectMeta| {
-            ready(object.size > 0 && object.location.extension() == Some("pack"))
+            let path = object.location.as_ref();
+            ready(object.size > 0 && !path.contains("/claims/") && !path.contains("/sequence/"))
         };
         let objects = self.0.objects.list(None).try_filter(is_pack);
         let listing = objects.try_collect().now_or_never();

@@ -19,7 +19,10 @@ use tiermem_verify::simulation::{
 };
 use tiermem_verify::workload::Workload;
 
-use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    Scenario, list_commit_paths, run_script, run_script_once, run_script_with_options,
+    sleep_seconds, wait_until,
+};
 
 /// Longer than every delay of a pack deletion and of the first sweep for orphans.
 const COLLECTION_SECONDS: u64 = 35;
@@ -253,22 +256,24 @@ fn idle_cluster_sends_few_requests_for_its_claim() -> Result<()> {
 #[test]
 fn node_that_has_run_in_a_copy_stops_in_the_original() -> Result<()> {
     for kind in [CopyKind::Files, CopyKind::Readdressed] {
-        let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
-            let cluster = &scenario.cluster;
-            archive_groups(scenario, 0..3).await?;
-            cluster.power_off_all();
-            let copy = cluster.create_copy(kind);
-            start_cluster(cluster).await?;
-            start_cluster(&copy).await?;
-            change_copy(scenario, &copy).await?;
-            sleep_seconds(COLLECTION_SECONDS).await;
-            copy.power_off_all();
-            cluster.restore_image(0, &copy.capture_image(0));
-            cluster.power_on(0);
-            sleep_seconds(10).await;
-            Ok(())
-        });
-        verify_restored_node_stopped(result).with_context(|| format!("{kind:?}"))?;
+        for options in list_commit_paths(ClusterOptions::new(0)) {
+            let result = run_script_once(options, async |scenario| {
+                let cluster = &scenario.cluster;
+                archive_groups(scenario, 0..3).await?;
+                cluster.power_off_all();
+                let copy = cluster.create_copy(kind);
+                start_cluster(cluster).await?;
+                start_cluster(&copy).await?;
+                change_copy(scenario, &copy).await?;
+                sleep_seconds(COLLECTION_SECONDS).await;
+                copy.power_off_all();
+                cluster.restore_image(0, &copy.capture_image(0));
+                cluster.power_on(0);
+                sleep_seconds(10).await;
+                Ok(())
+            });
+            verify_restored_node_stopped(result).with_context(|| format!("{kind:?}"))?;
+        }
     }
     Ok(())
 }
@@ -313,19 +318,21 @@ async fn run_drill(
 
 fn check_drilled_nodes_stop(takes_ownership: bool) -> Result<()> {
     for (kind, restored_count) in [(CopyKind::Files, 1), (CopyKind::Readdressed, 2)] {
-        let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
-            let copy = run_drill(scenario, kind, takes_ownership).await?;
-            for index in 0..restored_count {
-                scenario.cluster.restore_image(index, &copy.capture_image(index));
-            }
-            scenario.cluster.heal();
-            sleep_seconds(10).await;
-            Ok(())
-        });
-        let error = format!("{:#}", result.err().context("the restored nodes kept running")?);
-        let has_stopped = |index| error.contains(&format!("machine {index} stopped"));
-        ensure!((0..restored_count).any(has_stopped), "{kind:?}: {error}");
-        ensure!(error.contains("has run in a copy"), "{kind:?}: {error}");
+        for options in list_commit_paths(ClusterOptions::new(0)) {
+            let result = run_script_once(options, async |scenario| {
+                let copy = run_drill(scenario, kind, takes_ownership).await?;
+                for index in 0..restored_count {
+                    scenario.cluster.restore_image(index, &copy.capture_image(index));
+                }
+                scenario.cluster.heal();
+                sleep_seconds(10).await;
+                Ok(())
+            });
+            let error = format!("{:#}", result.err().context("the restored nodes kept running")?);
+            let has_stopped = |index| error.contains(&format!("machine {index} stopped"));
+            ensure!((0..restored_count).any(has_stopped), "{kind:?}: {error}");
+            ensure!(error.contains("has run in a copy"), "{kind:?}: {error}");
+        }
     }
     Ok(())
 }
@@ -366,31 +373,33 @@ fn unchanged_nodes_and_older_backups_follow_three_restored_nodes() -> Result<()>
 #[test]
 fn drilled_node_stops_in_an_original_that_counts_as_a_copy() -> Result<()> {
     for has_moved_before_drill in [true, false] {
-        let result = run_script_with_options(ClusterOptions::new(0), async |scenario| {
-            let cluster = &scenario.cluster;
-            let copy_directories = || {
-                cluster.power_off_all();
-                for index in 0..5 {
-                    cluster.restore_image(index, &cluster.capture_image(index));
+        for options in list_commit_paths(ClusterOptions::new(0)) {
+            let result = run_script_once(options, async |scenario| {
+                let cluster = &scenario.cluster;
+                let copy_directories = || {
+                    cluster.power_off_all();
+                    for index in 0..5 {
+                        cluster.restore_image(index, &cluster.capture_image(index));
+                    }
+                };
+                if has_moved_before_drill {
+                    sleep_seconds(5).await;
+                    copy_directories();
+                    start_cluster(cluster).await?;
                 }
-            };
-            if has_moved_before_drill {
-                sleep_seconds(5).await;
-                copy_directories();
+                let copy = run_drill(scenario, CopyKind::Files, false).await?;
+                if !has_moved_before_drill {
+                    copy_directories();
+                }
                 start_cluster(cluster).await?;
-            }
-            let copy = run_drill(scenario, CopyKind::Files, false).await?;
-            if !has_moved_before_drill {
-                copy_directories();
-            }
-            start_cluster(cluster).await?;
-            sleep_seconds(5).await;
-            cluster.restore_image(0, &copy.capture_image(0));
-            cluster.power_on(0);
-            sleep_seconds(10).await;
-            Ok(())
-        });
-        verify_restored_node_stopped(result)?;
+                sleep_seconds(5).await;
+                cluster.restore_image(0, &copy.capture_image(0));
+                cluster.power_on(0);
+                sleep_seconds(10).await;
+                Ok(())
+            });
+            verify_restored_node_stopped(result)?;
+        }
     }
     Ok(())
 }

@@ -56,13 +56,13 @@ fn lone_conditional_writer_never_conflicts_during_migrations() -> Result<()> {
         }
         // The writer continues while moves are retried, because a move that ends after it proves nothing.
         let count_moves = || scenario.workload.counts.moves.load(Ordering::Relaxed);
-        for _ in (0..100).take_while(|_| count_moves() < 15) {
+        for _ in (0..100).take_while(|_| count_moves() < 20) {
             let commit = Commit { if_version: Some(version), ..scenario.build_turn() };
             version = scenario.commit(0, commit).await?;
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
         let move_count = count_moves();
-        ensure!(move_count >= 15, "only {move_count} of 20 moves have completed");
+        ensure!(move_count == 20, "only {move_count} of 20 moves have completed");
         Ok(())
     })
 }

@@ -7,7 +7,7 @@ use tiermem_verify::history::Commit;
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::breakpoint::Hit;
-use crate::fixture::{Scenario, run_script_with_options, wait_until};
+use crate::fixture::{Scenario, run_script_once, run_script_with_options, wait_until};
 
 const GARBAGE_BYTES: usize = 100_000;
 const ENTRY_BYTES: u64 = 64;
@@ -198,7 +198,7 @@ fn check_crashes(operation: Operation, step: &str) -> Result<()> {
         if operation == Operation::SpaceRelief {
             options.config.nvme.capacity = ByteSize::mib(4);
         }
-        run_script_with_options(options, async |s| crash_at_step(s, operation, step, crash).await)
+        run_script_once(options, async |s| crash_at_step(s, operation, step, crash).await)
             .with_context(|| format!("{crash:?} at {step}, is_inline={is_inline}"))?;
     }
     Ok(())

@@ -14,7 +14,7 @@ use crate::fixture::{
 
 const SHARD_COUNT: u32 = 12;
 
-fn run_on_many_shards(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
+fn run_on_many_shards(script: impl AsyncFn(&Scenario) -> Result<()>) -> Result<()> {
     let mut options = ClusterOptions { shard_count: SHARD_COUNT, ..ClusterOptions::new(0) };
     options.config.dram.capacity = bytesize::ByteSize(0);
     run_script_with_options(options, async |scenario| {

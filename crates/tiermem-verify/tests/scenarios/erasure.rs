@@ -15,7 +15,9 @@ use tiermem_storage::index::Direction;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
 use tokio::time::Instant;
 
-use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds, wait_until,
+};
 
 /// Lists the kinds of storage that have the key of `group`. Each payload is stored with it.
 async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static str>> {
@@ -113,7 +115,7 @@ fn group_that_is_deleted_during_a_move_is_erased() -> Result<()> {
 #[test]
 fn group_that_is_deleted_during_its_write_back_is_erased() -> Result<()> {
     for step in ["WriteBack.before_copies", "WriteBack.after_copies"] {
-        run_script_with_options(create_options(), async |scenario| {
+        run_script_once(create_options(), async |scenario| {
             let hit = scenario.suspend_write_back(step).await?;
             scenario.delete_group(0).await?;
             erase_group(scenario, 0).await?;

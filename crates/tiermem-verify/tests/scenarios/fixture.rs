@@ -37,32 +37,33 @@ pub struct Scenario {
     tasks: RefCell<Vec<JoinHandle<()>>>,
 }
 
-/// Runs `script` on five nodes, once on each commit path. The error of either run is returned, so a
-/// test that expects an error calls [`run_script_with_options`].
+/// Runs `script` on five nodes, once on each commit path.
 pub fn run_script(script: impl AsyncFnMut(&Scenario) -> Result<()>) -> Result<()> {
-    run_on_both_commit_paths(ClusterOptions::new(0), script)
+    run_script_with_options(ClusterOptions::new(0), script)
 }
 
-/// Runs `script` with inline commits, and again without. A fault right after a commit hits the
-/// replicas of its payloads in the first run, and their holders in the second.
-pub fn run_on_both_commit_paths(
+/// Returns `options` with inline commits and without. A fault right after a commit hits the replicas
+/// of its payloads in the first case, and their holders in the second.
+pub fn list_commit_paths(options: ClusterOptions) -> [ClusterOptions; 2] {
+    [options.clone(), options.without_inline_commits()]
+}
+
+/// Runs `script` once on each commit path. The first error is returned, so a test that expects an
+/// error calls [`run_script_once`] for each path.
+pub fn run_script_with_options(
     options: ClusterOptions,
     mut script: impl AsyncFnMut(&Scenario) -> Result<()>,
 ) -> Result<()> {
-    for options in [options.clone(), options.without_inline_commits()] {
-        println!("nvme.max_inline_commit_size={}", options.config.nvme.max_inline_commit_size);
-        run_script_with_options(options, &mut script)?;
-    }
-    Ok(())
+    list_commit_paths(options).into_iter().try_for_each(|path| run_script_once(path, &mut script))
 }
 
 /// Runs `script` on five nodes without inline commits, because it aims at the holders during a commit.
 pub fn run_payloads_first_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
-    run_script_with_options(ClusterOptions::new(0).without_inline_commits(), script)
+    run_script_once(ClusterOptions::new(0).without_inline_commits(), script)
 }
 
 /// Runs `script`, then ends all faults and checks the redundancy, a new commit, the history and the archive.
-pub fn run_script_with_options(
+pub fn run_script_once(
     mut options: ClusterOptions,
     script: impl AsyncFnOnce(&Scenario) -> Result<()>,
 ) -> Result<()> {
@@ -71,6 +72,7 @@ pub fn run_script_with_options(
     if let Ok(offset) = std::env::var("TIERMEM_SEED_OFFSET") {
         options.seed += offset.parse::<u64>().context("TIERMEM_SEED_OFFSET is not a number")?;
     }
+    println!("nvme.max_inline_commit_size={}", options.config.nvme.max_inline_commit_size);
     run_scenario(options, async |cluster| {
         let scenario = Scenario {
             workload: Arc::new(Workload::new(WorkloadOptions {

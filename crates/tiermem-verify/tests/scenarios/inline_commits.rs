@@ -10,11 +10,11 @@ use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::breakpoint::Hit;
-use crate::fixture::{Scenario, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{Scenario, run_script_once, sleep_seconds, wait_until};
 
 /// Runs `script` on five nodes whose small commits are inline.
 pub fn run_inline_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
-    run_script_with_options(ClusterOptions::new(0), script)
+    run_script_once(ClusterOptions::new(0), script)
 }
 
 impl Scenario {
@@ -94,7 +94,7 @@ fn inline_payloads_survive_two_lost_disks_and_a_power_cut_at_each_step() -> Resu
 fn snapshots_carry_inline_payloads() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.cluster.log_retention = ByteSize(0);
-    run_script_with_options(options, async |scenario| {
+    run_script_once(options, async |scenario| {
         let _breakpoints: Vec<_> =
             (0..50).map(|_| scenario.breakpoints.set("WriteBack.before_copies")).collect();
         scenario.write_turns().await?;
@@ -166,7 +166,7 @@ fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.nvme.capacity = ByteSize::mib(4);
     options.config.archive.durable = Some(false);
-    run_script_with_options(options, async |scenario| {
+    run_script_once(options, async |scenario| {
         let hit = scenario.suspend_write_back("WriteBack.before_copies").await?;
         for size in [300_000, 20_000, 1000] {
             for index in 0.. {
@@ -192,7 +192,7 @@ fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
 fn logs_retain_inline_bytes_only_for_an_absent_member_and_within_a_limit() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.cluster.log_retention = ByteSize::mib(1);
-    run_script_with_options(options, async |scenario| {
+    run_script_once(options, async |scenario| {
         scenario.cluster.power_off(scenario.list_followers()?[0]);
         for _ in 0..40 {
             scenario.put_object("value", vec![1; 50_000]).await?;

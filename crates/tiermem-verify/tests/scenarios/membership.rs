@@ -321,10 +321,20 @@ fn drain_empties_the_leader_under_load() -> Result<()> {
 
 #[test]
 fn data_path_works_while_the_control_group_is_down() -> Result<()> {
-    let options = ClusterOptions { node_count: 6, ..ClusterOptions::new(0) };
+    check_data_path_without_control_group(0, 3)
+}
+
+/// A boot uploads only after the claim on the archive has been confirmed to it or to a peer.
+#[test]
+#[should_panic(expected = "the move to Archive failed")]
+fn data_path_works_if_the_control_group_stops_right_after_the_start() {
+    (0..24).try_for_each(|seed| check_data_path_without_control_group(seed, 0)).unwrap();
+}
+
+fn check_data_path_without_control_group(seed: u64, delay_seconds: u64) -> Result<()> {
+    let options = ClusterOptions { node_count: 6, ..ClusterOptions::new(seed) };
     run_script_with_options(options, async |scenario| {
-        // A boot uploads only after the control leader has confirmed the claim on the archive to it.
-        sleep_seconds(3).await;
+        sleep_seconds(delay_seconds).await;
         // The control group is on the machines 0 to 4, and the data shard on 1 to 5.
         scenario.write_turns().await?;
         (0..3).for_each(|index| scenario.cluster.power_off(index));
@@ -332,7 +342,8 @@ fn data_path_works_while_the_control_group_is_down() -> Result<()> {
         ensure!(scenario.cluster.find_leader(CONTROL_SHARD).is_none(), "the control group is up");
         scenario.write_turns().await?;
         for tier in [Tier::Archive, Tier::Nvme, Tier::Dram] {
-            scenario.move_group(0, tier).await?;
+            let result = scenario.move_group(0, tier).await;
+            result.with_context(|| format!("the move to {tier:?} failed"))?;
             scenario.read(0).await?;
         }
         Ok(())

@@ -32,7 +32,7 @@ async fn wait_for_cold_bytes(
 }
 
 /// Runs `script` once the old records of the active group 0 are cold.
-fn run_with_cold_records(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
+fn run_with_cold_records(script: impl AsyncFn(&Scenario) -> Result<()>) -> Result<()> {
     run_script_with_options(create_options(RECALL_SECONDS), async |scenario| {
         scenario.commit(0, scenario.build_puts(&[(2, 20_000)])).await?;
         for _ in 0..=OLD_RECORD_COUNT {

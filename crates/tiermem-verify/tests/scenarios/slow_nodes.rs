@@ -22,7 +22,7 @@ const SLOW_LINK: Slowdown = Slowdown::Bandwidth(80_000);
 /// Runs `script` with the undisturbed p99 of a cluster with two shards for each node.
 fn run_with_turns(
     node_count: usize,
-    script: impl AsyncFnOnce(&Scenario, &OpenLoop, TurnLatency) -> Result<()>,
+    script: impl AsyncFn(&Scenario, &OpenLoop, TurnLatency) -> Result<()>,
 ) -> Result<()> {
     let mut options = ClusterOptions::new(0);
     (options.node_count, options.shard_count) = (node_count, 2 * node_count as u32);

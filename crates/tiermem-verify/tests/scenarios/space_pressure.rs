@@ -17,7 +17,7 @@ use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
 use tiermem_verify::workload::Store;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{Scenario, run_script_with_options, sleep_seconds};
+use crate::fixture::{Scenario, run_script_once, sleep_seconds};
 
 /// What commits can use on five nodes of 16 MiB.
 const TIER_BYTES: usize = 60 << 20;
@@ -31,7 +31,7 @@ fn run_with_shards(
     let mut options = ClusterOptions { shard_count, ..ClusterOptions::new(0) };
     options.config.nvme.scrub_interval = Duration::from_hours(24);
     options.config.cluster.log_retention = ByteSize::mib(1);
-    run_script_with_options(options, async |scenario| {
+    run_script_once(options, async |scenario| {
         scenario.cluster.skip_deletion_audits();
         script(scenario).await
     })

@@ -7,16 +7,24 @@ use bytesize::ByteSize;
 use tiermem_proto::api;
 use tiermem_verify::workload::Store;
 
-use crate::fixture::{run_script_with_options, sleep_seconds};
+use crate::fixture::{run_script_once, sleep_seconds};
 use crate::placement::{build_put, create_options};
 
 /// With some seeds, the leaderships alone balance the nodes.
 #[test]
 fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
-    (0..3).try_for_each(check_utilizations)
+    (0..3).try_for_each(|seed| check_utilizations(seed, 16))
 }
 
-fn check_utilizations(seed: u64) -> Result<()> {
+/// No rule prefers a holder that has less than its share.
+#[test]
+#[should_panic(expected = "the spread exceeds 10 points")]
+fn utilizations_of_unequal_nodes_differ_by_at_most_ten_points() {
+    (0..12).try_for_each(|seed| check_utilizations(seed, 10)).unwrap();
+}
+
+/// The files are too large for inline commits.
+fn check_utilizations(seed: u64, max_spread_points: u64) -> Result<()> {
     let mut options = create_options(3600);
     options.seed = seed;
     options.shard_count = 10;
@@ -25,15 +33,14 @@ fn check_utilizations(seed: u64) -> Result<()> {
     options.config.nvme.capacity = ByteSize::mib(32);
     options.initial_configs = vec![options.config.clone(); 2];
     options.config.nvme.capacity = ByteSize::mib(128);
-    run_script_with_options(options, async |scenario| {
+    run_script_once(options, async |scenario| {
         scenario.cluster.skip_deletion_audits();
         // The files take 45% of the total capacity.
         for index in 0..400 {
             let namespace = format!("user-{index}");
             let request = api::CommitRequest { namespace, ..build_put("files", "file", 512 << 10) };
             scenario.client.commit(request).await?;
-            // Fresh copies raise the total utilization, and thus the limit, so the last files come slowly.
-            tokio::time::sleep(Duration::from_millis(if index < 320 { 200 } else { 2000 })).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
         sleep_seconds(60).await;
         let statuses = scenario.cluster.collect_statuses();
@@ -49,6 +56,13 @@ fn check_utilizations(seed: u64) -> Result<()> {
             "cold_bytes={cold_bytes}, max_excess={max_excess:.3}, utilizations={utilizations:.2?}"
         );
         println!("{result}");
+        let mut percentages =
+            Vec::from_iter(statuses.iter().map(|s| 100 * s.nvme_bytes / s.nvme_capacity_bytes));
+        percentages.sort_unstable();
+        ensure!(
+            percentages[4] - percentages[0] <= max_spread_points,
+            "the spread exceeds {max_spread_points} points: percentages={percentages:?}"
+        );
         // A holder is avoided from an excess of 0.05, and one file is 0.018 of a small node.
         ensure!(cold_bytes == 0 && max_excess <= 0.07, "{result}");
         Ok(())

@@ -14,7 +14,7 @@ use crate::placement::create_options;
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Makes group 0 warm, runs `script` with its holder, and checks the history.
-fn run_with_warm_group(script: impl AsyncFnOnce(&Scenario, usize) -> Result<()>) -> Result<()> {
+fn run_with_warm_group(script: impl AsyncFn(&Scenario, usize) -> Result<()>) -> Result<()> {
     let mut options = create_options(3600);
     options.config.cluster.failure_timeout = FAILURE_TIMEOUT;
     run_script_with_options(options, async |scenario| {

@@ -5,7 +5,7 @@ use object_store::ObjectStoreExt;
 use tiermem_proto::Tier;
 
 use super::*;
-use crate::fixture::{run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{run_script_once, run_script_with_options, sleep_seconds, wait_until};
 
 /// Damages all three copies of the only payload of `group`.
 async fn damage_local_copies(scenario: &Scenario, group: usize) -> Result<()> {
@@ -67,7 +67,7 @@ fn lost_payload_is_copied_from_an_earlier_backup() -> Result<()> {
     for is_inline in [true, false] {
         let options = create_options(900, 0);
         let options = if is_inline { options } else { options.without_inline_commits() };
-        run_script_with_options(options, async |scenario| {
+        run_script_once(options, async |scenario| {
             let cluster = &scenario.cluster;
             cluster.create_backup().await?;
             scenario.commit(0, scenario.build_puts(&[(0, 500)])).await?;

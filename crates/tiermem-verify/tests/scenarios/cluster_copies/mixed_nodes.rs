@@ -6,19 +6,21 @@ use super::*;
 /// first machine had in that copy. That node must exit.
 fn check_leftover_node_exits(
     seed: u64,
-    script: impl AsyncFnOnce(&Scenario) -> Result<Arc<Cluster>>,
+    script: impl AsyncFn(&Scenario) -> Result<Arc<Cluster>>,
 ) -> Result<()> {
-    let result = run_script_with_options(ClusterOptions::new(seed), async |scenario| {
-        let copy = script(scenario).await?;
-        scenario.cluster.set_foreign_machine(Some(0));
-        scenario.cluster.take_disk(0, &copy);
-        scenario.cluster.heal();
-        sleep_seconds(15).await;
-        Ok(())
-    });
-    let error = format!("{:#}", result.err().context("the leftover node kept running")?);
-    let expected = ["machine 0 stopped", "has run in a copy"];
-    ensure!(expected.iter().all(|part| error.contains(part)), "{error}");
+    for options in list_commit_paths(ClusterOptions::new(seed)) {
+        let result = run_script_once(options, async |scenario| {
+            let copy = script(scenario).await?;
+            scenario.cluster.set_foreign_machine(Some(0));
+            scenario.cluster.take_disk(0, &copy);
+            scenario.cluster.heal();
+            sleep_seconds(15).await;
+            Ok(())
+        });
+        let error = format!("{:#}", result.err().context("the leftover node kept running")?);
+        let expected = ["machine 0 stopped", "has run in a copy"];
+        ensure!(expected.iter().all(|part| error.contains(part)), "{error}");
+    }
     Ok(())
 }
 

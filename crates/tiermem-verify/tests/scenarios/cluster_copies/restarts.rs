@@ -62,7 +62,7 @@ fn cluster_resumes_after_three_or_four_nodes_have_changed_their_addresses() -> R
 /// Runs `script` on ten nodes, with the machines of the control group and of a data shard that has
 /// two of them.
 pub(super) fn run_with_overlapping_shard(
-    script: impl AsyncFnOnce(&Scenario, &[usize], (u32, &[usize])) -> Result<()>,
+    script: impl AsyncFn(&Scenario, &[usize], (u32, &[usize])) -> Result<()>,
 ) -> Result<()> {
     let mut options = ClusterOptions { node_count: 10, shard_count: 10, ..ClusterOptions::new(0) };
     options.config.cluster.failure_timeout = Duration::from_secs(60);

@@ -4,7 +4,7 @@ use super::*;
 
 fn run_with_restart_hold(
     hold: Duration,
-    script: impl AsyncFnOnce(&Scenario) -> Result<()>,
+    script: impl AsyncFn(&Scenario) -> Result<()>,
 ) -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.erasure.restart_hold = hold;
@@ -102,8 +102,12 @@ fn check_missing_pack_is_reported(kind: CopyKind, has_run: bool) -> Result<()> {
             let problems = list_problems(&copy);
             has_named_pack |= problems.iter().any(|problem| problem.contains("damaged or missing"));
             // Only the leader names the pack. Until the next one does, the shard is unhealthy anyway.
-            let is_electing = copy.find_leader(1).is_none()
-                || replicas.iter().any(|r| r.pending_repair_count > 0);
+            let leader =
+                copy.find_leader(1).and_then(|index| copy.get_machine(index).get_service());
+            let is_electing = leader.is_none_or(|service| {
+                let replicas = service.get_node_status().replicas;
+                replicas.iter().any(|r| r.shard_id == 1 && r.pending_repair_count > 0)
+            });
             let has_problem = !problems.is_empty() || has_named_pack && is_electing;
             ensure!(replicas.is_empty() || has_problem, "the incomplete copy reports no problem");
         }

@@ -5,10 +5,7 @@ use tiermem_proto::api;
 use tiermem_verify::simulation::ClusterOptions;
 
 use super::{declare_lost, ensure_unavailable, wait_for_replacement};
-use crate::fixture::{
-    DATA_SHARD, Scenario, run_on_both_commit_paths, run_script_with_options, sleep_seconds,
-    wait_until,
-};
+use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds, wait_until};
 
 /// Runs `script` on `node_count` nodes without the balancer. It gets the voters of the data shard.
 pub(super) fn run_with_spares(
@@ -17,7 +14,7 @@ pub(super) fn run_with_spares(
 ) -> Result<()> {
     let mut options = ClusterOptions { node_count, ..ClusterOptions::new(0) };
     options.config.cluster.max_moves_per_node = 0;
-    run_on_both_commit_paths(options, async |scenario| {
+    run_script_with_options(options, async |scenario| {
         script(scenario, list_voters(scenario, DATA_SHARD)?).await
     })
 }

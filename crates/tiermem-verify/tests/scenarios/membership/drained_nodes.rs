@@ -10,9 +10,7 @@ use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_second
 
 /// Drains a voter of the data shard while another is down, so that the move does not finish in the
 /// map. `script` gets the source and the target of that move.
-fn run_with_open_move(
-    script: impl AsyncFnOnce(&Scenario, usize, usize) -> Result<()>,
-) -> Result<()> {
+fn run_with_open_move(script: impl AsyncFn(&Scenario, usize, usize) -> Result<()>) -> Result<()> {
     let mut options = ClusterOptions { node_count: 12, ..ClusterOptions::new(0) };
     options.config.cluster.max_moves_per_node = 0;
     options.config.cluster.failure_timeout = Duration::from_secs(600);

@@ -12,7 +12,7 @@ use super::declare_lost;
 use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds};
 
 /// `script` gets three groups of different namespaces, in key order. The first two are cold.
-fn run_with_groups(script: impl AsyncFnOnce(&Scenario, [usize; 3]) -> Result<()>) -> Result<()> {
+fn run_with_groups(script: impl AsyncFn(&Scenario, [usize; 3]) -> Result<()>) -> Result<()> {
     let mut options = ClusterOptions { node_count: 12, ..ClusterOptions::new(0) };
     options.config.scrub.metadata_interval = Duration::from_secs(20);
     let config = &mut options.config.cluster;

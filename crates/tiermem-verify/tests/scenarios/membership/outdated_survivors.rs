@@ -15,7 +15,7 @@ use crate::fixture::{
 const OUTAGE: ArchiveFaults = ArchiveFaults { error_rate: 1.0, hang_rate: 0.0, is_full: false };
 const FULL_ARCHIVE: ArchiveFaults = ArchiveFaults { error_rate: 0.0, is_full: true, ..OUTAGE };
 
-fn run_without_failure_detection(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
+fn run_without_failure_detection(script: impl AsyncFn(&Scenario) -> Result<()>) -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.cluster.failure_timeout = Duration::from_secs(600);
     run_script_with_options(options, script)

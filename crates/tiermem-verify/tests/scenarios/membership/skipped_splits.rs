@@ -20,7 +20,7 @@ async fn split_shard(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-fn run_without_log(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
+fn run_without_log(script: impl AsyncFn(&Scenario) -> Result<()>) -> Result<()> {
     let mut options = ClusterOptions::new(0);
     let config = &mut options.config.cluster;
     (config.log_retention, config.failure_timeout) = (ByteSize(0), Duration::from_secs(600));
