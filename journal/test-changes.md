@@ -247,6 +247,41 @@ These tests could fail now and then:
 | `idle_group_sinks_…` | None: the residency keeps the group on NVMe. It passed with a pause of 15 s before that check. | None |
 | The four tests of `chaos.rs` | Not reproduced in one run on a busy machine. | None |
 
+## Review of the changes since 57d4f0c
+
+A model that wrote none of them read each change to an existing test, script or simulation check up to cb4a4e1. Where the rows
+below differ from the section above, they describe the current test.
+
+These replacements were weaker:
+
+| Test | Was the old one wrong? | Action |
+|---|---|---|
+| `warm_files_fill_nodes_…` | No. The manual says that nodes get copies in proportion to their capacity, and two of one size ended at 38% and 52%. The spread exceeded 10 points at 9 of 12 seeds. | This is PLACEMENT-12, which is open: no rule prefers a holder below its share. `utilizations_of_unequal_nodes_differ_by_at_most_ten_points` has the old workload and bound, as an expected failure. The passing test has the old workload again, and bounds the excess by 7 points and the spread by 16. |
+| `data_path_works_while_the_control_group_is_down` | No. Without its new pause, a move to the archive times out at 4 of 12 seeds, although no node has restarted. | This is ARCHIVE-17, the open remainder of ARCHIVE-14. `data_path_works_if_the_control_group_stops_right_after_the_start` has the old timing, as an expected failure. |
+| Scenarios with their own options, and those that expect an error | No. They had exchanged the commit path without inline payloads for the inline one. | `run_script_with_options` runs both, and an expected error is required on each. All pass. A test that already selected its path calls `run_script_once`. |
+| `lone_conditional_writer_…` | Yes. The real client does not repeat a call while its route is valid, so it queues no duplicate moves. | Without them, 15 of 20 moves was an easier limit. It now needs all 20, and passes on both paths at 12 offsets. |
+| `*_whose_packs_were_deleted_reports_a_problem_from_its_start` (COPY-9) | Yes. `status` is also unhealthy without a leader, or while the leader has pending repairs. | The exemption accepted the pending repairs of any replica, and now only those of the leader. Nine offsets pass. The assertion of the expected failure of COPY-9 is unchanged. |
+| `outdated_archive_directory_is_accepted.py` | No. | Only `KEEP_CLAIM=1` has the pause of 12 s, so the default is the script of the report again. Both pass. A younger copy is ARCHIVE-15, which has its expected failure. |
+| `SimulatedArchive::list_objects` | Yes, it would have counted the markers as packs. | It listed only `*.pack`, so the search for erased data skipped any other object. It now leaves out only claims, markers and tombstones. |
+| The faults of `disk-full` in `python/checks` | They were unchanged, but the reserve of the Raft log absorbed them. | Their ballast also takes that reserve; the new `fill_all_but_log_reserves` leaves it. A log was blocked in 6 of 6 faults of the first kind, and in 0 of 2 of the second. The 81,244 calls had no violation. |
+
+These are accepted. Unless a row names a run, the verdict comes from reading:
+
+| Test | Reason |
+|---|---|
+| `sum_terms` in `slow_nodes.rs` | The old sum also rose when a replica learned of an earlier election. Each new election still raises the highest term of its shard. |
+| `full_tier_refuses_a_commit_of_only_names`, `lifetime_…`, `concurrent_scans_…`, `shared_pack_…`, `find_marker`, `has_diverged_…`, `activation_waits_…`, `test_retry_may_list_…`, `list_leaked_objects` | They require more than before. |
+| `fresh_copies_…`, `cost_stays_near_ideal_…`, `scrub_replaces_a_truncated_segment` | They keep their assertions, with backups or inline commits switched on. |
+| `client_follows_its_seed_…`, `fingerprint_changes_only_with_thresholds`, `test_rollback_keeps_a_concurrent_item`, the former expected failure of COPY-8 | They asserted what a fix has changed, and now assert the correct result. |
+| `holder_without_a_replica_…`, `test_ttl_counts_…`, the waits for the write-back | They repeat or extend only their set-up. |
+| `run_drill` | It repeats `take_archive_ownership` for 5 s in its set-up. The real client also repeats that call. |
+| `pack_scrub_keeps_its_budget_…`, `count_gets`, `count_archive_objects` | The old ones counted requests or objects that their limits do not cover. |
+| `cluster_refuses_commits_while_all_disks_are_full_…` and the other callers of `run_payloads_first_script` | They keep their old commit path. The inline one of the first is the expected failure of SPACE-7. |
+| `shard_matches_the_model`, `listings_follow_objects` | Both also passed at 20 values of `PROPTEST_RNG_SEED`, which overrides their fixed seed. |
+| `oscillation_…`, `recall_…` | Their assertions are unchanged. With a fixed seed, they no longer try a new workload in each run. |
+| `latency_target_ignores_measured_archive.py` | Its report allowed a wait for the adoption, which the manual documents. |
+| The four scripts with `_log_reserve.py` | Without that step they would no longer reach a blocked log. |
+
 ## Scenarios that depend on their seed
 
 These pass at their own seed, but failed at others (`TIERMEM_SEED_OFFSET`), so a change of timing can make them fail.
