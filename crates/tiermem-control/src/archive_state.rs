@@ -10,6 +10,9 @@ pub struct ArchiveState {
     pub sequence: u64,
     /// A random ID, from the adoption of an incomplete archive until its missing packs are marked.
     pub adoption_id: Option<u64>,
+    /// The latest `resume_term` of the map at which the control leader has classified all claims.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub reconciled_resume_term: u64,
 }
 
 /// A change of [`ArchiveState`].
@@ -21,6 +24,8 @@ pub enum ArchiveCommand {
     BeginAdoption(u64),
     /// Clears [`ArchiveState::adoption_id`] if it has this value.
     FinishAdoption(u64),
+    /// Raises [`ArchiveState::reconciled_resume_term`].
+    RecordReconciliation(u64),
 }
 
 impl ArchiveState {
@@ -30,6 +35,9 @@ impl ArchiveState {
             ArchiveCommand::BeginAdoption(id) => self.adoption_id = Some(id),
             ArchiveCommand::FinishAdoption(id) => {
                 self.adoption_id.take_if(|current| *current == id);
+            }
+            ArchiveCommand::RecordReconciliation(term) => {
+                self.reconciled_resume_term = self.reconciled_resume_term.max(term);
             }
         }
     }

@@ -164,13 +164,16 @@ impl ClusterMap {
     fn register(&mut self, info: NodeInfo) -> Result<(), Error> {
         let next_id = NodeId(self.nodes.last_key_value().map_or(0, |(id, _)| id.0) + 1);
         let id = self.find_node(&info.name).unwrap_or(next_id);
-        let state = match self.nodes.get(&id).map(|node| node.state) {
-            Some(NodeState::Lost { .. }) => {
-                return Err(Error::invalid_argument(format!(
-                    "node {:?} was declared lost; join with an empty directory and a new name",
-                    info.name
-                )));
-            }
+        let previous_state = self.nodes.get(&id).map(|node| node.state);
+        if matches!(previous_state, Some(NodeState::Lost { .. }))
+            || self.extension.commit_floors.has_lost_name(&info.name)
+        {
+            return Err(Error::invalid_argument(format!(
+                "node {:?} was declared lost; join with an empty directory and a new name",
+                info.name
+            )));
+        }
+        let state = match previous_state {
             Some(NodeState::Draining) => NodeState::Draining,
             _ => NodeState::Up,
         };

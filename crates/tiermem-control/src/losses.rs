@@ -48,6 +48,8 @@ pub struct Declaration<'a> {
     pub map: &'a ClusterMap,
     /// The nodes that the request names.
     pub named: &'a BTreeSet<NodeId>,
+    /// The names in the request that `map` lacks.
+    pub unknown_names: &'a [&'a String],
     /// The nodes of earlier and of concurrent requests.
     pub lost: &'a BTreeSet<NodeId>,
     /// Whether acknowledged writes may be dropped.
@@ -86,6 +88,10 @@ impl Declaration<'_> {
             let is_split_dropped = resumed_ranges.iter().any(|range| range.can_split_at(start_key));
             let assessment = self.assess_group(id, start_key, assignment, is_split_dropped);
             let floor = self.plan_floor(id, &assessment)?;
+            // A repeated request resumes the group too, if its survivors have restarted.
+            if floor.is_resuming && self.accept_data_loss {
+                self.require_answers(id, &BTreeSet::new())?;
+            }
             let resumed = assessment.newest.filter(|_| floor.is_resuming);
             resumed_ranges.extend(resumed.and_then(|replica| replica.range.as_ref()));
             floors.0.entry(id).or_insert(floor);
@@ -167,7 +173,10 @@ impl Declaration<'_> {
             assessment;
         let mut floor = self.map.extension.commit_floors.get_floor(id);
         floor.position = committed;
-        let is_repeated = floor.is_resuming && is_current && self.named.is_subset(self.lost);
+        let is_repeated = floor.is_resuming
+            && is_current
+            && self.named.is_subset(self.lost)
+            && self.unknown_names.is_empty();
         let cause = match () {
             () if !is_affected || is_repeated => return Ok(floor),
             () if is_current && missing_count > MAX_MISSING_COUNT => {
@@ -191,7 +200,8 @@ impl Declaration<'_> {
             let voters = membership.voters.union(&membership.outgoing_voters).copied();
             let survivors = voters.filter(|node| !self.is_lost(node) && !is_ahead(node)).collect();
             let term = self.compute_resume_term();
-            floor.losses.push(AcceptedLoss { position: *applied, term, survivors });
+            let lost_names = self.unknown_names.iter().copied().cloned().collect();
+            floor.losses.push(AcceptedLoss { position: *applied, term, survivors, lost_names });
             (floor.position, floor.is_resuming, floor.configuration_index) = (*applied, true, 0);
         }
         Ok(floor)
@@ -279,6 +289,12 @@ impl ClusterMap {
         }
         self.merge_shards(&newest);
         self.extension.commit_floors.merge_floors(&newest.extension.commit_floors);
+        // A node that has missed the declaration may have brought a newer map with these names.
+        for node in self.nodes.values_mut() {
+            if self.extension.commit_floors.has_lost_name(&node.info.name) {
+                node.state = NodeState::Lost { accept_data_loss: true };
+            }
+        }
         self.extension.resume_term = term;
         self.version += RESUME_STEP;
         self.record_first_version();
@@ -309,6 +325,7 @@ mod tests {
         map.shards.values_mut().for_each(|shard| shard.replicas = (1..=5).map(NodeId).collect());
         let declaration = Declaration {
             map: &map,
+            unknown_names: &[],
             named: &[NodeId(8)].into(),
             lost: &[6, 7].map(NodeId).into(),
             accept_data_loss: false,
@@ -333,6 +350,7 @@ mod tests {
         let reports = &[1, 2].map(|id| (NodeId(id), replicas.clone())).into();
         let declaration = Declaration {
             map: &map,
+            unknown_names: &[],
             named: &[3, 4, 5].map(NodeId).into(),
             lost: &BTreeSet::new(),
             accept_data_loss: true,
@@ -362,6 +380,7 @@ mod tests {
         reports.insert(NodeId(1), first_reports[&NodeId(1)].clone());
         let declaration = Declaration {
             map: &map,
+            unknown_names: &[],
             named: &[5, 8].map(NodeId).into(),
             lost: &BTreeSet::new(),
             accept_data_loss: true,

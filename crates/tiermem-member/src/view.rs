@@ -145,7 +145,7 @@ impl ClusterView {
         let record = self.record.read();
         let (mut lost, mut floor) =
             (record.lost.clone(), record.extension.commit_floors.get_floor(shard));
-        floor.is_resuming &= self.are_floors_confirmed.load(Ordering::Relaxed);
+        floor.is_resuming &= self.are_floors_confirmed();
         if record.map.extension.cluster_version >= ClusterVersion::V5
             && lost.values().any(|is_accepted| *is_accepted != floor.is_resuming)
         {
@@ -158,6 +158,17 @@ impl ClusterView {
     /// group from an accepted loss, because a rolled-back disk lacks the end of that acceptance.
     pub fn confirm_floors(&self) {
         self.are_floors_confirmed.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether this boot has called [`Self::confirm_floors`].
+    pub fn are_floors_confirmed(&self) -> bool {
+        self.are_floors_confirmed.load(Ordering::Relaxed)
+    }
+
+    /// Whether any group waits for [`Self::confirm_floors`].
+    pub fn has_unconfirmed_loss(&self) -> bool {
+        !self.are_floors_confirmed()
+            && self.record.read().extension.commit_floors.0.values().any(|floor| floor.is_resuming)
     }
 
     /// The floors of the declarations that the map lacks.

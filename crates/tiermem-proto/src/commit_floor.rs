@@ -40,6 +40,9 @@ pub struct AcceptedLoss {
     pub term: u64,
     /// The voters that decide, by an election, which entries follow `position`.
     pub survivors: BTreeSet<NodeId>,
+    /// The names of the lost nodes that the map of the survivors lacked. Other nodes reuse their IDs.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_names: BTreeSet<String>,
 }
 
 /// The lower bound for the log of each leader of one group. The default bounds nothing.
@@ -99,6 +102,16 @@ impl CommitFloors {
         self.0
             .iter()
             .any(|(id, floor)| floor.get_resume_term() > other.get_floor(*id).get_resume_term())
+    }
+
+    /// Whether the `lost_names` of any accepted loss contain `name`.
+    pub fn has_lost_name(&self, name: &str) -> bool {
+        self.iterate_lost_names().any(|lost_name| lost_name == name)
+    }
+
+    /// The `lost_names` of all accepted losses, with duplicates.
+    pub fn iterate_lost_names(&self) -> impl Iterator<Item = &String> {
+        self.0.values().flat_map(|floor| &floor.losses).flat_map(|loss| &loss.lost_names)
     }
 
     /// Adopts the floors of `other` that supersede these.

@@ -9,16 +9,20 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ArchiveOwnership, ClusterMap, OwnershipCommand};
+use tiermem_control::{ArchiveCommand, ArchiveOwnership, ClusterMap, OwnershipCommand};
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{ArchiveOperation, Claim, format_claim_id};
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::dropped_claims::{ClaimChallenge, describe_history};
+use super::dropped_claims::{
+    ClaimChallenge, adopt_dropped_claim, describe_history, find_dropped_claims,
+    find_unreconciled_term,
+};
 use super::{
-    DELETION_BATCH_LENGTH, TICK_INTERVAL, authorize_deletions, get_ownership, propose_command,
+    DELETION_BATCH_LENGTH, TICK_INTERVAL, authorize_deletions, get_ownership,
+    propose_archive_command, propose_command,
 };
 use crate::ownership::ClaimManager;
 
@@ -164,11 +168,13 @@ impl ClaimKeeper {
     /// Lists the claims, replaces that of this cluster if it is due, and records the others.
     async fn reconcile_claims(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        let resume_term = find_unreconciled_term(&manager.member.get_map());
+        let dropped_claims = self.challenge.challenge_dropped_claims(manager).await?;
+        self.adopt_claims(manager, dropped_claims).await?;
         // A later leader may publish a claim that the listing lacks.
         let previous = get_ownership(manager);
         let mut listed = manager.store.packs.list_claims().await?;
         manager.store.packs.require_all_services().await?;
-        self.challenge.adopt_dropped_claims(manager, &listed).await?;
         let is_required = previous.published_claim.is_some();
         if is_required && lacks_current_claim(&previous, &listed) {
             return Err(report_missing_claims(manager));
@@ -266,6 +272,9 @@ impl ClaimKeeper {
         if get_ownership(manager).claim != Some(claim) {
             return Err(Error::not_leader(None).into());
         }
+        if let Some(term) = resume_term {
+            propose_archive_command(manager, ArchiveCommand::RecordReconciliation(term)).await?;
+        }
         if is_published && !self.has_identified_service {
             let is_bundled = manager.store.packs.detect_bundled_service(claim).await?;
             if is_bundled != ownership.is_bundled_service {
@@ -278,6 +287,19 @@ impl ClaimKeeper {
         Ok(())
     }
 
+    /// Makes the foreign claims `claim_ids` predecessors of the next claim of this history.
+    async fn adopt_claims(
+        &mut self,
+        manager: &ClaimManager,
+        claim_ids: Vec<u64>,
+    ) -> Result<(), ClaimError> {
+        for claim in claim_ids {
+            self.replacement = None;
+            adopt_dropped_claim(manager, claim).await?;
+        }
+        Ok(())
+    }
+
     /// Removes the foreign claim `selected`. Without one, it removes all and takes the ownership.
     pub async fn forget_claims(
         &mut self,
@@ -286,6 +308,9 @@ impl ClaimKeeper {
     ) -> Result<(), ClaimError> {
         if selected.is_none() && !manager.member.get_map().is_clone() {
             adopt_archive(manager).await?;
+            // The operator's decision replaces the challenge, which a full archive refuses.
+            let dropped_claims = find_dropped_claims(manager).await?;
+            self.adopt_claims(manager, dropped_claims.into_keys().collect()).await?;
             // A new claim makes the shards check their backups.
             self.replacement = None;
         }

@@ -3,7 +3,7 @@
 //! Such a claim names the nodes that have joined meanwhile. Its writer is gone, unless the survivors
 //! are a snapshot of a running cluster, so they adopt it only if nobody answers a challenge.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use tiermem_control::{ClusterMap, NodeState, OwnershipCommand};
@@ -15,7 +15,7 @@ use tiermem_storage::pack::{Claim, ClaimExtension};
 use tokio::time::Instant;
 
 use super::claims::{ClaimError, TAKEOVER_DELAY};
-use super::{ClaimManager, get_ownership, propose_command};
+use super::{ClaimManager, OwnershipCall, call_control_leader, get_ownership, propose_command};
 
 const PROBLEM_CODE: &str = "claim_unverified";
 
@@ -41,40 +41,74 @@ pub(super) struct ClaimChallenge {
     deadline: Option<Instant>,
 }
 
+/// The term of the latest accepted loss, until the claims have been classified once after it. A claim
+/// that appears later is from another history, which may have taken the ownership.
+pub(super) fn find_unreconciled_term(map: &ClusterMap) -> Option<u64> {
+    Some(map.extension.resume_term)
+        .filter(|term| *term > map.extension.archive.reconciled_resume_term)
+}
+
+/// Reads the foreign claims that an accepted loss has dropped. The result is empty if another history
+/// may be the owner.
+pub(super) async fn find_dropped_claims(
+    manager: &ClaimManager,
+) -> Result<BTreeMap<u64, Claim>, ClaimError> {
+    let (map, ownership) = (manager.member.get_map(), get_ownership(manager));
+    let Some(resume_term) = find_unreconciled_term(&map).filter(|_| !ownership.is_copy) else {
+        return Ok(BTreeMap::new());
+    };
+    let mut claims = manager.read_all_claims().await?;
+    manager.store.packs.require_all_services().await?;
+    claims.retain(|_, claim| !claim.is_copy);
+    // A known snapshot that has started together with this cluster writes claims of the same kind.
+    let is_ambiguous = !ownership.foreign_claims.is_empty() && claims.len() > 1;
+    claims.retain(|id, _| !ownership.has_claim(*id));
+    let is_dropped = |(id, claim): (&u64, &Claim)| {
+        !ownership.foreign_claims.contains(id)
+            && claim.extension.identity == Some(map.compute_identity())
+            && claim.extension.resume_term < resume_term
+    };
+    if is_ambiguous || !claims.iter().all(is_dropped) {
+        claims.clear();
+    }
+    Ok(claims)
+}
+
+/// Adds the foreign `claim` to this history.
+pub(super) async fn adopt_dropped_claim(manager: &ClaimManager, claim: u64) -> Result<(), Error> {
+    propose_command(manager, OwnershipCommand::ReplaceClaim(claim)).await?;
+    // Any value above 0 starts the sweep of the packs and backups of the dropped history.
+    let command = OwnershipCommand::RecordListing {
+        claim,
+        is_published: false,
+        is_superseded: false,
+        foreign_claims: Vec::new(),
+        last_foreign_shard: 1,
+    };
+    propose_command(manager, command).await?;
+    manager.member.warnings.clear(PROBLEM_CODE);
+    Ok(())
+}
+
 impl ClaimChallenge {
-    /// Adds the foreign claims in `listed` to this history, if an accepted loss has dropped all of them.
-    /// It fails with `Unavailable` until their writer has had the time to replace them.
-    pub async fn adopt_dropped_claims(
+    /// Returns the IDs of the dropped claims, unless their writer has answered the challenge. It fails
+    /// with `Unavailable` until that writer has had the time to replace them.
+    pub async fn challenge_dropped_claims(
         &mut self,
         manager: &ClaimManager,
-        listed: &[u64],
-    ) -> Result<(), ClaimError> {
-        let (map, ownership) = (manager.member.get_map(), get_ownership(manager));
-        let resume_term = map.extension.resume_term;
-        let claim_ids =
-            Vec::from_iter(listed.iter().copied().filter(|id| !ownership.has_claim(*id)));
-        let has_other_history = ownership.is_copy || !ownership.foreign_claims.is_empty();
-        if resume_term == 0 || claim_ids.is_empty() || has_other_history {
-            return Ok(());
-        }
-        if self.resume_term < resume_term {
-            let is_dropped = |claim: &Claim| {
-                !claim.is_copy
-                    && claim.extension.identity == Some(map.compute_identity())
-                    && claim.extension.resume_term < resume_term
-            };
-            let claims = manager.read_claims(&claim_ids).await?.into_iter();
-            let claims: Option<Vec<_>> = claims.map(|claim| claim.filter(is_dropped)).collect();
-            let Some(claims) = claims else { return Ok(()) };
-            for (id, mut claim) in claim_ids.iter().zip(claims) {
-                claim.extension.is_challenged = true;
-                manager.store.packs.write_claim(*id, claim).await?;
+    ) -> Result<Vec<u64>, ClaimError> {
+        let resume_term = manager.member.get_map().extension.resume_term;
+        let claims = find_dropped_claims(manager).await?;
+        let claim_ids = Vec::from_iter(claims.keys().copied());
+        if !claims.is_empty() && self.resume_term < resume_term {
+            for (id, claim) in claims {
+                write_challenge(manager, id, claim).await?;
             }
             let deadline = Some(Instant::now() + TAKEOVER_DELAY);
             *self = Self { resume_term, claim_ids: claim_ids.clone(), deadline };
         }
-        if self.claim_ids != claim_ids {
-            return Ok(());
+        if claim_ids.is_empty() || self.claim_ids != claim_ids {
+            return Ok(Vec::new());
         }
         if self.deadline.is_some_and(|deadline| Instant::now() < deadline) {
             let cause = "uploads and backups wait until it is known that the writer of the last claim \
@@ -83,41 +117,53 @@ impl ClaimChallenge {
             manager.member.warnings.set(problem.with_ttl(TAKEOVER_DELAY));
             return Err(Error::unavailable(cause).into());
         }
-        for claim in claim_ids {
-            propose_command(manager, OwnershipCommand::ReplaceClaim(claim)).await?;
-            // Any value above 0 starts the sweep of the packs and backups of the dropped history.
-            let command = OwnershipCommand::RecordListing {
-                claim,
-                is_published: false,
-                is_superseded: false,
-                foreign_claims: Vec::new(),
-                last_foreign_shard: 1,
-            };
-            propose_command(manager, command).await?;
-        }
-        manager.member.warnings.clear(PROBLEM_CODE);
-        Ok(())
+        Ok(claim_ids)
     }
 }
 
+/// A full archive would refuse the answer too, so only an operator can then decide.
+async fn write_challenge(
+    manager: &ClaimManager,
+    id: u64,
+    mut claim: Claim,
+) -> Result<(), StorageError> {
+    claim.extension.is_challenged = true;
+    let result = manager.store.packs.write_claim(id, claim).await;
+    if !matches!(result, Err(StorageError::Full(_))) {
+        return result;
+    }
+    let cause = "the archive tier is full, so the cluster cannot check that the writer of the last \
+                 claim is lost, and deletes no pack";
+    let remedy = "raise the capacity of the archive; or, if the lost nodes never run again, run \
+                  `tiermem archive take-ownership`";
+    manager.member.warnings.set(Warning::new(PROBLEM_CODE, cause, remedy).with_ttl(TAKEOVER_DELAY));
+    Err(StorageError::Full(format!("{cause}; {remedy}")))
+}
+
 impl ClaimManager {
-    async fn read_claims(&self, ids: &[u64]) -> Result<Vec<Option<Claim>>, StorageError> {
-        try_join_all(ids.iter().map(|id| self.store.packs.read_claim(*id))).await
+    async fn read_all_claims(&self) -> Result<BTreeMap<u64, Claim>, StorageError> {
+        loop {
+            let ids = self.store.packs.list_claims().await?;
+            let claims =
+                try_join_all(ids.iter().map(|id| self.store.packs.read_claim(*id))).await?;
+            // An absent claim has been replaced since the listing.
+            if let Some(claims) = claims.into_iter().collect::<Option<Vec<_>>>() {
+                return Ok(ids.into_iter().zip(claims).collect());
+            }
+        }
     }
 
     /// Lists the nodes that the claims of this cluster name. It needs no control leader.
     pub async fn list_claimed_nodes(&self) -> Result<BTreeSet<String>, StorageError> {
         let identity = Some(self.member.get_map().compute_identity());
-        loop {
-            let claims = self.read_claims(&self.store.packs.list_claims().await?).await?;
-            // An absent claim has been replaced since the listing.
-            if let Some(mut claims) = claims.into_iter().collect::<Option<Vec<_>>>() {
-                claims.retain(|claim| claim.extension.identity == identity);
-                return Ok(claims
-                    .into_iter()
-                    .flat_map(|claim| claim.extension.0.node_names)
-                    .collect());
-            }
-        }
+        let mut claims = self.read_all_claims().await?;
+        claims.retain(|_, claim| claim.extension.identity == identity);
+        Ok(claims.into_values().flat_map(|claim| claim.extension.0.node_names).collect())
+    }
+
+    /// Makes the control leader replace the claim if it lacks a committed change of the map.
+    pub async fn update_claim(&self) -> Result<(), Error> {
+        call_control_leader(self, OwnershipCall::ListClaims).await??;
+        Ok(())
     }
 }

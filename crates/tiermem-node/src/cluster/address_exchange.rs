@@ -24,7 +24,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::NodeInfo;
 use tiermem_member::MAX_LEADER_SILENCE;
-use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result};
+use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender, SenderExtension};
 use tokio::time::Instant;
@@ -129,6 +129,26 @@ async fn check_restore(node: &Node, report: &AddressReport) -> Result<()> {
     Ok(())
 }
 
+/// After an accepted loss in the control group, new nodes reuse the IDs of those whose joins it has
+/// dropped. Only the name then distinguishes a moved member from such a node.
+async fn check_sender_name(node: &Node, report: &AddressReport) -> Result<()> {
+    let (cluster, map) = (&node.member.cluster, node.member.get_map());
+    if cluster.get_quorum_inputs(ShardId::CONTROL).1.get_resume_term() > 0
+        && let Some((id, address, _)) = report.addresses.first()
+        && cluster.addresses.resolve_address(&map, *id).as_deref() != Some(address)
+    {
+        let network = &node.member.environment.network;
+        let description = network.call_address(address, &Describe, EXCHANGE_INTERVAL).await?;
+        let name = description.identity.info.name;
+        if map.nodes.get(id).is_some_and(|record| record.info.name != name)
+            || cluster.get_map_with_lost_nodes().extension.commit_floors.has_lost_name(&name)
+        {
+            return Err(Error::unavailable(format!("node {name:?} at {address} is not node {id}")));
+        }
+    }
+    Ok(())
+}
+
 /// Keeps the latest announcement of each node.
 fn adopt_report(node: &Node, report: AddressReport) -> Result<()> {
     check_cluster(node, &report)?;
@@ -150,6 +170,7 @@ pub(crate) async fn answer_address_exchange(
 ) -> Result<AddressReport> {
     check_cluster(node, &report)?;
     check_restore(node, &report).await?;
+    check_sender_name(node, &report).await?;
     let (book, map) = (&node.member.cluster.addresses, node.member.get_map());
     if !book.accept_sender(&map, report.sender) {
         let is_known_copy = map.extension.ownership.as_deref().is_some_and(|own| own.is_copy);
@@ -229,6 +250,7 @@ async fn exchange_addresses(
     })?;
     check_cluster(node, &report)?;
     check_restore(node, &report).await?;
+    check_sender_name(node, &report).await?;
     votes.check_answer(node, address, &report)?;
     let (sender, leader_address) = (report.sender, report.leader_address.take());
     adopt_report(node, report)?;

@@ -24,7 +24,7 @@ use super::address_exchange::answer_address_exchange;
 use super::foreign_directory::ReportForeignNode;
 use super::refresh::read_committed_map;
 use super::seeds::{create_undecided_error, is_in_other_copy};
-use super::unknown_nodes::ReadCommittedMap;
+use super::unknown_nodes::{ReadCommittedMap, StopLostNode, publish_node_names};
 use crate::node::Node;
 use crate::service::NodeService;
 use crate::startup::start_subsystems;
@@ -95,7 +95,13 @@ impl NodeService {
             if service.is_history_undecided() {
                 return Err(create_undecided_error(&service.options.info));
             }
-            submit(&service.get_node()?.replicas, tiermem_control::Command::Register(info)).await
+            let node = service.get_node()?;
+            let map = submit(&node.replicas, tiermem_control::Command::Register(info)).await?;
+            publish_node_names(node).await;
+            Ok(map)
+        });
+        calls.register(self, |service, call: StopLostNode| async move {
+            service.get_node().map(|node| call.apply_to(node))
         });
         calls.register(self, |service, ReadCommittedMap| async move {
             Ok(read_committed_map(service.get_node()?).await)

@@ -74,6 +74,15 @@ impl PeerCall for GetDeclarations {
     type Reply = MergeDeclarations;
 }
 
+/// Asks a node whether the control leader or an operator has confirmed the floors of its boot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GetFloorConfirmation;
+
+impl PeerCall for GetFloorConfirmation {
+    const NAME: &str = "GetFloorConfirmation";
+    type Reply = bool;
+}
+
 /// Replaces the nodes that the request `request_id` is about to declare lost, and asks for a report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct PrepareDeclaration {
@@ -107,6 +116,9 @@ pub(super) fn register_calls(node: &Arc<Node>) {
         member.cluster.confirm_floors();
         Ok(())
     });
+    calls.register(member, |member, GetFloorConfirmation| async move {
+        Ok(member.cluster.are_floors_confirmed())
+    });
     calls.register(member, |member, GetDeclarations| async move {
         let declared = Arc::new(member.cluster.get_map_with_lost_nodes());
         Ok(MergeDeclarations { map: member.get_map(), declared })
@@ -137,6 +149,16 @@ pub(super) async fn adopt_lost_nodes(node: &Node, peer: NodeId, lost: LostNodes)
         Ok(node.member.cluster.add_lost_nodes(lost).await?)
     } else {
         fetch_declarations(node, peer).await
+    }
+}
+
+/// Adopts the confirmed floors of `peer`. This node may be the only one that can win an election.
+pub(super) async fn adopt_confirmation(node: &Node, peer: NodeId) {
+    if node.member.cluster.has_unconfirmed_loss()
+        && matches!(node.member.call(peer, GetFloorConfirmation, CALL_TIMEOUT).await, Ok(true))
+        && fetch_declarations(node, peer).await.is_ok()
+    {
+        node.member.cluster.confirm_floors();
     }
 }
 
@@ -174,9 +196,12 @@ pub(crate) async fn declare_lost(
     accept_data_loss: bool,
 ) -> Result<()> {
     let map = node.member.get_map();
+    let floors = node.member.cluster.get_map_with_lost_nodes().extension.0.commit_floors;
+    let names =
+        names.iter().filter(|name| map.find_node(name).is_some() || !floors.has_lost_name(name));
     // An accepted loss may include nodes that have joined after the map of the survivors.
     let (names, unknown_names): (Vec<_>, Vec<_>) =
-        names.iter().partition(|name| !accept_data_loss || map.find_node(name).is_some());
+        names.partition(|name| !accept_data_loss || map.find_node(name).is_some());
     let ids = names.iter().map(|name| map.resolve_node(name)).collect::<Result<Vec<_>>>()?;
     let replies = join_all(ids.iter().map(|id| send_heartbeat(node, *id, Vec::new()))).await;
     if let Some((name, _)) = names.iter().zip(replies).find(|(_, reply)| reply.is_ok()) {
@@ -258,17 +283,23 @@ async fn execute_declaration(
     let floors = Declaration {
         map: &earlier_map,
         named,
+        unknown_names,
         lost: &lost,
         accept_data_loss,
         first_reports,
         reports,
     }
     .plan_floors()?;
-    if floors.has_newer_loss(&map.extension.commit_floors)
+    if accept_data_loss
+        && floors.0.values().any(|floor| floor.is_resuming)
         && map.extension.cluster_version >= ClusterVersion::V5
     {
         check_unknown_nodes(&earlier_map, node_names, unknown_names)?;
-    } else if let Some(name) = unknown_names.first() {
+    }
+    // Only a new accepted loss stores `unknown_names`.
+    if !floors.has_newer_loss(&map.extension.commit_floors)
+        && let Some(name) = unknown_names.first()
+    {
         map.resolve_node(name)?;
     }
     if map.extension.cluster_version < ClusterVersion::V5 {

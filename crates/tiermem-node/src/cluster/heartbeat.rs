@@ -125,6 +125,7 @@ pub(super) async fn send_heartbeat(
         node.member.cluster.addresses.record_leader_contact(to);
         node.member.cluster.confirm_floors();
     }
+    super::declarations::adopt_confirmation(node, to).await;
     Ok(reply.control_leader)
 }
 
@@ -206,16 +207,21 @@ async fn run_heartbeats(node: Arc<Node>) {
         }
         drop(map);
         if node.member.cluster.get_lost_nodes().contains_key(&node.member.id) {
-            return node.member.tasks.fail(StorageError::Fatal(format!(
-                "node {:?} was declared lost; join with an empty directory and a new name",
-                node.member.info.name
-            )));
+            return stop_lost_node(&node);
         }
         let interval = compute_heartbeat_interval(&node);
         // The search for the control leader must not slow down.
         let idle_interval = hint.map_or(interval, |_| compute_idle_heartbeat_interval(&node));
         node.member.activity.sleep_for_period(interval, idle_interval).await;
     }
+}
+
+/// Ends the process of `node`, which was declared lost.
+pub(super) fn stop_lost_node(node: &Node) {
+    node.member.tasks.fail(StorageError::Fatal(format!(
+        "node {:?} was declared lost; join with an empty directory and a new name",
+        node.member.info.name
+    )));
 }
 
 /// The nodes after `id` in the registry, through the second one that is up. Every node thus hears

@@ -8,15 +8,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{ClusterMap, NodeInfo, NodeState};
 use tiermem_member::get_ownership;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use super::admission::Describe;
+use super::heartbeat::stop_lost_node;
 use super::refresh::read_committed_map;
 use crate::node::Node;
 
@@ -31,6 +34,36 @@ pub(super) struct ReadCommittedMap;
 impl PeerCall for ReadCommittedMap {
     const NAME: &str = "ReadCommittedMap";
     type Reply = Option<ClusterMap>;
+}
+
+/// Tells a node, which the map of the caller lacks, that it was declared lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct StopLostNode {
+    /// The result of [`ClusterMap::compute_identity`].
+    identity: u64,
+    name: String,
+}
+
+impl StopLostNode {
+    pub fn apply_to(&self, node: &Node) {
+        if self.identity == node.member.get_map().compute_identity()
+            && self.name == node.member.info.name
+        {
+            stop_lost_node(node);
+        }
+    }
+}
+
+impl PeerCall for StopLostNode {
+    const NAME: &str = "StopLostNode";
+    type Reply = ();
+}
+
+/// Delays a new node, which could become a voter, until the claim lists it or the archive has failed.
+pub(super) async fn publish_node_names(node: &Node) {
+    if node.member.get_map().extension.cluster_version >= ClusterVersion::V5 {
+        let _ = tokio::time::timeout(ARCHIVE_TIMEOUT, node.migrator.ownership.update_claim()).await;
+    }
 }
 
 /// Asks the control leader, or else the archive, for the names of all nodes.
@@ -58,6 +91,7 @@ pub(super) fn check_unknown_nodes(
         map.resolve_node(name)?;
     }
     names.retain(|name| map.find_node(name).is_none() && !unknown_names.contains(&name));
+    names.retain(|name| !map.extension.commit_floors.has_lost_name(name));
     if names.is_empty() {
         return Ok(());
     }
@@ -73,6 +107,7 @@ pub(super) async fn run_sender_checks(node: Arc<Node>) {
     while senders.changed().await.is_ok() {
         let sender = senders.borrow_and_update().clone();
         adopt_sender_map(&node, &sender).await;
+        stop_lost_peers(&node, &sender).await;
         if has_second_quorum(&node, &sender).await {
             return node.member.tasks.fail(StorageError::Fatal(format!(
                 "the cluster has two histories, because node {:?} runs in a quorum that \
@@ -113,6 +148,31 @@ async fn adopt_sender_map(node: &Node, sender: &NodeInfo) {
     }
 }
 
+/// If `sender` was declared lost by name, stops it and all other such nodes in its map.
+async fn stop_lost_peers(node: &Node, sender: &NodeInfo) {
+    let (cluster, network) = (&node.member.cluster, &node.member.environment.network);
+    let floors = cluster.get_map_with_lost_nodes().extension.0.commit_floors;
+    if floors.has_lost_name(&sender.name)
+        && cluster.history.may_run_data_shards()
+        && let Ok(description) =
+            network.call_address(&sender.peer_address, &Describe, CALL_TIMEOUT).await
+        && let Some(other) = description.map
+    {
+        let identity = cluster.get_map().compute_identity();
+        let stop_peer = |NodeInfo { name, peer_address, .. }| async move {
+            network
+                .call_address(&peer_address, &StopLostNode { identity, name }, CALL_TIMEOUT)
+                .await
+        };
+        // `other` may have an earlier address of `sender`.
+        let peers = other.nodes.into_values().map(|record| record.info);
+        let peers =
+            peers.filter(|peer| peer.name != sender.name && floors.has_lost_name(&peer.name));
+        let calls = Vec::from_iter(peers.chain([sender.clone()]).map(stop_peer));
+        join_all(calls).await;
+    }
+}
+
 /// Whether `sender` reaches a control quorum that lacks an accepted loss of this node, and that
 /// would outlast the exit of its lost nodes.
 async fn has_second_quorum(node: &Node, sender: &NodeInfo) -> bool {
@@ -125,10 +185,12 @@ async fn has_second_quorum(node: &Node, sender: &NodeInfo) -> bool {
     let reply = network.call_address(&sender.peer_address, &ReadCommittedMap, CALL_TIMEOUT).await;
     let Ok(Some(other)) = reply else { return false };
     let is_overlooked = |id: &&NodeId| {
-        own.find_node(&other.nodes[*id].info.name).is_none_or(|own_id| {
-            !loss.survivors.contains(&own_id)
-                && !matches!(own.nodes[&own_id].state, NodeState::Lost { .. })
-        })
+        let name = &other.nodes[*id].info.name;
+        !own.extension.commit_floors.has_lost_name(name)
+            && own.find_node(name).is_none_or(|own_id| {
+                !loss.survivors.contains(&own_id)
+                    && !matches!(own.nodes[&own_id].state, NodeState::Lost { .. })
+            })
     };
     is_same_cluster(node, &other)
         && other.extension.resume_term < own.extension.resume_term

@@ -1,10 +1,13 @@
 //! Accepted losses in the control group, whose survivors have missed joins and claims.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tiermem_proto::api;
+use tiermem_control::Command;
+use tiermem_proto::{ShardId, api};
+use tiermem_storage::pack::Claim;
 use tiermem_verify::simulation::{ArchiveFaults, Cluster, ClusterOptions, CopyKind};
 
 use super::declare_lost;
@@ -37,7 +40,11 @@ async fn replace_majority(cluster: &Arc<Cluster>) -> Result<()> {
 
 /// Declares the machines 2 to 4 lost through machine 0.
 async fn accept_loss(cluster: &Cluster) -> Result<()> {
-    let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
+    accept_loss_of(cluster, 2..5).await
+}
+
+async fn accept_loss_of(cluster: &Cluster, machines: Range<usize>) -> Result<()> {
+    let names = machines.map(|machine| cluster.get_machine(machine).name()).collect();
     let service = cluster.get_machine(0).get_service().context("machine 0 is not running")?;
     Ok(service.declare_lost(&api::DeclareLostRequest { names, accept_data_loss: true }).await?)
 }
@@ -78,13 +85,35 @@ fn nodes_without_a_running_seed_follow_the_heartbeats_of_unknown_peers() -> Resu
     })
 }
 
-/// Returns a twin of the cluster with two quorums. Only a twin tolerates the exit of a node.
-async fn create_second_quorum(scenario: &Scenario) -> Result<Arc<Cluster>> {
+/// Replaces the cluster with an identical copy. Only such a twin tolerates the exit of a node.
+async fn start_twin(scenario: &Scenario) -> Arc<Cluster> {
     sleep_seconds(10).await;
     scenario.cluster.power_off_all();
     let twin = scenario.cluster.create_copy(CopyKind::Identical);
     twin.heal();
     sleep_seconds(20).await;
+    twin
+}
+
+/// Returns the error with which `machine` has exited, or `None` if it is running.
+async fn get_exit_error(cluster: &Cluster, machine: usize) -> Result<Option<String>> {
+    let service = cluster.get_machine(machine).get_service().context("it has not started")?;
+    let stop = service.environment.tasks.wait_until_stopped();
+    Ok(tokio::time::timeout(Duration::ZERO, stop).await.ok().map(|error| format!("{error:?}")))
+}
+
+async fn ensure_exit(cluster: &Cluster, machines: &[usize], expected: &str) -> Result<()> {
+    for &machine in machines {
+        let error = get_exit_error(cluster, machine).await?;
+        let error = error.with_context(|| format!("machine {machine} is running"))?;
+        ensure!(error.contains(expected), "error: {error}");
+    }
+    Ok(())
+}
+
+/// Returns a twin of the cluster with two quorums.
+async fn create_second_quorum(scenario: &Scenario) -> Result<Arc<Cluster>> {
+    let twin = start_twin(scenario).await;
     twin.archive.set_faults(FULL_ARCHIVE);
     replace_majority(&twin).await?;
     accept_loss(&twin).await?;
@@ -98,14 +127,91 @@ fn survivors_exit_when_an_overlooked_quorum_calls_them() -> Result<()> {
         let twin = create_second_quorum(scenario).await?;
         twin.partition(&[]);
         sleep_seconds(30).await;
-        for machine in [0, 1] {
-            let service = twin.get_machine(machine).get_service().context("it has not started")?;
-            let stop = service.environment.tasks.wait_until_stopped();
-            let error = tokio::time::timeout(Duration::ZERO, stop).await;
-            let error = error.with_context(|| format!("machine {machine} is running"))?;
-            ensure!(format!("{error:?}").contains("two histories"), "error: {error:?}");
-        }
+        ensure_exit(&twin, &[0, 1], "two histories").await?;
         twin.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn lost_nodes_that_only_the_archive_lists_exit_when_they_return() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let twin = start_twin(scenario).await;
+        replace_majority(&twin).await?;
+        accept_loss_of(&twin, 2..8).await?;
+        sleep_seconds(10).await;
+        twin.partition(&[]);
+        sleep_seconds(30).await;
+        for machine in [0, 1] {
+            let error = get_exit_error(&twin, machine).await?;
+            ensure!(error.is_none(), "machine {machine} has exited: {error:?}");
+        }
+        ensure_exit(&twin, &[5, 6, 7], "was declared lost").await?;
+        twin.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn lost_node_does_not_replace_a_stopped_node_that_has_reused_its_id() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let twin = start_twin(scenario).await;
+        replace_majority(&twin).await?;
+        (5..8).for_each(|machine| twin.power_off(machine));
+        twin.partition(&[]);
+        accept_loss_of(&twin, 2..8).await?;
+        (0..3).for_each(|_| drop(twin.add_machine()));
+        sleep_seconds(60).await;
+        (8..11).for_each(|machine| twin.power_off(machine));
+        twin.partition(&[5]);
+        twin.power_on(5);
+        sleep_seconds(10).await;
+        twin.partition(&[]);
+        sleep_seconds(3).await;
+        let service = twin.get_machine(0).get_service().context("machine 0 is not running")?;
+        let view = &service.get_node()?.member.cluster;
+        let announcements = view.addresses.list_announcements(&view.get_map());
+        ensure!(announcements.is_empty(), "announcements={announcements:?}");
+        sleep_seconds(30).await;
+        ensure_exit(&twin, &[5], "was declared lost").await?;
+        twin.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn names_that_only_the_archive_lists_stay_lost() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        replace_majority(cluster).await?;
+        let map = scenario.get_service(7)?.get_map()?;
+        let info = map.nodes[&map.resolve_node(&cluster.get_machine(7).name())?].info.clone();
+        (5..8).for_each(|machine| cluster.destroy(machine));
+        for _ in 0..2 {
+            accept_loss_of(cluster, 2..8).await?;
+            sleep_seconds(30).await;
+        }
+        let result = scenario.get_service(0)?.get_map()?.apply(Command::Register(info));
+        ensure!(format!("{result:?}").contains("was declared lost"), "result: {result:?}");
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        Ok(())
+    })
+}
+
+#[test]
+fn claim_lists_a_node_before_it_becomes_a_member() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        sleep_seconds(10).await;
+        for machine in 5..8 {
+            cluster.add_machine();
+            while !scenario.get_service(machine).is_ok_and(|service| service.get_map().is_ok()) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            let service = scenario.get_service(0)?;
+            let names = service.get_node()?.migrator.ownership.list_claimed_nodes().await?;
+            ensure!(names.contains(&cluster.get_machine(machine).name()), "names={names:?}");
+        }
         Ok(())
     })
 }
@@ -133,21 +239,100 @@ async fn wait_for_new_claim(cluster: &Cluster) -> Result<()> {
     wait_until("the claim is replaced", 400, async || get_claim() != previous).await
 }
 
+/// Leaves only the machines 0 and 1, which do not know the current claim.
+async fn lose_current_claim(cluster: &Arc<Cluster>) -> Result<()> {
+    sleep_seconds(10).await;
+    (0..2).for_each(|machine| cluster.power_off(machine));
+    wait_for_new_claim(cluster).await?;
+    (2..5).for_each(|machine| cluster.destroy(machine));
+    cluster.heal();
+    sleep_seconds(2).await;
+    Ok(())
+}
+
+/// Accepts the loss of the machines 2 to 4, and replaces them.
+async fn replace_lost_machines(cluster: &Arc<Cluster>) -> Result<()> {
+    accept_loss(cluster).await?;
+    (0..3).for_each(|_| drop(cluster.add_machine()));
+    sleep_seconds(40).await;
+    Ok(())
+}
+
 #[test]
 fn cluster_keeps_the_ownership_after_an_accepted_loss_of_its_claim() -> Result<()> {
     run_script(async |scenario| {
-        let cluster = &scenario.cluster;
-        sleep_seconds(10).await;
-        (0..2).for_each(|machine| cluster.power_off(machine));
-        wait_for_new_claim(cluster).await?;
-        (2..5).for_each(|machine| cluster.destroy(machine));
-        cluster.heal();
-        sleep_seconds(2).await;
-        accept_loss(cluster).await?;
-        (0..3).for_each(|_| drop(cluster.add_machine()));
-        sleep_seconds(40).await;
+        lose_current_claim(&scenario.cluster).await?;
+        replace_lost_machines(&scenario.cluster).await?;
         let claims = scenario.get_service(0)?.list_archive_claims().await?;
         ensure!(matches!(&claims[..], [claim] if claim.is_own && !claim.is_copy), "{claims:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn cluster_keeps_the_ownership_after_an_accepted_loss_beside_a_copy() -> Result<()> {
+    const COPY_CLAIM_ID: u64 = 7;
+    [false, true].into_iter().try_for_each(|is_copy_known| {
+        run_script(async |scenario| {
+            let write_copy_claim = async || {
+                let (service, claim) =
+                    (scenario.get_service(0)?, Claim { is_copy: true, ..Claim::default() });
+                anyhow::Ok(service.get_node()?.store.packs.write_claim(COPY_CLAIM_ID, claim).await?)
+            };
+            if is_copy_known {
+                sleep_seconds(10).await;
+                write_copy_claim().await?;
+                scenario.get_service(0)?.list_archive_claims().await?;
+            }
+            lose_current_claim(&scenario.cluster).await?;
+            write_copy_claim().await?;
+            replace_lost_machines(&scenario.cluster).await?;
+            let claims = scenario.get_service(0)?.list_archive_claims().await?;
+            let roles = Vec::from_iter(claims.iter().map(|claim| (claim.is_own, claim.is_copy)));
+            ensure!(roles == [(true, false), (false, true)], "{claims:?}");
+            Ok(scenario.get_service(0)?.forget_archive_claim(&claims[1].id).await?)
+        })
+    })
+}
+
+#[test]
+fn take_ownership_adopts_a_dropped_claim_in_a_full_archive() -> Result<()> {
+    run_script(async |scenario| {
+        lose_current_claim(&scenario.cluster).await?;
+        scenario.cluster.archive.set_faults(FULL_ARCHIVE);
+        replace_lost_machines(&scenario.cluster).await?;
+        let service = scenario.get_service(0)?;
+        let error = service.list_archive_claims().await.err().context("the claim was adopted")?;
+        service.take_archive_ownership().await?;
+        ensure!(error.message.contains("take-ownership"), "error: {error}");
+        let claims = service.list_archive_claims().await?;
+        ensure!(matches!(&claims[..], [claim] if claim.is_own && !claim.is_copy), "{claims:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn earlier_accepted_loss_does_not_reverse_take_ownership() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        sleep_seconds(10).await;
+        cluster.power_off_all();
+        let snapshot = cluster.create_copy(CopyKind::Identical);
+        (2..5).for_each(|machine| snapshot.destroy(machine));
+        snapshot.heal();
+        sleep_seconds(2).await;
+        replace_lost_machines(&snapshot).await?;
+        snapshot.power_off_all();
+        cluster.heal();
+        sleep_seconds(20).await;
+        scenario.get_service(0)?.take_archive_ownership().await?;
+        sleep_seconds(20).await;
+        cluster.power_off_all();
+        snapshot.heal();
+        sleep_seconds(60).await;
+        let is_copy = snapshot.get_ownership().map(|ownership| ownership.is_copy);
+        snapshot.power_off_all();
+        ensure!(is_copy == Some(true), "is_copy={is_copy:?}");
         Ok(())
     })
 }
@@ -170,9 +355,46 @@ fn accepted_loss_in_a_snapshot_leaves_the_ownership_with_the_running_original() 
     })
 }
 
+/// Isolates the machines 0 and 1 with their disks from just after an accepted loss.
+async fn roll_back_survivors(scenario: &Scenario) -> Result<()> {
+    let cluster = &scenario.cluster;
+    (2..5).for_each(|machine| cluster.destroy(machine));
+    accept_loss(cluster).await?;
+    sleep_seconds(10).await;
+    let images = [0, 1].map(|machine| cluster.capture_image(machine));
+    (0..3).for_each(|_| drop(cluster.add_machine()));
+    scenario.wait_until_healthy().await?;
+    scenario.write_turn(0).await?;
+    cluster.partition(&[0, 1]);
+    for (machine, image) in images.iter().enumerate() {
+        cluster.restore_image(machine, image);
+        cluster.get_machine(machine).reset_directory_identity();
+        cluster.power_on(machine);
+    }
+    Ok(())
+}
+
 #[test]
 fn rolled_back_survivors_do_not_use_an_accepted_loss_again() -> Result<()> {
     run_script(async |scenario| {
+        roll_back_survivors(scenario).await?;
+        super::ensure_unavailable(scenario, &[0, 1], 20).await
+    })
+}
+
+#[test]
+fn repeated_command_needs_answers_from_nodes_that_only_the_archive_lists() -> Result<()> {
+    run_script(async |scenario| {
+        roll_back_survivors(scenario).await?;
+        sleep_seconds(5).await;
+        ensure_refusal(&scenario.cluster, "node-7").await?;
+        super::ensure_unavailable(scenario, &[0, 1], 20).await
+    })
+}
+
+#[test]
+fn repeated_command_can_name_nodes_that_only_the_archive_lists() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;
         (2..5).for_each(|machine| cluster.destroy(machine));
         accept_loss(cluster).await?;
@@ -180,14 +402,16 @@ fn rolled_back_survivors_do_not_use_an_accepted_loss_again() -> Result<()> {
         let images = [0, 1].map(|machine| cluster.capture_image(machine));
         (0..3).for_each(|_| drop(cluster.add_machine()));
         scenario.wait_until_healthy().await?;
-        scenario.write_turn(0).await?;
-        cluster.partition(&[0, 1]);
-        for (machine, image) in images.iter().enumerate() {
-            cluster.restore_image(machine, image);
-            cluster.get_machine(machine).reset_directory_identity();
-            cluster.power_on(machine);
-        }
-        super::ensure_unavailable(scenario, &[0, 1], 20).await
+        (5..8).for_each(|machine| cluster.destroy(machine));
+        images
+            .iter()
+            .enumerate()
+            .for_each(|(machine, image)| cluster.restore_image(machine, image));
+        cluster.heal();
+        sleep_seconds(5).await;
+        accept_loss_of(cluster, 2..8).await?;
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        Ok(())
     })
 }
 
@@ -203,6 +427,39 @@ fn restarted_survivors_resume_after_a_repetition_of_the_command() -> Result<()> 
             accept_loss(cluster).await?;
             scenario.read(0).await?;
         }
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        Ok(())
+    })
+}
+
+#[test]
+fn restarted_survivor_with_the_longest_log_resumes_the_control_group() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        (2..5).for_each(|machine| cluster.destroy(machine));
+        accept_loss(cluster).await?;
+        sleep_seconds(10).await;
+        let is_leader = |machine: &usize| {
+            let service = scenario.get_service(*machine);
+            service.is_ok_and(|service| {
+                service.get_node().is_ok_and(|node| node.replicas.is_control_leader())
+            })
+        };
+        let leader = (0..2).find(is_leader).context("the control group has not resumed")?;
+        cluster.partition(&[leader]);
+        let control =
+            scenario.get_service(leader)?.get_node()?.replicas.get_led_shard(ShardId::CONTROL)?;
+        let command = Command::RaiseFloors(Default::default());
+        let _ =
+            tokio::time::timeout(Duration::from_secs(1), control.propose_control(&command)).await;
+        drop(control);
+        cluster.power_off(leader);
+        sleep_seconds(5).await;
+        cluster.heal();
+        wait_until("the control group has a leader", 30, async || {
+            (0..2).any(|machine| is_leader(&machine))
+        })
+        .await?;
         (0..3).for_each(|_| drop(cluster.add_machine()));
         Ok(())
     })
