@@ -15,7 +15,7 @@ use tiermem_control::{ClusterMap, Declaration, NodeState, ReplicaReports, Replic
 use tiermem_member::Member;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_proto::{CommitFloors, Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
 
@@ -253,6 +253,14 @@ async fn collect_first_reports(
     }
 }
 
+/// Lists the survivors of the accepted losses in `floors` that `previous` lacks.
+fn list_new_survivors(floors: &CommitFloors, previous: &CommitFloors) -> BTreeSet<NodeId> {
+    let losses = floors.0.iter().filter_map(|(id, floor)| {
+        floor.losses.last().filter(|loss| loss.term > previous.get_floor(*id).get_resume_term())
+    });
+    losses.flat_map(|loss| &loss.survivors).copied().collect()
+}
+
 async fn execute_declaration(
     node: &Node,
     request: &PrepareDeclaration,
@@ -309,12 +317,19 @@ async fn execute_declaration(
         call_peers(node, survivors, &DeclareLost(declared)).await;
         return Ok(());
     }
+    let mut survivors = list_new_survivors(&floors, &map.extension.commit_floors);
+    survivors.retain(|id| *id != node.member.id && reports.contains_key(id));
     map.extension.commit_floors.merge_floors(&floors);
     for (_, record) in map.nodes.iter_mut().filter(|(id, _)| named.contains(id)) {
         record.state = NodeState::Lost { accept_data_loss };
     }
-    cluster.merge_declarations(&map).await?;
     let call = MergeDeclarations { map: cluster.get_map(), declared: Arc::new(map) };
+    // A loss that no survivor knows would take effect whenever this node returns.
+    if !survivors.is_empty() && call_peers(node, &survivors, &call).await.is_empty() {
+        let message = "no surviving voter has confirmed the accepted loss; see `tiermem status`";
+        return Err(Error::new(ErrorKind::OutcomeUnknown, message));
+    }
+    cluster.merge_declarations(&call.declared).await?;
     let merged = call_peers(node, first_reports.keys(), &call).await;
     if accept_data_loss {
         let peers = Vec::from_iter(merged.iter().map(|(peer, ())| peer));

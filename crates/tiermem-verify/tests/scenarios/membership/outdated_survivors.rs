@@ -403,10 +403,10 @@ fn repeated_command_can_name_nodes_that_only_the_archive_lists() -> Result<()> {
         (0..3).for_each(|_| drop(cluster.add_machine()));
         scenario.wait_until_healthy().await?;
         (5..8).for_each(|machine| cluster.destroy(machine));
-        images
-            .iter()
-            .enumerate()
-            .for_each(|(machine, image)| cluster.restore_image(machine, image));
+        for (machine, image) in images.iter().enumerate() {
+            cluster.restore_image(machine, image);
+            cluster.get_machine(machine).reset_directory_identity();
+        }
         cluster.heal();
         sleep_seconds(5).await;
         accept_loss_of(cluster, 2..8).await?;
@@ -463,4 +463,46 @@ fn restarted_survivor_with_the_longest_log_resumes_the_control_group() -> Result
         (0..3).for_each(|_| drop(cluster.add_machine()));
         Ok(())
     })
+}
+
+/// Cuts `isolated_machines` off while machine 5 accepts a loss, and cancels that command.
+async fn interrupt_acceptance(scenario: &Scenario, isolated_machines: &[usize]) -> Result<()> {
+    let cluster = &scenario.cluster;
+    cluster.add_machine();
+    sleep_seconds(5).await;
+    scenario.get_service(0)?.drain(&cluster.get_machine(5).name()).await?;
+    sleep_seconds(20).await;
+    cluster.partition(&[0, 1, 5]);
+    sleep_seconds(5).await;
+    let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
+    let isolate_coordinator = async {
+        let hit = breakpoint.wait_for_hit().await?;
+        cluster.partition(isolated_machines);
+        drop(hit);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        anyhow::Ok(())
+    };
+    let declaration = async {
+        let _ = declare_lost(scenario, 5, &[2, 3, 4], true).await;
+        std::future::pending().await
+    };
+    tokio::select! { biased; result = isolate_coordinator => result?, () = declaration => {} }
+    for &machine in isolated_machines {
+        let lost = scenario.get_service(machine)?.get_node()?.member.cluster.get_lost_nodes();
+        ensure!(lost.is_empty(), "only isolated nodes have stored the accepted loss");
+    }
+    cluster.heal();
+    scenario.wait_until_healthy().await
+}
+
+#[test]
+fn isolated_coordinator_stores_no_accepted_loss() -> Result<()> {
+    run_without_failure_detection(async |scenario| interrupt_acceptance(scenario, &[5]).await)
+}
+
+#[test]
+#[should_panic(expected = "only isolated nodes have stored the accepted loss")]
+fn survivor_that_is_isolated_with_the_coordinator_stores_no_accepted_loss() {
+    run_without_failure_detection(async |scenario| interrupt_acceptance(scenario, &[1, 5]).await)
+        .unwrap();
 }
