@@ -50,7 +50,11 @@ def main(is_control):
         time.sleep(3)
         names = [node.name for node in retired_nodes + unknown_nodes]
         cluster.run_checked_command(
-            "node", "declare-lost", *names, "--accept-data-loss", endpoints=join_endpoints(survivors)
+            "node",
+            "declare-lost",
+            *names,
+            "--accept-data-loss",
+            endpoints=join_endpoints(survivors),
         )
         cluster.excluded_nodes = unknown_nodes
         replacements = [cluster.add_node() for _ in range(3)]
@@ -69,7 +73,9 @@ def main(is_control):
         expected, actual = {b"new": len(GROUPS)}, count_values(endpoints, "bela", GROUPS)
         stale = count_values(join_endpoints(unknown_nodes), "bela", GROUPS)
         print(f"expected: {expected}\nactual:   {actual}\nthrough the lost nodes: {stale}")
-        is_written = write_value(join_endpoints(unknown_nodes), "bela", "late", b"late", timeout_s=2)
+        is_written = write_value(
+            join_endpoints(unknown_nodes), "bela", "late", b"late", timeout_s=2
+        )
         print(f"commit through the lost nodes: acknowledged={is_written}")
         return bool(stopped_nodes) or actual != expected or b"old" in stale or is_written
 

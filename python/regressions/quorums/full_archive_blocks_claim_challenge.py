@@ -25,7 +25,9 @@ def reduce_archive_capacity(cluster):
     config_path = cluster.directory / "archive.toml"
     config_path.write_text('[archive.emulator]\ncapacity = "2 MiB"\n')
     command = [*cluster.archive.args[:-1], str(config_path)]
-    cluster.archive = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    cluster.archive = subprocess.Popen(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
 
 
 def main(is_control):
@@ -55,7 +57,10 @@ def main(is_control):
         if is_control:
             reduce_archive_capacity(cluster)
         group.commit(delete_group=True)
-        for arguments in [("archive", "take-ownership"), ("erase", "bela/files", "--max-wait", "35s")]:
+        for arguments in [
+            ("archive", "take-ownership"),
+            ("erase", "bela/files", "--max-wait", "35s"),
+        ]:
             result = cluster.run_command(*arguments)
             print(f"{arguments}: exit code {result.returncode} {result.stderr.splitlines()[-1:]}")
         return result.returncode != 0

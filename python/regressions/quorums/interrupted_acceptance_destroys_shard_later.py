@@ -20,7 +20,6 @@ import select
 import socket
 import struct
 import subprocess
-import sys
 import threading
 import time
 from collections import deque
