@@ -20,7 +20,22 @@ impl Client {
     /// Collects the status of all nodes. If the answering node finds the cluster unavailable, it may
     /// be cut off or belong to no cluster. Then a cluster member that it does not reach is asked too,
     /// and the answer that covers more nodes is returned.
+    ///
+    /// If only a copy of its cluster answers at the endpoints of this client, the result is the
+    /// status of that copy, as for a new client. The other calls do not follow it.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
+        let replacement_status = async {
+            let router = self.router.wait_for_replacement().await?.into();
+            Box::pin(Self { router, ..self.clone() }.fetch_selected_status()).await
+        };
+        tokio::select! {
+            biased;
+            result = self.fetch_selected_status() => result,
+            Ok(status) = replacement_status => Ok(status),
+        }
+    }
+
+    async fn fetch_selected_status(&self) -> Result<ClusterStatus> {
         let call =
             |mut stub: AdminClient<_>, request| async move { stub.get_status(request).await };
         let status =

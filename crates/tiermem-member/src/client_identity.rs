@@ -14,18 +14,20 @@ impl Member {
         let (initial_generation, first_served_generation) = self.cluster.history.get_generations();
         let map = self.get_map();
         let mut ids = Vec::from_iter(map.iterate_identities());
-        let provisional_id = !ids[initial_generation as usize];
+        let initial_id = ids[initial_generation as usize];
+        let provisional_id = !initial_id;
         let Some(generation) = first_served_generation else {
-            return Identity { id: provisional_id, may_be_copy: true, previous_ids: Vec::new() };
+            return Identity { id: provisional_id, may_be_copy: true, ..Identity::default() };
         };
         let id = ids.pop().expect("a map has a history");
         ids.splice(..generation as usize, [provisional_id]);
-        Identity { id, may_be_copy: get_ownership(&map).is_copy, previous_ids: ids }
+        let resumed_id = self.cluster.history.has_original_files.then_some(initial_id);
+        Identity { id, may_be_copy: get_ownership(&map).is_copy, previous_ids: ids, resumed_id }
     }
 
     /// Fails with `Unavailable` unless this node is in the cluster that a client calls `expected_id`.
     pub fn check_identity(&self, expected_id: u64) -> Result<()> {
-        let Identity { id, may_be_copy, previous_ids } = self.describe_identity();
+        let Identity { id, may_be_copy, previous_ids, .. } = self.describe_identity();
         if expected_id == id
             || previous_ids.contains(&expected_id)
             || expected_id == 0 && !may_be_copy

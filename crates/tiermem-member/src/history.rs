@@ -38,6 +38,8 @@ pub struct DirectoryHistory {
     stored_generation: Option<u32>,
     /// The generation of the map at the start of this boot.
     initial_generation: u32,
+    /// Whether the node was a member of `initial_generation` with these files, at any address.
+    pub(crate) has_original_files: bool,
     start_verifier: Mutex<StartVerifier>,
     flushed: Mutex<HistoryState>,
     /// The generation in which this boot was first allowed to run data shards.
@@ -136,6 +138,10 @@ impl DirectoryHistory {
         let is_original = !identity.may_be_copy && has_address;
         let is_unchanged = stored
             .map_or(has_address && !identity.has_copied_files, |stored| stored == fingerprint);
+        let registered_fingerprint =
+            registered.map(|node| identity.compute_hash(&node.info.peer_address));
+        let has_original_files =
+            !identity.has_copied_files && (stored.is_none() || stored == registered_fingerprint);
         let generation = get_ownership(&record.map).lineage.position.generation;
         let peer_start_counts = load_row(index, PEER_STARTS_KEY)?;
         let absent_peers =
@@ -148,6 +154,7 @@ impl DirectoryHistory {
             is_confirmed: stored.map_or(is_original, |stored| stored == fingerprint).into(),
             stored_generation: stored.map(|_| generation),
             initial_generation: generation,
+            has_original_files,
             start_verifier: Mutex::new(start_verifier),
             flushed: Mutex::default(),
             first_served_generation: if is_unchanged { generation.into() } else { OnceLock::new() },

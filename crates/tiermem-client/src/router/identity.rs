@@ -5,7 +5,8 @@
 //!
 //! - Only the answer of a seed leads into another cluster.
 //! - A minority of the seeds never leads a new client into a copy.
-//! - A client leaves its cluster for a copy only through a node that has served both.
+//! - A client leaves its cluster for a copy only through a node that has served both, in one
+//!   process or from the same files.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,7 +14,8 @@ use std::sync::atomic::Ordering;
 use tiermem_proto::api::Routing;
 use tiermem_proto::api::routing::Identity;
 
-use super::{Router, RouterState};
+use super::{PROBE_INTERVAL, Router, RouterState};
+use crate::Result;
 use crate::peer::Peer;
 use crate::shard_map::ShardMap;
 
@@ -69,6 +71,26 @@ impl Router {
         true
     }
 
+    /// Waits until the probes of other calls find no node of the selected cluster, and most seeds in
+    /// another one. Returns a router for the same seeds that has selected no cluster.
+    pub async fn wait_for_replacement(&self) -> Result<Self> {
+        while !self.is_cluster_replaced() {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+        let mut channels = self.channels.clone();
+        channels.cluster_identity = Arc::default();
+        Self::new(&self.format_seeds(), self.allows_forwarding, channels)
+    }
+
+    fn is_cluster_replaced(&self) -> bool {
+        let state = self.state.read();
+        !state.peers_by_node.is_empty()
+            && is_majority(state.peers[..self.seed_count].iter(), |seed| {
+                seed.has_foreign_identity()
+                    && state.peers_by_node.values().all(|peer| peer.has_left_cluster(seed))
+            })
+    }
+
     fn may_select(
         &self,
         state: &RouterState,
@@ -102,6 +124,13 @@ impl Router {
         // Another cluster may have replaced the selected one at its endpoints.
         let nodes = state.peers_by_node.values();
         let has_ended = nodes.clone().all(|peer| peer.has_left_cluster(reporter));
+        // The nodes have exchanged their addresses, and no copy has left an original behind.
+        if identity.resumed_id == Some(selected_id)
+            && has_ended
+            && is_majority(nodes.clone(), has_reported)
+        {
+            return true;
+        }
         // The selected cluster may return after a drill, so a copy must first take the ownership.
         !is_provisional
             && !identity.may_be_copy

@@ -74,6 +74,35 @@ async fn clients_of_a_stopped_original_refuse_a_drill_at_one_of_its_endpoints() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_client_gets_only_the_status_of_a_drill_at_all_its_endpoints() {
+    let root = tempfile::tempdir().unwrap();
+    let nodes = start_original(root.path()).await;
+    let endpoints = list_endpoints(&nodes);
+    let client = create_client(&endpoints);
+    write_value(&client, "original").await.unwrap();
+    let originals = join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let mut copies = Vec::from_iter(originals.iter().map(|options| ServerOptions {
+        seed_endpoints: endpoints.clone(),
+        ..copy_directory(options, &format!("drill-{}", options.name))
+    }));
+    // At its second start, the drill moves with its own files.
+    for address_offset in [0, 1] {
+        for (index, options) in copies.iter_mut().enumerate() {
+            options.listen_address = originals[(index + address_offset) % 5].listen_address;
+        }
+        let drill = try_join_all(copies.into_iter().map(TestNode::start)).await.unwrap();
+        wait_for_status(&client, |status| status.healthy).await;
+        let client = client.with_timeout(Duration::from_secs(2));
+        let (read, write) = tokio::join!(read_value(&client), write_value(&client, "lost"));
+        assert_eq!(read.unwrap_err().kind(), ErrorKind::Unavailable);
+        assert!(write.is_err());
+        copies = join_all(drill.into_iter().map(TestNode::stop)).await;
+    }
+    let _nodes = try_join_all(originals.into_iter().map(TestNode::start)).await.unwrap();
+    assert_eq!(read_value(&client).await.unwrap(), "original");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn running_client_follows_a_move_of_three_nodes() {
     let root = tempfile::tempdir().unwrap();
     let nodes = start_original(root.path()).await;
