@@ -4,7 +4,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 
 | Section | Lead |
 |---|---|
-| QUORUM | `prepare_removal` may discard the keys of a child that the map of the node lacks, which leaves one empty voter. |
+| QUORUM | `prepare_removal` may discard the keys of a child that the map of the node lacks, which leaves one empty voter. A simulated partition did not show it; the heartbeats of that node have yet to be delayed. |
 | ERASE | On a busy machine, a model tester saw `erase` miss limits of 60 s and 90 s with 90 idle shards, and a deadline of 90 s missed with 20 to 41 shards under faults. |
 | ERASE | A `.rewrite` file of the Raft log whose deletion has failed may stay behind a gap. |
 | SPACE | One stuck evacuation may keep others from being admitted. A write-back does not pin its copies. |
