@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Error, ErrorKind, Result, ShardId};
+use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_shard::{Command, Outcome};
 use tiermem_transport::{CALL_TIMEOUT, Lane, PeerCall};
 
@@ -47,6 +47,16 @@ impl ReplicaHost {
         call: C,
         timeout: Duration,
     ) -> Result<C::Reply> {
+        let send_call = move |target| self.member.call(target, call.clone(), timeout);
+        self.send_to_leader(shard, send_call).await
+    }
+
+    /// As [`Self::call_leader`], with `send_call` for the call to one replica.
+    pub async fn send_to_leader<T, F: Future<Output = Result<T>>>(
+        &self,
+        shard: ShardId,
+        mut send_call: impl FnMut(NodeId) -> F,
+    ) -> Result<T> {
         let replicas = self.member.get_map().shards.get(&shard).map(|shard| shard.replicas.clone());
         let mut remaining = replicas.unwrap_or_default();
         let mut hint = self.get_shard(shard).and_then(|shard| shard.get_leader());
@@ -55,7 +65,7 @@ impl ReplicaHost {
         while let Some(target) = hint.take().or(remaining.first().copied()) {
             remaining.retain(|node| *node != target);
             tried.push(target);
-            match self.member.call(target, call.clone(), timeout).await {
+            match send_call(target).await {
                 Err(error)
                     if matches!(error.kind(), ErrorKind::NotLeader | ErrorKind::Unavailable) =>
                 {

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use clap::Subcommand;
+use clap::{Arg, Subcommand};
 use serde_json::json;
 use tiermem_client::api::ArchiveClaim;
 
@@ -14,8 +14,10 @@ use crate::output::{escape_text, print_json, print_table};
 #[derive(Subcommand)]
 pub enum ClaimCommand {
     /// List the claims of this cluster and its copies on the archive
+    #[command(mut_arg("timeout", extend_default_timeout))]
     Claims(ReportArguments),
     /// Declare that a copy never runs again, so that the packs which only it needs are deleted
+    #[command(mut_arg("timeout", extend_default_timeout))]
     Forget {
         /// ID of its claim, from `tiermem archive claims`
         claim: String,
@@ -24,10 +26,16 @@ pub enum ClaimCommand {
     },
     /// After a move or a restore, declare that the original and all other copies never run again.
     /// The packs that only they need are deleted. It also accepts an archive that has lost its contents
+    #[command(mut_arg("timeout", extend_default_timeout))]
     TakeOwnership {
         #[command(flatten)]
         connection: Connection,
     },
+}
+
+/// Each of these commands waits for a series of archive requests.
+fn extend_default_timeout(timeout: Arg) -> Arg {
+    timeout.default_value("60s")
 }
 
 impl ClaimCommand {

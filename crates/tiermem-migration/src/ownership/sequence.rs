@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_control::ArchiveCommand;
 use tiermem_proto::{Result, ShardId};
+use tiermem_storage::pack::get_sequence_step;
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,7 +24,7 @@ const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Uploads must continue without the control group.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(30);
-/// The markers of this many numbers share one listing for their deletion.
+/// The markers of this many advances share one listing for their deletion.
 const MAX_OBSOLETE_COUNT: u64 = 16;
 
 /// Asks the control leader for an advance.
@@ -75,7 +76,7 @@ async fn advance_as_leader(manager: &ClaimManager, change_age: Duration) -> Resu
         _ => {}
     }
     let start_time = Instant::now();
-    let result = manager.store.packs.advance_sequence().await;
+    let result = manager.store.packs.advance_sequence(get_ownership(manager).is_copy).await;
     match &result {
         Ok(()) => record_sequence(manager).await?,
         Err(error) => tracing::debug!(%error, "cannot advance the sequence number of the archive"),
@@ -117,13 +118,14 @@ async fn run_maintenance(manager: Arc<ClaimManager>) {
         if manager.is_claim_confirmed.load(Ordering::Relaxed) {
             call_for_advance(&manager, BACKGROUND_TIMEOUT).await;
         }
-        // A copy deletes no object. The nodes have received the number of the previous round.
+        let is_copy = get_ownership(&manager).is_copy;
+        // The nodes have received the number of the previous round.
         if manager.has_decided_history()
-            && !get_ownership(&manager).is_copy
-            && recorded_sequence > cleaned_sequence + MAX_OBSOLETE_COUNT
+            && recorded_sequence
+                > cleaned_sequence + MAX_OBSOLETE_COUNT * get_sequence_step(is_copy)
         {
             // The next listing finds the markers whose deletion has failed.
-            let _ = manager.store.packs.delete_markers_before(recorded_sequence).await;
+            let _ = manager.store.packs.delete_markers_before(recorded_sequence, is_copy).await;
             cleaned_sequence = recorded_sequence;
         }
         recorded_sequence = manager.member.get_map().extension.archive.sequence;

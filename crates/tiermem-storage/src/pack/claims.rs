@@ -79,6 +79,20 @@ impl PackStore {
         path: &Path,
         send_request: impl Fn() -> F,
     ) -> Result<T> {
+        self.send_request_with_progress(operation, path, &Progress::default(), send_request).await
+    }
+
+    /// As [`Self::send_claim_request`], for a `send_request` that records its `progress`.
+    pub(super) async fn send_request_with_progress<
+        T,
+        F: Future<Output = object_store::Result<T>>,
+    >(
+        &self,
+        operation: ArchiveOperation,
+        path: &Path,
+        progress: &Progress,
+        send_request: impl Fn() -> F,
+    ) -> Result<T> {
         let start_attempt = |_| {
             let mut traffic = self.client.traffic.lock();
             traffic.claim_requests += 1;
@@ -86,9 +100,9 @@ impl PackStore {
                 u64::from(matches!(operation, ArchiveOperation::Write | ArchiveOperation::List));
             send_request().map_err(AttemptError::from)
         };
-        let (overlap, progress) = (self.client.overlap_on_stall(), Progress::default());
+        let overlap = self.client.overlap_on_stall();
         let description = || format!("{operation:?} {path}");
-        run_attempts(&description, overlap, &progress, start_attempt).await
+        run_attempts(&description, overlap, progress, start_attempt).await
     }
 
     /// Reports and returns the `error` of a claim request that keeps `operation` on a pack from starting.

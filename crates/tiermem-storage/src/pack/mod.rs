@@ -53,6 +53,7 @@ pub use self::identity::ExpectedArchive;
 pub use self::latency::PROBE_INTERVAL;
 pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
+pub use self::sequence::get_sequence_step;
 use self::single_flight::SingleFlight;
 pub use self::tombstone::OpenRequests;
 pub use self::verification::SentPack;

@@ -4,6 +4,9 @@
 //! is at the highest number that is complete together with its predecessor, so a PUT that reaches an
 //! outdated copy does not make it current. Invariant: the number of an archive never decreases, whichever
 //! copies or restores of the cluster advance it.
+//!
+//! The owner advances to the next multiple of `OWNER_STEP`, and a copy or clone of the cluster by 1. So a
+//! drill on a copy of the archive does not reach the next number of the owner.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -12,12 +15,15 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, PutOptions, path::Path};
 
+use super::retry::Progress;
 use super::striped::ServiceIndex;
 use super::{ArchiveOperation, PackStore};
 use crate::{Result, StorageError};
 
+/// A copy of the cluster needs more than two years for this many advances.
+const OWNER_STEP: u64 = 1 << 24;
 /// Exceeds the difference between the numbers that two nodes of a cluster know.
-const ADOPTION_STEP: u64 = 1 << 20;
+const ADOPTION_STEP: u64 = OWNER_STEP << 20;
 const DELETION_CONCURRENCY: usize = 8;
 
 /// Returns the number and the service count of a marker.
@@ -26,14 +32,34 @@ fn parse_marker(path: &Path) -> Option<(u64, usize)> {
     Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?))
 }
 
-fn compute_sequence(markers: &BTreeSet<Path>) -> u64 {
+/// The largest increase of the sequence number by one advance.
+pub fn get_sequence_step(is_copy: bool) -> u64 {
+    if is_copy { 1 } else { OWNER_STEP }
+}
+
+fn is_copy_sequence(sequence: u64) -> bool {
+    !sequence.is_multiple_of(OWNER_STEP)
+}
+
+/// The lowest number from which one advance reaches `sequence`.
+fn compute_min_predecessor(sequence: u64) -> u64 {
+    sequence.saturating_sub(get_sequence_step(is_copy_sequence(sequence)))
+}
+
+fn find_complete_numbers(markers: &BTreeSet<Path>) -> BTreeSet<u64> {
     let mut counts = BTreeMap::new();
     for marker in markers.iter().filter_map(parse_marker) {
         *counts.entry(marker).or_insert(0) += 1;
     }
     let complete = counts.into_iter().filter(|((_, expected), actual)| actual == expected);
-    let numbers = BTreeSet::from_iter(complete.map(|((number, _), _)| number).chain([0]));
-    numbers.range(1..).rfind(|number| numbers.contains(&(*number - 1))).copied().unwrap_or(0)
+    BTreeSet::from_iter(complete.map(|((number, _), _)| number).chain([0]))
+}
+
+fn compute_sequence(markers: &BTreeSet<Path>) -> u64 {
+    let numbers = find_complete_numbers(markers);
+    let has_predecessor =
+        |&number: &u64| numbers.range(compute_min_predecessor(number)..number).next().is_some();
+    numbers.iter().copied().rfind(has_predecessor).unwrap_or(0)
 }
 
 impl PackStore {
@@ -53,10 +79,29 @@ impl PackStore {
         (0..count).map(|index| format_path(index).into()).collect()
     }
 
-    async fn list_markers(&self) -> Result<BTreeSet<Path>> {
+    /// Lists the markers from the predecessors of `sequence` on, until `is_sufficient` accepts them.
+    async fn list_markers(
+        &self,
+        sequence: u64,
+        is_sufficient: impl Fn(&BTreeSet<Path>) -> bool,
+    ) -> Result<BTreeSet<Path>> {
         let prefix = Path::from(format!("{}/sequence", self.cluster_id));
-        let list = || self.client.store.list(Some(&prefix)).map_ok(|o| o.location).try_collect();
-        self.send_claim_request(ArchiveOperation::List, &prefix, list).await
+        let offset = Path::from(format!("{prefix}/{:020}", compute_min_predecessor(sequence)));
+        let progress = Progress::default();
+        let list = || async {
+            let mut markers = BTreeSet::new();
+            let mut listing = self.client.store.list_with_offset(Some(&prefix), &offset);
+            while let Some(object) = listing.try_next().await? {
+                progress.record();
+                markers.insert(object.location);
+                // The checks must not take quadratic time.
+                if markers.len().is_power_of_two() && is_sufficient(&markers) {
+                    break;
+                }
+            }
+            Ok(markers)
+        };
+        self.send_request_with_progress(ArchiveOperation::List, &prefix, &progress, list).await
     }
 
     async fn write_markers(&self, sequence: u64) -> Result<()> {
@@ -82,9 +127,10 @@ impl PackStore {
                 result => return result.map(|_| true),
             }
         }
+        let is_sufficient = |markers: &BTreeSet<Path>| compute_sequence(markers) >= sequence;
         // A listing can miss the markers that are being replaced.
-        Ok(compute_sequence(&self.list_markers().await?) >= sequence
-            || compute_sequence(&self.list_markers().await?) >= sequence)
+        Ok(is_sufficient(&self.list_markers(sequence, is_sufficient).await?)
+            || is_sufficient(&self.list_markers(sequence, is_sufficient).await?))
     }
 
     /// Fails, and reports reads as failing, if the archive is an outdated copy.
@@ -104,14 +150,14 @@ impl PackStore {
         )))
     }
 
-    /// Makes all earlier copies of the archive outdated.
-    pub async fn advance_sequence(&self) -> Result<()> {
+    /// Makes all earlier copies of the archive outdated. `is_copy` is the role of this cluster.
+    pub async fn advance_sequence(&self, is_copy: bool) -> Result<()> {
         // Another leader or another copy of the cluster may have advanced the number.
-        match compute_sequence(&self.list_markers().await?) {
+        match compute_sequence(&self.list_markers(self.get_min_sequence(), |_| false).await?) {
             listed if listed >= self.get_min_sequence() => self.raise_min_sequence(listed),
             _ => self.check_sequence().await?,
         }
-        let sequence = self.get_min_sequence() + 1;
+        let sequence = (self.get_min_sequence() + 1).next_multiple_of(get_sequence_step(is_copy));
         self.write_markers(sequence).await?;
         // Another archive may have taken the address since the first check.
         self.check_sequence().await?;
@@ -129,12 +175,17 @@ impl PackStore {
         Ok(())
     }
 
-    /// Deletes the markers that neither `sequence` nor a later number needs.
-    pub async fn delete_markers_before(&self, sequence: u64) -> Result<()> {
-        let mut markers = self.list_markers().await?;
+    /// Deletes the markers that neither `sequence` nor a later number needs. With `is_copy`, it keeps
+    /// those of the owner.
+    pub async fn delete_markers_before(&self, sequence: u64, is_copy: bool) -> Result<()> {
+        let mut markers = self.list_markers(0, |_| false).await?;
         let sequence = sequence.min(compute_sequence(&markers));
+        let predecessor =
+            *find_complete_numbers(&markers).range(..sequence).next_back().unwrap_or(&0);
         markers.retain(|path| {
-            parse_marker(path).is_some_and(|(number, _)| number < sequence.saturating_sub(1))
+            parse_marker(path).is_some_and(|(number, _)| {
+                number < predecessor && (!is_copy || is_copy_sequence(number))
+            })
         });
         let delete_marker = |path: Path| async move {
             let delete = || self.client.store.delete(&path);
@@ -170,9 +221,9 @@ mod tests {
     async fn outdated_copy_of_any_service_is_refused() {
         let [first, second, appended] = [(); 3].map(|()| Arc::new(InMemory::new()));
         let packs = create_store(&[&first, &second], 0);
-        packs.advance_sequence().await.unwrap();
+        packs.advance_sequence(false).await.unwrap();
         let [old_first, old_second] = [&first, &second].map(|store| Arc::new(store.fork()));
-        packs.advance_sequence().await.unwrap();
+        packs.advance_sequence(false).await.unwrap();
         let cases: [(&[_], _); 4] = [
             (&[&second, &first], true),
             (&[&first, &second, &appended], true),
@@ -180,7 +231,7 @@ mod tests {
             (&[&first, &old_second], false),
         ];
         for (index, (services, expected)) in cases.into_iter().enumerate() {
-            let result = create_store(services, 2).check_sequence().await;
+            let result = create_store(services, 2 * OWNER_STEP).check_sequence().await;
             assert_eq!(result.is_ok(), expected, "index={index}");
         }
     }
@@ -190,12 +241,12 @@ mod tests {
         let [first, second, empty] = [(); 3].map(|()| Arc::new(InMemory::new()));
         let packs = create_store(&[&first, &second], 0);
         packs.check_identity(ArchiveOperation::Write).await.unwrap();
-        packs.advance_sequence().await.unwrap();
+        packs.advance_sequence(false).await.unwrap();
         for object in first.list(None).try_collect::<Vec<_>>().await.unwrap() {
             let body = first.get(&object.location).await.unwrap().bytes().await.unwrap();
             second.put(&object.location, body.into()).await.unwrap();
         }
-        packs.advance_sequence().await.unwrap();
+        packs.advance_sequence(false).await.unwrap();
         let restarted = create_store(&[&empty, &second], packs.get_min_sequence());
         restarted.check_identity(ArchiveOperation::Write).await.unwrap_err();
         assert_eq!(empty.list(None).count().await, 0);
@@ -203,27 +254,45 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn misdirected_marker_does_not_make_a_copy_current() {
-        let service = Arc::new(InMemory::new());
-        let packs = create_store(&[&service], 2);
-        packs.write_markers(1).await.unwrap();
-        packs.write_markers(3).await.unwrap();
-        packs.advance_sequence().await.unwrap_err();
-        packs.adopt_sequence().await.unwrap();
-        create_store(&[&service], 10).check_sequence().await.unwrap();
+        for is_copy in [false, true] {
+            let (service, step) = (Arc::new(InMemory::new()), get_sequence_step(is_copy));
+            let packs = create_store(&[&service], 2 * step);
+            packs.write_markers(step).await.unwrap();
+            packs.write_markers(3 * step).await.unwrap();
+            packs.advance_sequence(is_copy).await.unwrap_err();
+            packs.adopt_sequence().await.unwrap();
+            create_store(&[&service], 10 * step).check_sequence().await.unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn owner_and_copy_accept_their_archive_after_any_order_of_advances() {
+        for schedule in 0..64 {
+            let [first, second] = [(); 2].map(|()| Arc::new(InMemory::new()));
+            let stores = [(); 2].map(|()| create_store(&[&first, &second], 0));
+            for is_copy in (0..6).map(|index| (schedule >> index) & 1 == 1) {
+                let packs = &stores[usize::from(is_copy)];
+                packs.advance_sequence(is_copy).await.unwrap();
+                packs.delete_markers_before(packs.get_min_sequence(), is_copy).await.unwrap();
+                for packs in &stores {
+                    packs.check_sequence().await.unwrap();
+                }
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn lagging_cluster_continues_after_the_deletion_of_its_markers() {
         let service = Arc::new(InMemory::new());
         let [original, copy] = [(); 2].map(|()| create_store(&[&service], 0));
-        copy.advance_sequence().await.unwrap();
+        copy.advance_sequence(false).await.unwrap();
         for _ in 0..4 {
-            original.advance_sequence().await.unwrap();
+            original.advance_sequence(false).await.unwrap();
         }
-        original.delete_markers_before(5).await.unwrap();
-        assert_eq!(original.list_markers().await.unwrap().len(), 2);
+        original.delete_markers_before(5 * OWNER_STEP, false).await.unwrap();
+        assert_eq!(original.list_markers(0, |_| false).await.unwrap().len(), 2);
         copy.check_sequence().await.unwrap();
-        copy.advance_sequence().await.unwrap();
-        assert_eq!(copy.get_min_sequence(), 6);
+        copy.advance_sequence(false).await.unwrap();
+        assert_eq!(copy.get_min_sequence(), 6 * OWNER_STEP);
     }
 }

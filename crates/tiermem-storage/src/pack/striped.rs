@@ -127,6 +127,15 @@ impl ObjectStore for StripedStore {
         stream::select_all(self.0.iter().map(|store| store.list(prefix))).boxed()
     }
 
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        stream::select_all(self.0.iter().map(|store| store.list_with_offset(prefix, offset)))
+            .boxed()
+    }
+
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let listings = self.0.iter().map(|store| store.list_with_delimiter(prefix));
         let mut listings = try_join_all(listings).await?;

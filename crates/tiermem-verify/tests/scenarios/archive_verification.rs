@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
-use tiermem_proto::Tier;
-use tiermem_verify::simulation::{ArchiveFaults, ObjectFaults};
+use tiermem_proto::{Tier, api};
+use tiermem_verify::simulation::{ArchiveFaults, ObjectFaults, SimulatedClient};
+use tiermem_verify::workload::Workload;
 
 use crate::cluster_copies::list_problems;
 use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
@@ -125,6 +126,45 @@ fn copy_of_the_archive_that_is_one_second_old_takes_no_pack() {
         check_recent_copy_is_refused(scenario, false).await
     });
     result.unwrap();
+}
+
+/// Restores a cluster on a copy of the archive, which then has more changes than the real archive.
+fn check_archive_of_a_drill_is_refused(is_clone: bool) -> Result<()> {
+    run_script(async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        source.power_off_all();
+        let drill = source.create_empty_nodes(5, source.archive.fork(0));
+        drill.restore(api::RestoreRequest { is_clone, ..Default::default() }).await?;
+        let workload = Workload::new(scenario.workload.options.clone());
+        let client = SimulatedClient::new(drill.clone());
+        for _ in 0..10 {
+            workload.commit(&client, 9, scenario.build_turn()).await;
+            workload.move_group(&client, 9, Tier::Archive).await?;
+            sleep_seconds(6).await;
+        }
+        drill.power_off_all();
+        // The start advances the sequence number of the real archive.
+        scenario.wait_until_healthy().await?;
+        sleep_seconds(20).await;
+        let volume = source.archive.objects().fork();
+        replace_volume(scenario, drill.archive.objects()).await?;
+        check_refused_move(scenario, 1).await.context("the outdated copy was accepted")?;
+        replace_volume(scenario, &volume).await?;
+        scenario.move_group(1, Tier::Archive).await
+    })
+}
+
+#[test]
+fn copy_of_the_archive_on_which_a_clone_has_run_takes_no_pack() -> Result<()> {
+    check_archive_of_a_drill_is_refused(true)
+}
+
+#[test]
+#[should_panic(expected = "the outdated copy was accepted")]
+fn copy_of_the_archive_on_which_another_owner_has_run_takes_no_pack() {
+    check_archive_of_a_drill_is_refused(false).unwrap();
 }
 
 async fn append_service(scenario: &Scenario) -> Result<Arc<InMemory>> {

@@ -1,5 +1,6 @@
 //! Copies of a whole cluster that run before, after and beside their original.
 
+mod archive_requests;
 mod identities;
 mod known_issues;
 mod mixed_nodes;
