@@ -7,8 +7,7 @@ item is lost, but a rollback keeps encrypted output, and restores the history af
 Matching every session of the process was rejected: it would refuse unrelated clears, and such a refusal would suppress a needed rollback.
 A second clear cannot be told from a retry, after which the rollback is needed. The expected failures are in `test_openai_agents_dispatch.py`.
 
-The transaction of ADAPTER-51 cannot include such calls: one of them may be another writer's, which would be acknowledged and then discarded.
-Refusing them would fail every compaction through such a class. They therefore commit at once, and a clear that outlives a cancellation can
-still empty the session. The transaction adds one case: if a class clears in the context, but adds copies of the items outside it, a rollback
-duplicates the history. Skipping the rollback would instead empty a mirror in another store. Both are expected failures in
-`test_openai_agents_transactions.py`.
+The fix of ADAPTER-51 cannot refuse such calls, because one of them may be another writer's. A clear that outlives a cancellation can
+therefore still empty the session (expected failures in `test_openai_agents_transactions.py`). The fix of ADAPTER-59 adds
+one case: a subclass reads in the context, clears through another instance outside it, and fails before its `clear_session` returns.
+Its expected failure is `test_rollback_undoes_its_own_clear_outside_the_context[False]`.

@@ -4,14 +4,16 @@
 
 **Cause.** The SDK saw an unchanged history and skipped its rollback. The running clear then committed by itself.
 
-**Fix.** A clear in the context of a replacement commits nothing. It checks the version that was read and begins a transaction: a buffer
-that serves the later reads, appends, pops and clears of that replacement. The buffer replaces the history in one commit when the SDK's
-step succeeds. The rollback still runs, for the caches and mirrors of the class, but changes only the buffer. A write that arrives after
-the replacement has failed raises `ConflictError`. Calls outside the context are ADAPTER-50.
+**Fix.** Each write in the context of a replacement registers a future, and the rollback waits for those before it reads the history.
+That needs a fifth wrapped method of the SDK. After the failure, two kinds of write in that context raise `ConflictError`: an append of an
+output item, and a clear or pop of the compacted session if the replacement has committed no clear. Other writes pass, because a worker task
+that the replacement has started keeps its context and may run the rollback. Calls outside the context are ADAPTER-50, and late copies of
+the output are ADAPTER-60.
 
-**Test.** In `test_openai_agents_transactions.py`, `test_call_after_a_cancellation_is_refused` and 17 of the 30 seeds of
-`test_random_cancellations_keep_the_history_and_concurrent_items` were seen to fail without the fix.
-`test_rollback_keeps_a_concurrent_item` expected the history after the concurrent item; with the context it now requires the original order.
+**Test.** In `test_openai_agents_transactions.py`, `test_call_after_a_cancellation_is_refused` was seen to fail without a fix.
+`test_random_cancellations_keep_the_history_and_concurrent_items` and `test_rollback_runs_in_a_worker_that_the_replacement_has_started`
+cover it too.
 
-**Cost.** The output must fit in one commit, even if the class adds it in parts. A long-lived task that a failed replacement has started
-inherits its context, and cannot write to that session or clear any. Several sessions of one class commit one after the other.
+**Cost.** A long-lived task that a replacement has started cannot clear or pop that session if the replacement failed without a clear.
+
+**Failed attempt.** [A write buffer](attempt-adapter-51-write-buffer.md).

@@ -4,6 +4,10 @@
 
 **Cause.** The rollback appended everything after the common prefix of the old and the current history, which was empty.
 
-**Fix.** In the context of the compaction, a rollback stores nothing (ADAPTER-51). Outside it, it appends only absent items. No cost.
+**Fix.** The rollback appends only absent items, counted as a multiset. It is skipped if a subclass reads an unchanged group version.
 
-**Test.** `test_rollback_after_an_expiry_duplicates_nothing`, seen to fail without the fix.
+**Test.** `test_rollback_after_an_expiry_duplicates_nothing`, seen to fail without a fix.
+
+**Cost.** Below a wrapper class of the application, an item that expired during the failed clear counts as absent, and is appended again.
+
+**Failed attempt.** [A write buffer](attempt-adapter-51-write-buffer.md).

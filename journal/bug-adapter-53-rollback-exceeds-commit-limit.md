@@ -4,9 +4,10 @@
 
 **Cause.** The rollback appended the history in one commit, which was refused. Its removal of the output also rewrote all other items.
 
-**Fix.** In the context of the compaction, the history is not deleted before success (ADAPTER-51). Outside it, a rollback halves an append
-that exceeds a limit, and rewrites only the items after the output.
+**Fix.** A rollback halves an append that exceeds a limit, and rewrites only the items after the output.
 
 **Test.** `test_failure_keeps_more_items_than_fit_in_a_commit`, seen to fail without the fix.
 
 **Cost.** An oversized append during a rollback is not atomic.
+
+**Failed attempt.** [A write buffer](attempt-adapter-51-write-buffer.md).

@@ -117,7 +117,7 @@ def test_compaction_keeps_a_concurrent_clear(request, sessions, event):
 @pytest.mark.parametrize(
     "event", ["before clear_session", "after clear_session", "before add_items", "after add_items"]
 )
-def test_rollback_keeps_a_concurrent_item(sessions, dispatch_call, event):
+def test_rollback_keeps_a_concurrent_item(sessions, event):
     async def add_and_fail():
         await sessions.other.add_items([ITEM])
         raise OSError("injected")
@@ -125,9 +125,7 @@ def test_rollback_keeps_a_concurrent_item(sessions, dispatch_call, event):
     sessions.hooks[event] = add_and_fail
     with pytest.raises(OSError, match="injected"):
         asyncio.run(sessions.compacting.run_compaction())
-    has_context = dispatch_call not in (run_in_empty_context, run_in_thread)
-    is_unchanged = has_context or event == "before clear_session"
-    expected = [*HISTORY, ITEM] if is_unchanged else [ITEM, *HISTORY]
+    expected = [*HISTORY, ITEM] if event == "before clear_session" else [ITEM, *HISTORY]
     assert [i for i in asyncio.run(sessions.other.get_items()) if i != SUMMARY] == expected
 
 

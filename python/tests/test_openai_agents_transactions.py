@@ -1,6 +1,7 @@
-"""A replacement through a session class of the application commits once, or not at all."""
+"""A replacement through a session class of the application leaves the history or the output."""
 
 import asyncio
+import contextvars
 import random
 from contextlib import suppress
 
@@ -16,6 +17,11 @@ WITHOUT_CONTEXT = pytest.mark.xfail(
     strict=True,
     raises=(AssertionError, pytest.fail.Exception),
     reason="ADAPTER-50: the session cannot tell the compaction's calls from other calls",
+)
+AMBIGUOUS_CALL = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="ADAPTER-60: the session keeps the items if it cannot identify the caller of a write",
 )
 
 
@@ -93,7 +99,6 @@ def test_failure_keeps_more_items_than_fit_in_a_commit(create_session, name_with
     assert asyncio.run(session.get_items()) == HISTORY + [ITEM] * 10_000
 
 
-@WITHOUT_CONTEXT
 def test_rollback_that_adds_copies_without_the_context_duplicates_nothing(create_session):
     async def add_copies(self, items):
         if items == [SUMMARY]:
@@ -157,6 +162,134 @@ def test_sdk_session_with_the_same_id_keeps_its_rollback(create_session, monkeyp
     session.close()
 
 
+@pytest.mark.parametrize("failing_name", ["clear_session", "add_items"])
+def test_rollback_restores_popped_items(create_session, failing_name):
+    async def clear_session(self):
+        while await self.pop_item():
+            if failing_name == "clear_session":
+                raise OSError("injected")
+
+    async def add_items(self, items):
+        if items == [SUMMARY]:
+            raise OSError("injected")
+        await TiermemSession.add_items(self, items)
+
+    session = create_session(clear_session=clear_session, add_items=add_items)
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(session).run_compaction())
+    assert asyncio.run(session.get_items()) == HISTORY
+
+
+def test_output_is_visible_when_add_items_returns(create_session):
+    cached_items = []
+
+    async def add_items(self, items):
+        await TiermemSession.add_items(self, items)
+        cached_items.extend(await run_in_empty_context(self.get_items()))
+
+    asyncio.run(wrap_session(create_session(add_items=add_items)).run_compaction())
+    assert cached_items == [SUMMARY]
+
+
+def test_cancellation_keeps_a_copy_in_another_session(create_session, client, namespace):
+    backup = TiermemSession("backup", client, namespace=namespace)
+
+    async def clear_session(self):
+        await backup.clear_session()
+        await backup.add_items(await self.get_items())
+        await TiermemSession.clear_session(self)
+
+    async def add_items(self, items):
+        await TiermemSession.add_items(self, items)
+        asyncio.get_running_loop().call_soon(asyncio.current_task().cancel)
+
+    session = create_session(clear_session=clear_session, add_items=add_items)
+    with suppress(asyncio.CancelledError):
+        asyncio.run(wrap_session(session).run_compaction())
+    assert [asyncio.run(s.get_items()) for s in (session, backup)] == [[SUMMARY], HISTORY]
+
+
+def test_compaction_runs_after_a_cancelled_one(create_session):
+    session, tasks = create_session(), []
+
+    class CancellingSession(ForwardingSession):
+        async def add_items(self, items):
+            await session.add_items(items)
+            asyncio.get_running_loop().call_soon(tasks[0].cancel)
+
+    async def run_scenario():
+        compacting = wrap_session(CancellingSession(lambda: [session]))
+        tasks.append(asyncio.create_task(compacting.run_compaction()))
+        await asyncio.wait(tasks)
+        await compacting.add_items([ITEM])
+        await compacting.run_compaction({"force": True})
+        assert await session.get_items() == [SUMMARY]
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_subclass", [True, pytest.param(False, marks=AMBIGUOUS_CALL)])
+def test_rollback_keeps_a_concurrent_clear(create_session, is_subclass):
+    async def clear_session(self):
+        await run_in_empty_context(create_session().clear_session())
+        raise OSError("injected")
+
+    session = create_session(clear_session=clear_session)
+    compacting = wrap_session(session if is_subclass else ForwardingSession(lambda: [session]))
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(compacting.run_compaction())
+    assert asyncio.run(session.get_items()) == []
+
+
+@pytest.mark.parametrize("is_same_instance", [True, pytest.param(False, marks=WITHOUT_CONTEXT)])
+def test_rollback_undoes_its_own_clear_outside_the_context(create_session, is_same_instance):
+    async def clear_session(self):
+        instance = self if is_same_instance else create_session()
+        await run_in_empty_context(TiermemSession.clear_session(instance))
+        raise OSError("injected")
+
+    session = create_session(clear_session=clear_session)
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(session).run_compaction())
+    assert asyncio.run(session.get_items()) == HISTORY
+
+
+def test_rollback_runs_in_a_worker_that_the_replacement_has_started(create_session):
+    contexts = []
+
+    def create_method(name):
+        async def call_method(self, *args):
+            contexts.append(contextvars.copy_context())
+            if args == ([SUMMARY],):
+                raise OSError("injected")
+            await contexts[0].run(asyncio.create_task, getattr(TiermemSession, name)(self, *args))
+
+        return call_method
+
+    session = create_session(**{n: create_method(n) for n in ("add_items", "clear_session")})
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(session).run_compaction())
+    asyncio.run(session.add_items([ITEM]))
+    assert asyncio.run(session.get_items()) == [*HISTORY, ITEM]
+
+
+@AMBIGUOUS_CALL
+def test_copy_of_the_output_is_refused_after_the_rollback(create_session):
+    contexts = []
+
+    async def add_items(self, items):
+        if items == [SUMMARY]:
+            contexts.append(contextvars.copy_context())
+            raise OSError("injected")
+        await TiermemSession.add_items(self, items)
+
+    with pytest.raises(OSError, match="injected"):
+        asyncio.run(wrap_session(create_session(add_items=add_items)).run_compaction())
+    with suppress(ConflictError):
+        contexts[0].run(asyncio.run, create_session().add_items([dict(SUMMARY)]))
+    assert asyncio.run(create_session().get_items()) == HISTORY
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_random_cancellations_keep_the_history_and_concurrent_items(create_session, seed):
     generator = random.Random(seed)
@@ -201,4 +334,9 @@ def test_random_cancellations_keep_the_history_and_concurrent_items(create_sessi
 
     asyncio.run(run_scenario())
     items = asyncio.run(create_session().get_items())
-    assert items in (HISTORY + added_items, [SUMMARY, *added_items])
+    # An item that is added after the clear precedes the output or the restored history.
+    assert items in [
+        added_items[:index] + result + added_items[index:]
+        for result in (HISTORY, [SUMMARY])
+        for index in range(len(added_items) + 1)
+    ]

@@ -4,19 +4,19 @@ Below a session class of the application, a compaction is a sequence of ordinary
 of the SDK reaches the session. Importing this module therefore wraps the steps of
 `OpenAIResponsesCompactionSession`. A compaction that involves no `TiermemSession` is unaffected.
 
-The rule: a clear in the context of a replacement begins a transaction, which buffers the later
-calls and commits when the replacement succeeds. The SDK's rollback changes only that buffer.
-
-A call outside the context matches a step by its session ID. It may come from another writer, so it
-commits at once: a clear requires the version that the compaction has read, and needs a rollback.
+The rule: while a compaction replaces the items of a session, a clear requires the version that the
+compaction has read. A call matches a step by its session ID, in any task or thread, or by its
+context, which also proves that it comes from the compaction and not from another writer.
+Each write commits before it returns, and a rollback first waits for those that are running.
 """
 
 from __future__ import annotations
 
+import asyncio
 import functools
-import operator
 import warnings
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -35,19 +35,11 @@ _Method: TypeAlias = Callable[..., Awaitable[Any]]
 
 @dataclass
 class Clear:
-    """A call of `clear_session` during a replacement."""
+    """A call of `clear_session` during a replacement. An atomic replacement defers it."""
 
     address: Address
     is_in_context: bool
-    outcome: Literal["unknown", "committed", "refused"] = "unknown"
-
-
-@dataclass
-class Transaction:
-    """The encoded items that replace the history when they are passed to `commit`."""
-
-    commit: Callable[[list[bytes]], Awaitable[None]] | None = None
-    values: list[bytes] = field(default_factory=list)
+    outcome: Literal["unknown", "committed", "refused", "deferred"] = "unknown"
 
 
 @dataclass
@@ -56,19 +48,17 @@ class Compaction:
 
     Attributes:
         inputs: The end of each read that may have become the input of the model.
-        added_values: The encoded items of the output that were appended without a transaction.
+        added_values: The encoded items that the replacement has tried to add.
+        own_address: The address of `unwrap_session()`, if that instance has read in the context.
+        skips_rollback: `own_address` is unchanged, or another writer has cleared it.
     """
 
     wrapper: Any
     inputs: dict[Address, list[Tail]] = field(default_factory=dict)
     clears: list[Clear] = field(default_factory=list)
     added_values: dict[Address, list[bytes]] = field(default_factory=dict)
-    transactions: dict[Address, Transaction] = field(default_factory=dict)
-    state: Literal["open", "succeeded", "failed"] = "open"
-
-    def check_open(self) -> None:
-        if self.state != "open":
-            raise ConflictError("the call belongs to a compaction that has ended, so it is refused")
+    own_address: Address | None = None
+    skips_rollback: bool = False
 
     def list_own_clears(self) -> list[Clear]:
         """If the context reaches the session, the clears outside it come from other writers."""
@@ -87,45 +77,52 @@ class Compaction:
 
 @dataclass(eq=False)
 class Step:
-    """A running method of `compaction`, which adds `output_items`. "run" encloses the others."""
+    """A running method of `compaction`. The phase "run" encloses the others."""
 
     compaction: Compaction
     phase: Phase
     output_items: Sequence[Any]
+    writes: list[Future[None]] = field(default_factory=list)
+    has_failed: bool = False
 
     def is_in_context(self) -> bool:
         return _context_step.get() is self
 
-    def record_read(self, address: Address, tail: Tail) -> None:
+    def record_read(self, session: object, address: Address, tail: Tail) -> None:
         """Keep a read of the input, or else the first read of the session by the compaction."""
         inputs = self.compaction.inputs
+        if self.is_in_context() and session is self.compaction.unwrap_session():
+            if self.phase in ("run", "read"):
+                self.compaction.own_address = address
+            elif self.phase == "restore" and address == self.compaction.own_address:
+                self.compaction.skips_rollback |= 0 < tail.version == inputs[address][0].version
         if self.phase == "read" or (self.is_in_context() and address not in inputs):
             end = tail._replace(names=tail.names[-1:], items=[])
             inputs.setdefault(address, []).append(end)
 
     def record_append(self, address: Address, items: list[Any], values: list[bytes]) -> None:
         """Keep the `values` of those `items` that come from the replacement, for its rollback."""
-        # After a clear in the context, an equal item outside it may be that of another writer.
-        is_same = operator.is_ if address in self.compaction.transactions else operator.eq
         self.compaction.added_values.setdefault(address, []).extend(
             value
             for item, value in zip(items, values, strict=True)
-            if self.is_in_context() or any(is_same(item, output) for output in self.output_items)
+            if self.is_in_context() or item in self.output_items
         )
+
+    def is_replacement_write(self, address: Address, items: list[Any] | None) -> bool:
+        """Return whether an append of `items`, or a deletion if `None`, is part of this step.
+
+        The context is no proof: a worker task that the step has started keeps it for later calls.
+        """
+        if items is not None:
+            return not set(map(id, items)).isdisjoint(map(id, self.output_items))
+        inputs, clears = self.compaction.inputs, self.compaction.clears
+        return (address in inputs or not inputs) and Clear(address, True, "committed") not in clears
 
 
 _context_step: ContextVar[Step | None] = ContextVar("compaction_step", default=None)
 
 _running_steps: dict[int, Step] = {}
 """The innermost step by the `id` of its wrapper, which runs one compaction at a time."""
-
-
-def find_calling_compaction() -> Compaction | None:
-    """Return the compaction whose running or failed replacement has started the current call."""
-    step = _context_step.get()
-    if step and step.phase in ("replace", "restore") and step.compaction.state != "succeeded":
-        return step.compaction
-    return None
 
 
 def find_steps(session_id: str, phase: Phase | None = None) -> list[Step]:
@@ -139,6 +136,30 @@ def find_steps(session_id: str, phase: Phase | None = None) -> list[Step]:
         return step.is_in_context() or (has_same_id and not is_sdk_storage)
 
     return [s for s in _running_steps.copy().values() if phase in (None, s.phase) and is_match(s)]
+
+
+@contextmanager
+def track_write(address: Address, items: list[Any] | None = None) -> Iterator[None]:
+    """Make the rollback of the calling replacement wait for an append of `items`, or a deletion.
+
+    Raises:
+        ConflictError: The write belongs to a replacement that has already failed.
+    """
+    step = _context_step.get()
+    if not step or step.phase != "replace":
+        yield
+        return
+    # Registration precedes the check, so a rollback in another thread cannot miss the write.
+    write: Future[None] = Future()
+    write.set_running_or_notify_cancel()
+    step.writes.append(write)
+    try:
+        if step.has_failed and step.is_replacement_write(address, items):
+            raise ConflictError("the call belongs to a compaction that has ended, so it is refused")
+        yield
+    finally:
+        step.writes.remove(write)
+        write.set_result(None)
 
 
 @contextmanager
@@ -159,62 +180,50 @@ def _enter_step(wrapper: object, phase: Phase, output_items: Sequence[Any] = ())
 def _track_step(phase: Phase, method: _Method) -> _Method:
     @functools.wraps(method)
     async def run_step(self: object, *args: Any, **kwargs: Any) -> Any:
-        with _enter_step(self, phase):
+        with _enter_step(self, phase, kwargs.get("output_items", ())):
             return await method(self, *args, **kwargs)
 
     return run_step
 
 
-def _commit_on_success(method: _Method) -> _Method:
-    @functools.wraps(method)
-    async def replace_items(self: Any, **kwargs: Any) -> None:
-        with _enter_step(self, "replace", kwargs["output_items"]):
-            compaction = _running_steps[id(self)].compaction
-            try:
-                await method(self, **kwargs)
-            except BaseException:
-                compaction.state = "failed"
-                raise
-            compaction.state, transactions = "succeeded", compaction.transactions
-            try:
-                # A conflict in a session that was read must also keep the history of its mirrors.
-                for address in sorted(transactions, key=lambda key: key not in compaction.inputs):
-                    if commit := transactions[address].commit:
-                        await commit(transactions[address].values)
-            except Exception as error:
-                # The session class may have other state, such as a cache.
-                compaction.state = "open"
-                try:
-                    await self._restore_underlying_session_items(kwargs["previous_items"], error)
-                finally:
-                    compaction.state = "failed"
-                raise
+def _track_rollback(method: _Method) -> _Method:
+    """A shielded task or a thread continues a write after the cancellation of its caller."""
 
-    return replace_items
+    @functools.wraps(method)
+    async def run_rollback(self: object, *args: Any, **kwargs: Any) -> None:
+        if step := _running_steps.get(id(self)):
+            step.has_failed = True
+            for write in step.writes.copy():
+                await asyncio.wrap_future(write)
+        with _enter_step(self, "restore"):
+            await method(self, *args, **kwargs)
+
+    return run_rollback
 
 
 def _restrict_rollback(method: _Method) -> _Method:
     """The SDK's rollback would also undo the changes of other writers."""
 
+    @_track_rollback
     @functools.wraps(method)
     async def restore_items(
         self: object, previous_items: list[Any], *args: Any, **kwargs: Any
     ) -> None:
-        with _enter_step(self, "restore", previous_items):
-            compaction = _running_steps[id(self)].compaction
-            clears = compaction.list_own_clears()
-            if {clear.outcome for clear in clears} == {"refused"}:
-                return
-            addresses = compaction.inputs.keys() | {clear.address for clear in clears}
-            for address in addresses - {c.address for c in clears if not c.is_in_context}:
-                compaction.transactions.setdefault(address, Transaction())
-            if compaction.inputs and (current_items := kwargs.get("surviving_items")):
-                # The SDK pops what follows the common prefix, but the compaction has added nothing.
-                previous_items, kwargs["surviving_items"] = list(previous_items), []
-                for item in current_items:
-                    with suppress(ValueError):
-                        previous_items.remove(item)
-            await method(self, previous_items, *args, **kwargs)
+        compaction = _running_steps[id(self)].compaction
+        outcomes = {clear.outcome for clear in compaction.list_own_clears()}
+        if outcomes and outcomes <= {"refused", "deferred"}:
+            return
+        # The SDK passes `surviving_items` only if `clear_session` has failed.
+        current_items = kwargs.get("surviving_items")
+        if current_items is not None and compaction.skips_rollback:
+            return
+        if compaction.inputs and current_items:
+            # The SDK pops what follows the common prefix, but the compaction has added nothing.
+            previous_items, kwargs["surviving_items"] = list(previous_items), []
+            for item in current_items:
+                with suppress(ValueError):
+                    previous_items.remove(item)
+        await method(self, previous_items, *args, **kwargs)
 
     return restore_items
 
@@ -223,8 +232,9 @@ def _wrap_sdk_methods() -> None:
     decorators: dict[str, Callable[[_Method], _Method]] = {
         "_run_compaction_locked": functools.partial(_track_step, "run"),
         "_ensure_compaction_candidates": functools.partial(_track_step, "read"),
-        "_replace_underlying_session_items": _commit_on_success,
+        "_replace_underlying_session_items": functools.partial(_track_step, "replace"),
         "_restore_underlying_session_items": _restrict_rollback,
+        "_restore_underlying_session_items_after_failed_clear": _track_rollback,
     }
     sdk_type = OpenAIResponsesCompactionSession
     if missing := [name for name in decorators if not hasattr(sdk_type, name)]:

@@ -58,12 +58,6 @@ def encode_items(items: Iterable[object]) -> list[bytes]:
     return [add_format_version(json.dumps(item).encode(), _FORMAT_VERSION) for item in items]
 
 
-def decode_values(values: Iterable[bytes]) -> list[Any]:
-    """The inverse of `encode_items`."""
-    header = add_format_version(b"", _FORMAT_VERSION)
-    return [json.loads(value.removeprefix(header)) for value in values]
-
-
 def _decode_item(stored: Object) -> Any:
     """Return `None` for an object that is no item. An item of a later format raises an error."""
     if _INDEX_PATTERN.fullmatch(stored.name) and has_format_version(stored):
@@ -253,13 +247,6 @@ def remove_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
         yield from backoff.wait()
 
 
-def check_versions(group: GroupBase, version: int, expected_versions: Iterable[int]) -> None:
-    if any(expected != version for expected in expected_versions):
-        raise ConflictError(
-            f"another writer changed {group!r} during the compaction, so it is not stored"
-        )
-
-
 def clear_items(group: GroupBase, expected_versions: Collection[int]) -> Operation[None]:
     """Delete the items conditionally, so that a delayed commit cannot delete later ones.
 
@@ -268,7 +255,10 @@ def clear_items(group: GroupBase, expected_versions: Collection[int]) -> Operati
     """
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
     while (version := (yield from _group.stat(group)).version) or expected_versions:
-        check_versions(group, version, expected_versions)
+        if any(expected != version for expected in expected_versions):
+            raise ConflictError(
+                f"another writer changed {group!r} during the compaction, so it is not stored"
+            )
         with suppress(ConflictError):
             ranges = [NameRange()] * keeps_group
             yield from _group.commit(

@@ -9,7 +9,6 @@ from __future__ import annotations
 import asyncio
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
@@ -57,28 +56,26 @@ class TiermemSession(SessionABC):
         if limit == 0:
             return []
         item_count = None if limit is None or limit < 0 else limit
-        with suppress(ConflictError):
-            if transaction := self._find_transaction():
-                return session_items.decode_values(transaction.values[-(item_count or 0) :])
         steps = self._find_steps()
         tail = await run_async(session_items.read_tail(self._group, item_count))
         for step in steps:
-            step.record_read(self._get_address(), tail)
+            step.record_read(self, self._get_address(), tail)
         return tail.items
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
         items = list(items)
-        if not (values := session_items.encode_items(items)):
-            return
-        if transaction := self._find_transaction() or self._find_rollback_transaction(items):
-            transaction.values.extend(values)
-        elif self._find_steps("restore"):
-            await self._run_mutation(session_items.append_batches(self._group, values))
-        else:
-            for step in self._find_steps("replace"):
-                step.record_append(self._get_address(), items, values)
-            await self._run_mutation(session_items.append_values(self._group, values))
+        with compactions.track_write(self._get_address(), items):
+            step = self._find_calling_replacement()
+            if step and self._is_replacement_atomic(step):
+                await self._atomic_replace_items(items)
+            elif values := session_items.encode_items(items):
+                for step in self._find_steps("replace"):
+                    step.record_append(self._get_address(), items, values)
+                if self._find_steps("restore"):
+                    await self._run_mutation(session_items.append_batches(self._group, values))
+                else:
+                    await self._run_mutation(session_items.append_values(self._group, values))
 
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
@@ -86,13 +83,17 @@ class TiermemSession(SessionABC):
 
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
-        address = self._get_address()
-        if compaction := compactions.find_calling_compaction():
-            compaction.check_open()
-        if compaction and (transaction := self._find_transaction()):
-            transaction.values.clear()
-            if values := compaction.added_values.pop(address, []):
-                await self._run_mutation(session_items.remove_values(self._group, values))
+        with compactions.track_write(self._get_address()):
+            # The outcome of a clear must be recorded even if the caller is cancelled.
+            await await_session_mutation(self._dispatch_clear())
+
+    async def _dispatch_clear(self) -> None:
+        address, step = self._get_address(), self._find_calling_replacement()
+        if step and self._is_replacement_atomic(step):
+            # The `add_items` that follows replaces the items in one commit.
+            step.compaction.clears.append(compactions.Clear(address, True, "deferred"))
+            if not step.output_items:
+                await self._atomic_replace_items([])
         elif compaction := self._find_cleared_compaction():
             values = compaction.added_values.get(address, [])
             await self._run_mutation(session_items.remove_values(self._group, values))
@@ -103,14 +104,17 @@ class TiermemSession(SessionABC):
         """Delete all items. During a replacement, that requires the version that it has read."""
         address, clears = self._get_address(), []
         versions: set[int] = set()
+        concurrent_compactions = []
         for step in self._find_steps("replace"):
-            versions.update(tail.version for tail in step.compaction.inputs.get(address, []))
-            clears.append(compactions.Clear(address, step.is_in_context()))
-            step.compaction.clears.append(clears[-1])
+            compaction = step.compaction
+            versions.update(tail.version for tail in compaction.inputs.get(address, []))
+            may_be_caller = step.is_in_context() or compaction.unwrap_session() is self
+            if may_be_caller or compaction.own_address != address:
+                clears.append(compactions.Clear(address, step.is_in_context()))
+                compaction.clears.append(clears[-1])
+            else:
+                concurrent_compactions.append(compaction)
         try:
-            if compaction := compactions.find_calling_compaction():
-                await self._begin_transaction(compaction)
-                return
             await self._run_mutation(session_items.clear_items(self._group, versions))
         except ConflictError:
             for clear in clears:
@@ -118,37 +122,8 @@ class TiermemSession(SessionABC):
             raise
         for clear in clears:
             clear.outcome = "committed"
-
-    async def _begin_transaction(self, compaction: compactions.Compaction) -> None:
-        """Defer a clear. Its commit replaces the current items, and keeps those added later."""
-        address = self._get_address()
-        inputs, step = compaction.inputs.get(address, []), self._find_calling_replacement()
-        if inputs and step and _find_atomic_session(step) is self:
-            tail = inputs[-1]
-        else:
-            tail = await run_async(session_items.read_tail(self._group, 1))
-            session_items.check_versions(self._group, tail.version, [t.version for t in inputs])
-
-        async def commit_values(values: list[bytes]) -> None:
-            await self._run_mutation(session_items.replace_values(self._group, values, tail))
-
-        compaction.check_open()
-        compaction.transactions[address] = compactions.Transaction(commit_values)
-
-    def _find_transaction(self) -> compactions.Transaction | None:
-        """Return the caller's transaction, or raise `ConflictError` if that was discarded."""
-        compaction = compactions.find_calling_compaction()
-        if compaction and (transaction := compaction.transactions.get(self._get_address())):
-            compaction.check_open()
-            return transaction
-        return None
-
-    def _find_rollback_transaction(self, items: list[Any]) -> compactions.Transaction | None:
-        """Recognize the append of a rollback outside its context by the identity of an item."""
-        for step in self._find_steps("restore"):
-            if any(item is items[0] for item in step.output_items):
-                return step.compaction.transactions.get(self._get_address())
-        return None
+        for compaction in concurrent_compactions:
+            compaction.skips_rollback = True
 
     def _get_address(self) -> tuple[object, ...]:
         """Identify the stored session, for which a wrapper may create an instance in each call."""
@@ -176,6 +151,9 @@ class TiermemSession(SessionABC):
                 return step.compaction
         return None
 
+    def _is_replacement_atomic(self, step: compactions.Step) -> bool:
+        return _find_atomic_session(step) is self
+
     # The SDK compares these with the methods of a subclass before it uses the matching hook.
     _windowed_get_items = get_items
     _validatable_pop = pop_item
@@ -184,15 +162,8 @@ class TiermemSession(SessionABC):
         self, validate: Callable[[TResponseInputItem], None] | None = None
     ) -> TResponseInputItem | None:
         """Pop the newest item, unless `validate` raises an exception for it."""
-        if not (transaction := self._find_transaction()):
+        with compactions.track_write(self._get_address()):
             return await self._run_mutation(session_items.pop_item(self._group, validate))
-        if not transaction.values:
-            return None
-        item: TResponseInputItem = session_items.decode_values(transaction.values[-1:])[0]
-        if validate:
-            validate(item)
-        transaction.values.pop()
-        return item
 
     async def _get_compaction_snapshot(
         self, limit: int, *, prune_prefix: Callable[[TResponseInputItem], bool] | None = None
