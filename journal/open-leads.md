@@ -13,5 +13,9 @@ Model testers and the authors of the fixes reported these from reading the code,
 | STATUS | `healthy` may be true while a learner that holds copies is dead. |
 | CLIENT | A pipe at 500 B/s once made `tiermem put` fail after 600 s, because it sends whole chunks of 1 MiB. |
 | CLIENT | A Rust client that alternated between two runtimes once took 8 s for each call. |
-
-No history has been recorded under network delay.
+| COPY | A running client may follow a drill on block snapshots without a device identifier, at the addresses of its stopped original. |
+| PLACEMENT | Once, a failover with a `policy set` discarded the measured archive latency. Once, an idle shard promoted nothing for 100 s after it had adopted one. |
+| NAMESPACE | Any override call on the same address may end the pending pin of another call. |
+| ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
+| EXPORT | A resumed `import --overwrite` may replace an incomplete group that another client has written to. |
+| QUORUM | Once, `upgrade finalize` was refused for a lost node just after `status` was healthy. |

@@ -103,7 +103,7 @@ impl Engine {
             return Ok(TaskReport::DONE);
         }
         // The passes of the nodes report and retry a failure, and each rewrite records a new deletion.
-        if let Err(error) = rewrite_trimmed_payloads(&self.store, vec![rows]).await {
+        if let Err(error) = rewrite_trimmed_payloads(&self.store, vec![rows], Duration::MAX).await {
             tracing::debug!(shard = %self.shard.id, %error, "a pass leaves trimmed records in packs");
         }
         let rows = self.shard.take_snapshot().rows;

@@ -73,7 +73,9 @@ impl Engine {
         };
         self.claims.lock().epochs.insert(epoch);
         let _attempt = AttemptGuard(self, epoch);
-        let (suffixes, mut result) = self.read_suffixes(traces).await?;
+        let (suffixes, result) = self.read_suffixes(traces).await?;
+        // After `Unavailable`, the caller would look for another leader and report none.
+        let mut result = result.map_err(|error| Error::internal(error.message));
         reach_failpoint(self.member.id, "TrimmedPayloads.after_read").await;
         for run in split_by_size(suffixes, WRITE_BYTES, |suffix| suffix.payload.data.len() as u32) {
             result = result.and(self.store_suffixes(&run).await);

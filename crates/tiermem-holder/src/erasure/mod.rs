@@ -159,7 +159,8 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     replicas::synchronize(store, is_forced).await?;
     store.erasure.set_activity("has the payloads with trimmed records rewritten");
     // A payload that cannot be rewritten must not delay the erasure of other data.
-    let rewrite_result = trims::rewrite_in_all_shards(store).await;
+    let failure_budget = store.member.policy.get_config().erasure.compute_pass_interval() / 4;
+    let rewrite_result = trims::rewrite_in_all_shards(store, failure_budget).await;
     if rewrite_result != Ok(false) {
         replicas::synchronize(store, is_forced).await?;
     }
@@ -174,14 +175,14 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     deletions.confirm(store).await;
     if let Err(error) = &rewrite_result {
         store.erasure.set_activity(format!("retries after an error: {error}"));
-        retry_rewrites(store).await;
+        retry_rewrites(store, failure_budget.max(tiermem_replica::SCAN_TIMEOUT)).await;
     }
     rewrite_result.map(drop)
 }
 
 /// Returns once the rewrites have succeeded, or another pass is requested or due. An earlier repetition
 /// of the pass would rewrite the index without erasing anything.
-async fn retry_rewrites(store: &PayloadStore) {
+async fn retry_rewrites(store: &PayloadStore, failure_budget: Duration) {
     let (start_time, state) = (Instant::now(), &store.erasure);
     let (mut retry_time, mut retry_delay) = (start_time, POLL_INTERVAL);
     let is_requested = |progress: &Progress| progress.requested_pass > progress.started_pass;
@@ -190,7 +191,7 @@ async fn retry_rewrites(store: &PayloadStore) {
         && !is_requested(&state.progress.lock())
     {
         if Instant::now() >= retry_time {
-            if trims::rewrite_in_all_shards(store).await.is_ok() {
+            if trims::rewrite_in_all_shards(store, failure_budget).await.is_ok() {
                 return;
             }
             retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);

@@ -1,6 +1,8 @@
 //! Has the shard leaders rewrite the payloads that trimmed records share with remaining ones. The old
 //! payloads are then dead, and the other steps of a pass erase them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::version::ClusterVersion;
@@ -10,6 +12,7 @@ use tiermem_shard::query;
 use tiermem_shard::trimmed_payloads::{TraceAddress, list_trimmed_payloads};
 use tiermem_storage::index::Keyspace;
 use tiermem_transport::PeerCall;
+use tokio::time::Instant;
 
 use crate::store::PayloadStore;
 
@@ -28,27 +31,42 @@ impl PeerCall for RewriteTrimmedPayloads {
 }
 
 /// Succeeds once no live payload has a record that is trimmed in the shard `snapshots`. Returns
-/// whether they had such a payload.
+/// whether they had such a payload. It fails once its failed calls have taken `failure_budget`.
 pub async fn rewrite_trimmed_payloads(
     store: &PayloadStore,
     snapshots: Vec<Keyspace>,
+    mut failure_budget: Duration,
 ) -> Result<bool> {
-    let mut lists = Vec::new();
+    let (mut local_lists, mut cold_lists) = (Vec::new(), Vec::new());
     for rows in snapshots {
         let version = store.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
         if version.max(store.member.get_map().extension.cluster_version) >= ClusterVersion::V5 {
-            lists.extend(list_traces(store, &rows).await?);
+            let [local_traces, cold_traces] = list_traces(store, &rows).await?;
+            local_lists.extend((!local_traces.is_empty()).then_some(local_traces));
+            cold_lists.extend((!cold_traces.is_empty()).then_some(cold_traces));
         }
     }
     let mut result = Ok(false);
-    for traces in lists {
+    rotate_randomly(store, &mut local_lists);
+    rotate_randomly(store, &mut cold_lists);
+    let timeout = SCAN_TIMEOUT.min(failure_budget);
+    'lists: for traces in local_lists.into_iter().chain(cold_lists) {
         let mut failure_count = 0;
-        for batch in traces.chunks(BATCH_LENGTH) {
+        let mut batches = Vec::from_iter(traces.chunks(BATCH_LENGTH));
+        rotate_randomly(store, &mut batches);
+        for batch in batches {
             let key = Bytes::copy_from_slice(batch[0].0.as_bytes());
             let call = RewriteTrimmedPayloads(batch.into());
-            let reply = store.replicas.call_owner(&key, call, SCAN_TIMEOUT).await;
+            let start_time = Instant::now();
+            let reply = store.replicas.call_owner(&key, call, timeout).await;
+            if reply.is_err() {
+                failure_budget = failure_budget.saturating_sub(start_time.elapsed());
+            }
             failure_count = if reply.is_ok() { 0 } else { failure_count + 1 };
             result = result.and(reply.map(|_| true));
+            if failure_budget.is_zero() {
+                break 'lists;
+            }
             if failure_count == MAX_FAILURE_COUNT {
                 break;
             }
@@ -57,6 +75,13 @@ pub async fn rewrite_trimmed_payloads(
     result.map_err(|error| {
         Error::unavailable(format!("cannot rewrite a payload with trimmed records: {error}"))
     })
+}
+
+/// With a fixed order, items that always fail would end each attempt before the later ones.
+fn rotate_randomly<T>(store: &PayloadStore, items: &mut [T]) {
+    if items.len() > 1 {
+        items.rotate_left(store.member.draw_random() as usize % items.len());
+    }
 }
 
 /// Lists the traces whose trimmed payload has a local copy, and those whose payload is cold.
@@ -92,8 +117,11 @@ async fn list_traces(store: &PayloadStore, rows: &Keyspace) -> Result<[Vec<Trace
 }
 
 /// As [`rewrite_trimmed_payloads`], for all replicas of this node.
-pub(super) async fn rewrite_in_all_shards(store: &PayloadStore) -> Result<bool> {
+pub(super) async fn rewrite_in_all_shards(
+    store: &PayloadStore,
+    failure_budget: Duration,
+) -> Result<bool> {
     let shards = store.replicas.list_data_shards();
     let snapshots = shards.iter().map(|shard| shard.take_snapshot().rows).collect();
-    rewrite_trimmed_payloads(store, snapshots).await
+    rewrite_trimmed_payloads(store, snapshots, failure_budget).await
 }

@@ -206,3 +206,64 @@ fn unreadable_payload_is_reported_and_delays_no_other_erasure() -> Result<()> {
         check_erased(scenario, "cold", 0).await
     })
 }
+
+#[test]
+fn many_unreadable_payloads_delay_no_erasure_beyond_its_deadline() -> Result<()> {
+    let mut options = create_options();
+    options.config.erasure.deadline = Duration::from_secs(60);
+    run_script_with_options(options, async |scenario| {
+        let groups = Vec::from_iter((0..32).map(|index| format!("cold-{index}")));
+        for group in &groups {
+            append_records(scenario, group, 0..RECORD_COUNT).await?;
+            move_to_archive(scenario, group).await?;
+        }
+        for group in groups.iter().step_by(4) {
+            scenario.split(&build_split_after(NAMESPACE, group)).await?;
+        }
+        scenario
+            .cluster
+            .archive
+            .set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
+        for group in &groups {
+            trim_before(scenario, group, 1).await?;
+        }
+        append_records(scenario, "local", 0..1).await?;
+        sleep_seconds(20).await;
+        let deletion = api::CommitRequest { delete_group: true, ..build_commit("local") };
+        scenario.client.commit(deletion).await?;
+        sleep_seconds(60).await;
+        scenario.cluster.heal();
+        let kinds = find_bytes(scenario, &format_record("local", 0)).await?;
+        ensure!(kinds.iter().all(|kind| *kind == "archive"), "the record remains in {kinds:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn damaged_pack_is_named_and_blocks_no_other_rewrite() -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
+        let mut commit = build_commit("a");
+        for name in (0..100).map(|index: u32| index.to_string()) {
+            let records = Vec::from([0, 1].map(|offset| format_record("a", offset)));
+            commit.appends.push(api::Append { name: name.clone(), records });
+            commit.trims.push(api::Trim { name, bound: Some(api::trim::Bound::BeforeOffset(1)) });
+        }
+        scenario.client.commit(commit).await?;
+        move_to_archive(scenario, "a").await?;
+        scenario.cluster.accept_payload_loss();
+        for (_, payload) in scenario.cluster.list_live_payloads() {
+            scenario.cluster.flip_pack_bit(payload.locations[0])?;
+        }
+        create_trimmed_trace(scenario, "b").await?;
+        move_to_archive(scenario, "b").await?;
+        let is_erased = async || {
+            let pending = poll_erasure(scenario).await.concat();
+            pending.contains("cannot rewrite") && check_erased(scenario, "b", 0).await.is_ok()
+        };
+        wait_until("the record of the intact group is erased", 120, is_erased).await?;
+        let pending = poll_erasure(scenario).await.concat();
+        ensure!(!pending.contains("no reachable leader"), "{pending}");
+        let deletion = api::CommitRequest { delete_group: true, ..build_commit("a") };
+        Ok(scenario.client.commit(deletion).await.map(drop)?)
+    })
+}
