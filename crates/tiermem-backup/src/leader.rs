@@ -36,6 +36,8 @@ const MAX_EARLY_ROUND_COUNT: usize = 4;
 const MAX_SNAPSHOT_COUNT: usize = 4;
 /// Gives repair time to replace the copies that a round could not read.
 const SNAPSHOT_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Keeps a deadline within the range of `Instant` for any `backup.max_age`.
+const MAX_THROTTLING_TIME: Duration = Duration::from_secs(86_400);
 /// The time between two listings of the backups of an unchanged shard.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -98,7 +100,7 @@ impl BackupLeader {
             host.propose_step(BackupStep::Abandon(number)).await?;
         }
         if schedule.is_backup_due(host.shard.id, &record, age) {
-            result = self.back_up_shard(host).await;
+            result = self.back_up_shard(host, age.unwrap_or_default()).await;
         } else if !schedule.is_enabled {
             self.base = None;
         } else if self.verification_time.get_or_insert_with(Instant::now).elapsed()
@@ -125,12 +127,14 @@ impl BackupLeader {
         Ok(())
     }
 
-    async fn back_up_shard(&mut self, host: &ShardHost) -> Result<()> {
+    async fn back_up_shard(&mut self, host: &ShardHost, age: Duration) -> Result<()> {
         let (member, admission) = (&host.store.member, host.store.packs.get_admission());
+        let max_age = member.policy.get_config().backup.max_age;
+        let deadline = Instant::now() + max_age.saturating_sub(age).min(MAX_THROTTLING_TIME);
         let _permit = admission.admit_step(Resource::Backups, FlowId::NODE, 1).await;
         let superseded_manifests = verification::verify_objects(host).await?;
         self.verification_time = Some(Instant::now());
-        let mut uploader = Uploader::begin_backup(host).await?;
+        let mut uploader = Uploader::begin_backup(host, deadline).await?;
         reach_failpoint(member.id, "Backup.after_begin").await;
         let result = self.write_backup(host, &mut uploader, superseded_manifests).await;
         if result.is_err() {

@@ -19,10 +19,12 @@ mod format;
 mod host;
 mod leader;
 mod listing;
+mod replacement;
 pub mod restore;
 mod schedule;
 mod service;
 
 pub use erasure::{erase_backups, supersede_dropped_backups, unpin_packs};
 pub use host::ArchiveAuthority;
+pub use replacement::replace_all_backups;
 pub use service::BackupService;

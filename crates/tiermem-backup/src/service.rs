@@ -23,8 +23,8 @@ use crate::schedule::{ChangeClock, Schedule, check_backups_enabled, is_copy};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
-const INCOMPLETE_BACKUP_REMEDY: &str = "wait for the repairs that `tiermem status` lists, or delete the \
-    groups that cannot be read; then run `tiermem backup`";
+const INCOMPLETE_BACKUP_REMEDY: &str = "wait for the repairs that `tiermem status` lists, or follow its \
+    remedy for lost payloads; then run `tiermem backup`";
 
 /// The backups of one node.
 pub struct BackupService {
@@ -125,7 +125,7 @@ impl BackupService {
         member.policy.wait_until_decided().await;
         let (mut leader, mut retry_delay) = (BackupLeader::default(), MIN_RETRY_DELAY);
         loop {
-            let schedule = Schedule::new(member);
+            let (schedule, start_time) = (Schedule::new(member), Instant::now());
             let result = match term.measure_age(member) {
                 Ok(_) if is_copy(member) => {
                     leader = BackupLeader::default();
@@ -146,6 +146,10 @@ impl BackupService {
                 retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
             } else {
                 retry_delay = MIN_RETRY_DELAY;
+                // The successor of a backup that took this long is due already.
+                if start_time.elapsed() > schedule.interval {
+                    delay = Duration::ZERO;
+                }
             }
             *term.last_error.lock() = result.err();
             let _ = timeout(delay, term.demand.notified()).await;

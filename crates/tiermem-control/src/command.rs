@@ -87,6 +87,8 @@ pub enum Command {
     Resume(Box<ClusterMap>),
     /// Changes what the cluster knows of the contents of its archive.
     Archive(crate::ArchiveCommand),
+    /// Records the progress of the hold on deletions after an accepted loss.
+    AdvanceLossHold(crate::LossHold),
 }
 
 impl ClusterMap {
@@ -122,6 +124,7 @@ impl ClusterMap {
                 self.extension.ownership.get_or_insert_default().apply(command);
             }
             Command::Archive(command) => self.extension.archive.apply(command),
+            Command::AdvanceLossHold(hold) => self.extension.loss_hold.merge_progress(hold),
             Command::RecordBackups(backups) => self.extension.backups = backups,
             Command::RepairRows(repair) => drop(self.extension.row_repairs.insert(repair)),
             Command::Drain(node) => self.drain(node)?,

@@ -14,6 +14,7 @@ mod delta;
 mod format_3;
 mod history;
 mod identity;
+mod loss_hold;
 mod losses;
 mod map;
 mod map_extension;
@@ -36,6 +37,7 @@ pub use clocks::ClockOffsets;
 pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
 pub use history::{HistoryPosition, Lineage, NodeHistory};
+pub use loss_hold::LossHold;
 pub use losses::{Declaration, RESUME_STEP, ReplicaReports, ReplicaSummary};
 pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,

@@ -41,6 +41,9 @@ pub struct MapExtension {
     /// The term of the latest accepted loss after which the control group has resumed, or 0.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub resume_term: u64,
+    /// The accepted losses that no longer hold the deletions in the archive.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub loss_hold: crate::LossHold,
     /// The newest version that the control log has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,

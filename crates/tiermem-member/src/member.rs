@@ -143,9 +143,11 @@ impl Member {
         self.random.lock().random()
     }
 
-    /// Whether the map forbids the deletion of packs, because a copy of the cluster may need them.
+    /// Whether the map forbids the deletion of packs, because a copy of the cluster or the backups that an
+    /// accepted loss has dropped may need them.
     pub fn is_archive_shared(&self) -> bool {
         self.get_map().extension.ownership.as_deref().is_some_and(ArchiveOwnership::is_shared)
+            || self.cluster.find_held_term_sum().is_some()
     }
 
     /// Passes on the result of an index read. `Invariant` fails only the caller. Any other error

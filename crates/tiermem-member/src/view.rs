@@ -171,6 +171,13 @@ impl ClusterView {
             && self.record.read().extension.commit_floors.0.values().any(|floor| floor.is_resuming)
     }
 
+    /// Returns the sum of the resume terms while an accepted loss holds the deletions in the archive.
+    pub fn find_held_term_sum(&self) -> Option<u64> {
+        let record = self.record.read();
+        let term_sum = record.extension.commit_floors.sum_resume_terms();
+        (term_sum > record.map.extension.loss_hold.released_term_sum).then_some(term_sum)
+    }
+
     /// The floors of the declarations that the map lacks.
     pub fn list_unrecorded_floors(&self) -> CommitFloors {
         let record = self.record.read();

@@ -7,6 +7,9 @@ use tiermem_shard::{PayloadRecord, Slot, query};
 use crate::engine::{Engine, PAGE_LENGTH};
 
 const MAX_NAMED_GROUP_COUNT: usize = 4;
+/// The other objects of a group are intact, and a retained backup may have the lost ones.
+pub(crate) const LOST_PAYLOAD_REMEDY: &str = "within backup.retention, copy what a `tiermem restore \
+    --clone --at TIME` can read, and then delete only the unreadable objects";
 
 /// The scrub reports the payloads whose only copy is in a damaged pack.
 fn is_lost(payload: &PayloadRecord, topology: &Topology) -> bool {
@@ -32,7 +35,7 @@ impl Engine {
             format!(
                 "{count} groups of shard {}, including {:?}, have payloads whose copies are all damaged \
                  or on failed nodes; start those nodes or restore their disks. Otherwise these payloads \
-                 are lost: copy the groups from a `tiermem restore --clone`, or delete them",
+                 are lost: {LOST_PAYLOAD_REMEDY}",
                 self.shard.id,
                 &lost_groups[..count.min(MAX_NAMED_GROUP_COUNT)]
             )

@@ -170,8 +170,8 @@ impl Engine {
         self.register_orphans(&self.store.packs.list_packs(id).await?).await
     }
 
-    /// Finds the packs of `query` to which no shard in `root_range` refers, and those of other shards that
-    /// have a dead payload in `shared_range`.
+    /// Finds the packs of `query` to which no shard in `root_range` refers, and those that only other shards
+    /// may know, and that have a dead payload in `shared_range`.
     async fn find_unrestored_packs(
         &self,
         root_range: &KeyRange,
@@ -190,7 +190,19 @@ impl Engine {
             }
         }
         if let Some(range) = shared_range {
-            packs.retain(|pack| pack.shard != self.shard.id);
+            // An own pack to which this shard refers has only writes that it knows.
+            for pack in
+                Vec::from_iter(packs.iter().copied().filter(|pack| pack.shard == self.shard.id))
+            {
+                let file = tiermem_shard::query::get_file(
+                    &self.shard.take_snapshot().rows,
+                    FileId::Pack(pack),
+                );
+                if self.member.check_index(file)?.is_some_and(|file| file.live_bytes > 0) {
+                    packs.remove(&pack);
+                }
+                tokio::task::coop::consume_budget().await;
+            }
             selected
                 .extend(self.select_packs(packs, |group| range.contains(group.as_bytes())).await?);
         }

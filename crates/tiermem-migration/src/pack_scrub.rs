@@ -20,6 +20,7 @@ use tiermem_transport::split_by_size;
 
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
+use crate::lost_payloads::LOST_PAYLOAD_REMEDY;
 
 /// The payload bytes of one GET that confirms damage. Each is admitted by the scheduler and the budget.
 const READ_BYTES: u64 = 4 << 20;
@@ -86,7 +87,7 @@ impl Leadership {
                 "archive object {} is damaged or missing, with {live_bytes} live bytes; payloads \
                  with an intact copy are repaired, and those that remain cannot be read: \
                  wait if the archive only fails for a while, or restore the object from a backup; \
-                 if it is lost for good, delete their groups",
+                 if it is lost for good: {LOST_PAYLOAD_REMEDY}",
                 format_pack_path(self.engine.member.cluster.cluster_id, *pack)
             ))
         };

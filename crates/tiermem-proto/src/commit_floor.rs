@@ -91,6 +91,11 @@ impl CommitFloors {
         self.0.get(&shard).cloned().unwrap_or_default()
     }
 
+    /// Sums the resume terms of all groups. Each accepted loss raises the result.
+    pub fn sum_resume_terms(&self) -> u64 {
+        self.0.values().map(CommitFloor::get_resume_term).fold(0, u64::saturating_add)
+    }
+
     /// Returns the floors that supersede those in `other`.
     pub fn select_newer(&self, other: &Self) -> Self {
         let newer = self.0.iter().filter(|(id, floor)| floor.supersedes(&other.get_floor(**id)));

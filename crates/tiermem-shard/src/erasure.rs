@@ -65,6 +65,8 @@ pub enum ErasureStep {
     ConfirmArchive { count: u64, start_time_us: u64 },
     /// Records [`UnrestoredData::Dropped`] as deleted, once for each accepted loss.
     RecordDroppedWrites,
+    /// Records [`UnrestoredData::Unreferenced`] as deleted, for the writes of a forgotten copy.
+    RecordForeignWrites,
 }
 
 /// Data that the source of a restored shard wrote after its backup, or that an accepted loss has
@@ -73,7 +75,7 @@ pub enum ErasureStep {
 pub enum UnrestoredData {
     /// It is in backups, and in packs to which no restored shard refers.
     Unreferenced = 0,
-    /// It may also be in the live packs of an ancestor that was restored from a later backup.
+    /// It may also be in the live packs of a relative that was restored from a later backup.
     InAncestorPacks = 1,
     /// As `InAncestorPacks`, after an accepted loss. No row names the backups and packs of those entries.
     Dropped = 2,
@@ -177,6 +179,11 @@ impl Writer<'_> {
             ErasureStep::ConfirmNode { node, count } => {
                 let progress = record.nodes.entry(node).or_default();
                 progress.erased_count = progress.erased_count.max(count.min(deletion_count));
+            }
+            ErasureStep::RecordForeignWrites => {
+                // The pass then lists the packs again, after the attempts that share their epochs.
+                self.delete(&crate::uploads::encode_inventory_flag());
+                return self.record_deletion(&UnrestoredData::Unreferenced.encode_scope());
             }
             ErasureStep::StartArchiveWait { time_us } => {
                 record.archive_wait_start_us.get_or_insert(time_us);

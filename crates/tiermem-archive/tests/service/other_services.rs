@@ -172,11 +172,18 @@ async fn endpoint_with_a_path_leaves_no_version_of_a_deleted_pack() {
 
 #[tokio::test]
 async fn deletion_fails_while_a_version_cannot_be_deleted() {
-    for refused_query in ["versions=", "versionId="] {
+    let cases: [&[&str]; 4] = [
+        &["versions="],
+        &["versionId="],
+        &["versioning=", "versions="],
+        &["versioning=", "versionId="],
+    ];
+    for refused_queries in cases {
         let (endpoint, bucket) = start_bucket().await;
         bucket.lock().is_versioned = true;
         bucket.lock().select_refusal = Some(Box::new(move |request| {
-            request.uri.query()?.contains(refused_query).then_some((403, "AccessDenied"))
+            let query = request.uri.query()?;
+            refused_queries.iter().any(|part| query.contains(part)).then_some((403, "AccessDenied"))
         }));
         let packs = connect_packs(&endpoint, "").unwrap();
         let size = packs.upload(PACK, PackBuilder::default()).await.unwrap();
@@ -184,7 +191,8 @@ async fn deletion_fails_while_a_version_cannot_be_deleted() {
             let message = packs.delete(PACK).await.unwrap_err().to_string();
             assert!(message.contains("allow s3:ListBucketVersions"), "{message}");
         }
-        assert_eq!(bucket.lock().list_sizes(), [Some(size as usize), None]);
+        // A delete marker would hide the pack from the listing of a repeated sweep.
+        assert_eq!(bucket.lock().list_sizes(), [Some(size as usize)], "{refused_queries:?}");
         bucket.lock().select_refusal = None;
         packs.delete(PACK).await.unwrap();
         assert_eq!(bucket.lock().list_sizes(), []);

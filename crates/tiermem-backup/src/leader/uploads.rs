@@ -5,6 +5,7 @@ use tiermem_proto::{BackupObjectKind, Error, PackId, Result};
 use tiermem_shard::Outcome;
 use tiermem_shard::backup::BackupStep;
 use tiermem_storage::pack::{OpenRequests, PackBuilder};
+use tokio::time::{Instant, timeout_at};
 
 use crate::host::ShardHost;
 
@@ -14,11 +15,13 @@ pub(super) struct Uploader<'a> {
     pub number: u64,
     /// The number of uploaded objects, by the value of their kind.
     object_counts: [u32; 4],
+    /// When the shard exceeds `backup.max_age`. From then on, its uploads wait for no permit.
+    deadline: Instant,
 }
 
 impl<'a> Uploader<'a> {
     /// Commits the start of a backup.
-    pub async fn begin_backup(host: &'a ShardHost) -> Result<Self> {
+    pub async fn begin_backup(host: &'a ShardHost, deadline: Instant) -> Result<Self> {
         host.authority.authorize_upload().await?;
         // During an outage this fails, so that the retries do not leave one tombstone each.
         let objects = Vec::from_iter(host.read_record()?.open_uploads);
@@ -29,7 +32,9 @@ impl<'a> Uploader<'a> {
             host.propose_step(BackupStep::FenceUploads(objects)).await?;
         }
         match host.propose_step(BackupStep::Begin).await? {
-            Outcome::Began(epoch) => Ok(Self { host, number: epoch.0, object_counts: [0; 4] }),
+            Outcome::Began(epoch) => {
+                Ok(Self { host, number: epoch.0, object_counts: [0; 4], deadline })
+            }
             other => Err(Error::internal(format!("BackupStep::Begin had the outcome {other:?}"))),
         }
     }
@@ -52,7 +57,7 @@ impl<'a> Uploader<'a> {
     pub async fn upload(&mut self, kind: BackupObjectKind, builder: PackBuilder) -> Result<PackId> {
         let (packs, object) = (&self.host.store.packs, self.get_next_object(kind));
         self.object_counts[kind as usize] += 1;
-        let _permit = packs.acquire_upload_permit().await;
+        let _permit = timeout_at(self.deadline, packs.acquire_upload_permit()).await;
         let size = builder.payload_bytes();
         self.propose_if_running(BackupStep::BeginUpload { object, size }).await?;
         reach_failpoint(self.host.store.member.id, "Backup.before_put").await;

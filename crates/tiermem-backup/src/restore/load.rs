@@ -132,8 +132,12 @@ impl Replica<'_> {
         shard: ShardId,
     ) -> Result<()> {
         let (range, object) = (&plan.map.shards[&shard].range, plan.manifests.get(&shard));
+        let mut unrestored_data = UnrestoredData::InAncestorPacks;
         if let Some(&object) = object {
             let mut manifest: Manifest = read_manifest(packs, object).await?;
+            if object.shard == shard && manifest.range == *range {
+                unrestored_data = UnrestoredData::Unreferenced;
+            }
             manifest.row_objects.push(object);
             self.load_rows(packs, manifest.row_objects).await?;
             self.count_references(&manifest.pack_sizes).await?;
@@ -152,10 +156,7 @@ impl Replica<'_> {
             request_floor_us: plan.map.convert_to_request_time(plan.time_us),
             time_us: plan.time_us,
             is_without_backup: object.is_none(),
-            unrestored_data: (!plan.options.is_clone).then_some(match object {
-                Some(object) if object.shard == shard => UnrestoredData::Unreferenced,
-                _ => UnrestoredData::InAncestorPacks,
-            }),
+            unrestored_data: (!plan.options.is_clone).then_some(unrestored_data),
         };
         self.update_rows(|rows| reset_shard(rows, parameters)).await?;
         self.apply_command(Command::ActivateVersion(plan.map.extension.cluster_version))

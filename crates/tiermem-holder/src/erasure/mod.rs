@@ -44,6 +44,8 @@ const MAX_SLEEP: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// A token that has not been polled for this long is forgotten.
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(600);
+/// Exceeds the interval at which the holds on deletions are checked.
+const RECENT_CALL_AGE: Duration = Duration::from_secs(10);
 
 /// The progress of erasure on one node.
 #[derive(Default)]
@@ -78,9 +80,16 @@ struct Call {
     /// count, and this one must not wait for their deletions.
     forced_counts: BTreeMap<ShardId, u64>,
     poll_time: Instant,
+    /// At the last poll, the packs of another history of the cluster had not been swept.
+    has_foreign_packs: bool,
 }
 
 impl ErasureState {
+    /// Whether a caller of `Admin.Erase` has polled this node within `RECENT_CALL_AGE`.
+    pub fn has_recent_call(&self) -> bool {
+        self.progress.lock().calls.values().any(|call| call.poll_time.elapsed() < RECENT_CALL_AGE)
+    }
+
     /// Publishes what the leader of `shard` waits for in the archive.
     pub fn set_archive_activity(&self, shard: ShardId, activity: String) {
         self.progress.lock().archive_activities.insert(shard, activity);
@@ -295,12 +304,23 @@ fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
         records
             .push((shard.id, store.member.check_index(get_erasure(&shard.take_snapshot().rows))?));
     }
+    let has_foreign_packs =
+        tiermem_member::get_ownership(&store.member.get_map()).last_foreign_shard > 0;
     let (mut progress, now) = (state.progress.lock(), Instant::now());
     let Progress { calls, requested_pass, started_pass, .. } = &mut *progress;
     calls.retain(|_, call| now - call.poll_time < TOKEN_TIMEOUT);
-    let new_call = Call { pass: *started_pass + 1, forced_counts: BTreeMap::new(), poll_time: now };
+    // The sweep records deletions, which only a later pass forces.
+    if !has_foreign_packs && calls.get(&token).is_some_and(|call| call.has_foreign_packs) {
+        calls.remove(&token);
+    }
+    let new_call = Call {
+        pass: *started_pass + 1,
+        forced_counts: BTreeMap::new(),
+        poll_time: now,
+        has_foreign_packs,
+    };
     let call = calls.entry(token).or_insert(new_call);
-    call.poll_time = now;
+    (call.poll_time, call.has_foreign_packs) = (now, has_foreign_packs);
     *requested_pass = call.pass.max(*requested_pass);
     let is_finished = finished_pass >= call.pass;
     records.retain(|(shard, record)| {
@@ -315,6 +335,11 @@ fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
     if !is_finished {
         state.request.notify_one();
         pending.push(describe_node_activity(store));
+    }
+    if has_foreign_packs {
+        pending.push(
+            "the archive may have packs of a copy of this cluster; if that lasts, see `tiermem status`".into(),
+        );
     }
     pending.extend(records.iter().map(|(shard, _)| describe_archive_activity(store, *shard)));
     Ok(pending)

@@ -395,7 +395,7 @@ pub(super) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
 /// Deletes the packs that a forgotten history has written.
 async fn sweep_foreign_shards(manager: &Arc<ClaimManager>) -> Result<(), ClaimError> {
     let ownership = get_ownership(manager);
-    if ownership.is_shared() || ownership.last_foreign_shard == 0 {
+    if manager.member.is_archive_shared() || ownership.last_foreign_shard == 0 {
         return Ok(());
     }
     // The last claim of that history may precede its last splits.

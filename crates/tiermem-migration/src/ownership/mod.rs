@@ -13,6 +13,7 @@ mod claims;
 mod copy_check;
 mod dropped_claims;
 mod fingerprints;
+mod loss_hold;
 mod operator;
 mod peer_claims;
 mod restart_hold;
@@ -121,6 +122,7 @@ impl ClaimManager {
         sequence::start(self);
         tasks.spawn(adoption::run_adoption_checks(self.clone()));
         tasks.spawn(starts::run_peer_confirmations(self.member.clone()));
+        tasks.spawn(loss_hold::run_loss_hold(self.clone()));
         tasks.spawn(restart_hold::run_restart_hold(self.clone()));
         tasks.spawn(fingerprints::run_comparisons(self.clone()));
         tasks.spawn(claims::run_claim_maintenance(self.clone()));
@@ -154,6 +156,7 @@ pub(crate) fn describe_erasure_hold(manager: &ClaimManager) -> Option<String> {
     match describe_sharing(&ownership) {
         Some((cause, remedy)) => Some(format!("{cause}; {remedy}")),
         None if ownership.is_shared() => Some(restart_hold::HOLD_CAUSE.to_owned()),
+        None if manager.member.is_archive_shared() => Some(loss_hold::HOLD_CAUSE.to_owned()),
         None => (ownership.last_foreign_shard > 0)
             .then(|| "the packs of a forgotten cluster are being deleted".to_owned()),
     }
@@ -228,6 +231,9 @@ pub(crate) async fn authorize_deletions(manager: &Arc<ClaimManager>) -> Result<(
     match describe_sharing(&ownership) {
         Some((cause, _)) => Err(Error::unavailable(cause)),
         None if ownership.is_shared() => Err(Error::unavailable(restart_hold::HOLD_CAUSE)),
+        None if manager.member.cluster.find_held_term_sum().is_some() => {
+            Err(Error::unavailable(loss_hold::HOLD_CAUSE))
+        }
         None => {
             manager.record_archive_change();
             Ok(())
@@ -247,6 +253,9 @@ async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<
     let result = match call {
         OwnershipCall::ConfirmClaim if keeper.has_claim() => Ok(()),
         OwnershipCall::AuthorizeDeletions if get_ownership(manager).is_shared() => Ok(()),
+        OwnershipCall::AuthorizeDeletions if manager.member.is_archive_shared() => {
+            return Err(Error::unavailable(loss_hold::HOLD_CAUSE));
+        }
         OwnershipCall::ConfirmClaim | OwnershipCall::ListClaims => {
             keeper.refresh_claims(manager, call_time).await
         }

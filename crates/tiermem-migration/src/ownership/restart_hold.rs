@@ -32,15 +32,12 @@ pub(super) async fn run_restart_hold(manager: Arc<ClaimManager>) {
         // The monotonic clock also ends a hold that began, or runs, under a wrong cluster time.
         let has_expired = observation_time.get_or_insert_with(Instant::now).elapsed() >= hold
             || member.clock.get_lower_bound_us().is_ok_and(|now_us| now_us >= end_us);
-        // Only deletions make space in a full archive, and that must need no operator.
-        let write_failure = manager.store.packs.get_health().get_failure(ArchiveOperation::Write);
-        let erasures = list_led_erasures(&manager);
         if has_expired && manager.replicas.is_control_leader()
-            || erasures.iter().any(|erasure| erasure.forced_count > erasure.archive_count)
-            || matches!(write_failure, Some(StorageError::Full(_)))
+            || is_erasure_forced(&manager)
+            || is_archive_full(&manager)
         {
             let _ = call_control_leader(&manager, OwnershipCall::EndRestartHold).await;
-        } else if erasures.iter().any(|erasure| is_overdue(&manager, erasure)) {
+        } else if list_led_erasures(&manager).iter().any(|erasure| is_overdue(&manager, erasure)) {
             let cause =
                 format!("erasure in the archive is behind its deadline, because {HOLD_CAUSE}");
             let remedy = "wait; or, unless this cluster is a snapshot or has been copied, run \
@@ -48,6 +45,19 @@ pub(super) async fn run_restart_hold(manager: Arc<ClaimManager>) {
             member.warnings.set(Warning::new(WARNING_CODE, cause, remedy));
         }
     }
+}
+
+/// Only deletions make space in a full archive, and that must need no operator.
+pub(super) fn is_archive_full(manager: &ClaimManager) -> bool {
+    let write_failure = manager.store.packs.get_health().get_failure(ArchiveOperation::Write);
+    matches!(write_failure, Some(StorageError::Full(_)))
+}
+
+/// Whether `Admin.Erase` needs deletions in the archive, for a led shard or for a forgotten cluster.
+pub(super) fn is_erasure_forced(manager: &ClaimManager) -> bool {
+    list_led_erasures(manager).iter().any(|erasure| erasure.forced_count > erasure.archive_count)
+        || get_ownership(&manager.member.get_map()).last_foreign_shard > 0
+            && manager.store.erasure.has_recent_call()
 }
 
 fn list_led_erasures(manager: &ClaimManager) -> Vec<ErasureRecord> {

@@ -6,8 +6,10 @@
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_placement::reconciler::TaskReport;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::backup::BackupStep;
+use tiermem_shard::erasure::ErasureStep;
 use tiermem_shard::uploads::{UploadStep, find_oldest_uploading_epoch, is_inventory_complete};
 use tiermem_shard::{Command, is_pack_released, query};
 
@@ -27,7 +29,12 @@ impl Leadership {
         let last_epoch = engine.get_shard_record()?.counter;
         engine.register_orphans(&listed).await?;
         let packs = listed.into_iter().map(|(pack, _)| pack);
-        engine.delete_packs(packs.filter(|pack| pack.epoch.0 > last_epoch).collect()).await
+        engine.delete_packs(packs.filter(|pack| pack.epoch.0 > last_epoch).collect()).await?;
+        let extension = query::get_shard_extension(&engine.shard.take_snapshot().rows);
+        if engine.member.check_index(extension)?.cluster_version >= ClusterVersion::V5 {
+            engine.shard.propose(&Command::Erasure(ErasureStep::RecordForeignWrites)).await?;
+        }
+        Ok(())
     }
 }
 

@@ -68,6 +68,8 @@ pub(super) struct BucketAccess {
     pub is_versioned: AtomicBool,
     /// The service has answered that it does not implement versioning.
     pub lacks_versioning: AtomicBool,
+    /// The reply to an upload or a read has named a version. Some services do so without versioning.
+    pub has_version_ids: AtomicBool,
 }
 
 /// Adds the deletion of versions, and the correction of the signing time, to the clients of `connector`.
@@ -158,11 +160,23 @@ impl HttpService for VersionService {
             Method::GET if is_prefix_listing(&request) => {
                 return filter_prefix_listing(self.client.execute(request).await?).await;
             }
-            _ => return self.client.execute(request).await,
+            _ => {
+                let response = self.client.execute(request).await?;
+                self.bucket.has_version_ids.fetch_or(has_version(&response), Ordering::Relaxed);
+                return Ok(response);
+            }
         };
         let url = Url::parse(&request.uri().to_string()).map_err(describe_failure)?;
-        // The versions go first, so that the retries of a refused removal do not add one each.
-        if self.bucket.is_versioned.load(Ordering::Relaxed) {
+        let is_versioned = || self.bucket.is_versioned.load(Ordering::Relaxed);
+        let may_have_versions = selection == Selection::NoncurrentVersions
+            || is_versioned()
+            || self.may_have_versioning(&url).await?;
+        if selection == Selection::AllVersions && may_have_versions && !is_versioned() {
+            self.delete_evident_versions(&url).await?;
+        }
+        // The versions go first. After a failure, a delete marker would hide the pack from the listing
+        // of a repeated sweep, and each retry would add a version.
+        if is_versioned() {
             self.delete_versions(&url, selection).await?;
             if selection == Selection::AllVersions {
                 add_request_count(RequestKind::Delete, -1);
@@ -173,14 +187,10 @@ impl HttpService for VersionService {
         if !response.status().is_success() {
             return Ok(response);
         }
-        let get_header = |name| response.headers().get(name);
-        let has_version = get_header("x-amz-version-id").is_some_and(|id| id != "null")
-            || get_header("x-amz-delete-marker").is_some_and(|value| value == "true");
+        let has_version = has_version(&response);
         if self.bucket.is_versioned.fetch_or(has_version, Ordering::Relaxed) || has_version {
             self.delete_versions(&url, selection).await?;
-        } else if selection == Selection::NoncurrentVersions
-            || self.may_have_versioning(&url).await?
-        {
+        } else if may_have_versions {
             // A reply need not show suspended versioning. A bucket that never had
             // versioning needs neither the permission nor the API to list versions.
             match self.list_versions(&url, selection).await {
@@ -193,6 +203,12 @@ impl HttpService for VersionService {
         }
         Ok(response)
     }
+}
+
+fn has_version(response: &HttpResponse) -> bool {
+    let get_header = |name| response.headers().get(name);
+    get_header("x-amz-version-id").is_some_and(|id| id != "null")
+        || get_header("x-amz-delete-marker").is_some_and(|value| value == "true")
 }
 
 impl VersionService {
@@ -225,6 +241,24 @@ impl VersionService {
                 Ok(false)
             }
             Err(VersionError::Refused { .. }) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// For a bucket that refuses to tell its versioning state: deletes the versions of the object at `url`
+    /// if its listing or an earlier reply names one.
+    async fn delete_evident_versions(&self, url: &Url) -> Result<(), VersionError> {
+        let has_version_ids = self.bucket.has_version_ids.load(Ordering::Relaxed);
+        match self.list_versions(url, Selection::AllVersions).await {
+            Ok((ids, _)) if has_version_ids || ids.iter().any(|id| id != "null") => {
+                self.delete_versions(url, Selection::AllVersions).await
+            }
+            Err(error @ VersionError::Refused { status: StatusCode::FORBIDDEN, .. })
+                if has_version_ids =>
+            {
+                Err(error)
+            }
+            Ok(_) | Err(VersionError::Refused { .. }) => Ok(()),
             Err(error) => Err(error),
         }
     }

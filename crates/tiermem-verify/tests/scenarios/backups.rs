@@ -3,6 +3,7 @@
 mod chains;
 mod completeness;
 mod costs;
+mod discarded_histories;
 mod erasure;
 mod maps;
 mod restores;

@@ -327,10 +327,27 @@ impl Scenario {
         let mut leaked = Ok(Vec::new());
         let is_clean = async || {
             leaked = self.cluster.list_leaked_objects().await;
+            if leaked.as_ref().is_ok_and(|objects| !objects.is_empty()) {
+                self.shorten_loss_hold().await;
+            }
             leaked.as_ref().is_ok_and(Vec::is_empty)
         };
         let result = wait_until("the archive has no leaked object", 90, is_clean).await;
         result.with_context(|| format!("leaked={leaked:?}"))
+    }
+
+    /// Lowers `backup.retention` if an accepted loss holds the deletions in the archive, because a scenario
+    /// cannot last for the default retention. The caller retries after an error.
+    async fn shorten_loss_hold(&self) {
+        let Some(service) = self.cluster.get_control_service() else { return };
+        let hold = service.get_map().map(|map| map.extension.loss_hold).unwrap_or_default();
+        if hold.replaced_term_sum > hold.released_term_sum
+            && service.get_effective_config().backup.retention > Duration::from_secs(10)
+        {
+            let values = [("backup.retention".into(), "10s".into())].into();
+            let request = api::UpdatePolicyRequest { values, ..Default::default() };
+            let _ = service.update_policy(&request).await;
+        }
     }
 
     /// Creates `group` with many small objects that the history does not cover.

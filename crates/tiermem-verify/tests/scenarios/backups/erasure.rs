@@ -12,7 +12,11 @@ use super::*;
 use crate::fixture::{run_script_with_options, sleep_seconds, wait_until};
 
 /// Whether an object in the archive of `cluster` has the key of `group`, also in a compressed block.
-async fn is_in_archive(scenario: &Scenario, cluster: &Cluster, group: usize) -> Result<bool> {
+pub(super) async fn is_in_archive(
+    scenario: &Scenario,
+    cluster: &Cluster,
+    group: usize,
+) -> Result<bool> {
     let (objects, mut contents) = (Arc::new(cluster.archive.objects().fork()), Vec::new());
     for object in cluster.archive.list_objects() {
         contents.push(objects.get(&object.location).await?.bytes().await?);
@@ -37,7 +41,7 @@ async fn is_in_archive(scenario: &Scenario, cluster: &Cluster, group: usize) -> 
         .any(|content| content.windows(key.as_bytes().len()).any(|part| part == key.as_bytes())))
 }
 
-async fn force_erasure(cluster: &Cluster) -> Result<()> {
+pub(super) async fn force_erasure(cluster: &Cluster) -> Result<()> {
     let service = cluster.get_machine(0).get_service().context("the first node does not run")?;
     let is_erased =
         async || service.erase(1).await.is_ok_and(|response| response.pending.is_empty());
@@ -55,7 +59,7 @@ async fn write_backed_up_groups(scenario: &Scenario) -> Result<()> {
     scenario.cluster.create_backup().await
 }
 
-fn create_erasure_options() -> ClusterOptions {
+pub(super) fn create_erasure_options() -> ClusterOptions {
     let mut options = ClusterOptions::new(0);
     options.config.policy.upload_delay = Duration::from_secs(20);
     options

@@ -1,0 +1,25 @@
+//! The hold on deletions in the archive that follows an accepted loss.
+
+use serde::{Deserialize, Serialize};
+
+/// The progress of that hold. Its sums are results of `CommitFloors::sum_resume_terms`, and deletions
+/// are held while that result exceeds `released_term_sum`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossHold {
+    /// The losses after which every shard has written a backup.
+    pub replaced_term_sum: u64,
+    /// The cluster time at which those backups were complete.
+    pub replacement_time_us: u64,
+    /// The losses whose dropped backups may be deleted.
+    pub released_term_sum: u64,
+}
+
+impl LossHold {
+    /// Adopts the parts of `other` that concern later losses.
+    pub(crate) fn merge_progress(&mut self, other: Self) {
+        if other.replaced_term_sum > self.replaced_term_sum {
+            *self = Self { released_term_sum: self.released_term_sum, ..other };
+        }
+        self.released_term_sum = self.released_term_sum.max(other.released_term_sum);
+    }
+}

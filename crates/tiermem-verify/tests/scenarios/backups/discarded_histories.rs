@@ -1,0 +1,124 @@
+//! The backups and packs of the writes that an accepted loss, a restore or an older copy discards.
+
+use anyhow::{Context, Result, ensure};
+use tiermem_proto::Tier;
+use tiermem_verify::simulation::CopyKind;
+
+use super::erasure::{create_erasure_options, force_erasure, is_in_archive};
+use super::*;
+use crate::fixture::{run_script_with_options, sleep_seconds, wait_until};
+
+/// Commits to `group` and moves it to the archive, outside the history of `scenario`.
+async fn archive_unrecorded_group(scenario: &Scenario, group: usize) -> Result<()> {
+    let writer = Workload::new(scenario.workload.options.clone());
+    writer.commit(&*scenario.client, group, scenario.build_turn()).await;
+    Ok(writer.move_group(&*scenario.client, group, Tier::Archive).await?)
+}
+
+#[test]
+fn accepted_loss_keeps_the_dropped_backups_for_their_retention() -> Result<()> {
+    const RETENTION_SECONDS: u64 = 150;
+    for (splits, is_forced) in [(false, false), (true, false), (true, true)] {
+        let mut options = create_options(30, RETENTION_SECONDS);
+        options.config.erasure.restart_hold = Duration::ZERO;
+        options.config.scrub.metadata_interval = Duration::from_secs(30);
+        run_script_with_options(options, async |scenario| {
+            let cluster = &scenario.cluster;
+            scenario.write_turn(0).await?;
+            scenario.move_group(0, Tier::Archive).await?;
+            cluster.create_backup().await?;
+            sleep_seconds(1).await;
+            cluster.partition(&[0, 1]);
+            sleep_seconds(3).await;
+            if splits {
+                let (namespace, group) = scenario.workload.name_group(0);
+                let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+                scenario.read(0).await?;
+                wait_until("the shard is split", 30, async || {
+                    scenario.get_service(2).unwrap().split_shard(&request).await.is_ok()
+                })
+                .await?;
+            }
+            archive_unrecorded_group(scenario, 1).await?;
+            sleep_seconds(40).await;
+            let expected = read_groups(scenario, cluster).await?;
+            let max_time_us = cluster.get_unix_time_us();
+            check_backup_at(scenario, max_time_us, &expected).await.context("before the loss")?;
+
+            cluster.accept_payload_loss();
+            cluster.skip_deletion_audits();
+            (2..5).for_each(|machine| cluster.destroy(machine));
+            let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
+            let request = api::DeclareLostRequest { names, accept_data_loss: true };
+            scenario.get_service(0)?.declare_lost(&request).await?;
+            (0..3).for_each(|_| drop(cluster.add_machine()));
+            scenario.wait_until_healthy().await?;
+            sleep_seconds(RETENTION_SECONDS - 60).await;
+            check_backup_at(scenario, max_time_us, &expected).await.context("after the loss")?;
+            check_current_backup(scenario).await?;
+
+            match is_forced {
+                true => force_erasure(cluster).await?,
+                false => sleep_seconds(RETENTION_SECONDS).await,
+            }
+            ensure!(!is_in_archive(scenario, cluster, 1).await?, "the archive has the group");
+            check_current_backup(scenario).await
+        })
+        .with_context(|| format!("splits={splits}, is_forced={is_forced}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_parent_erases_its_unrestored_writes_in_a_pack_of_its_child() -> Result<()> {
+    run_script_with_options(create_erasure_options(), async |scenario| {
+        let source = &scenario.cluster;
+        source.create_backup().await?;
+        scenario.write_turns().await?;
+        sleep_seconds(30).await;
+        split_after_group(scenario, 0).await?;
+        sleep_seconds(10).await;
+        let service = get_leader_service(source, 0)?;
+        let range = service.get_map()?.shards[&ShardId(2)].range.clone();
+        service.create_backup(&codec::encode(&vec![(range, u64::MAX)])).await?;
+        sleep_seconds(5).await;
+
+        let target = replace_cluster(scenario, source, 0).await?;
+        let expected = read_groups(scenario, &target).await?;
+        ensure!(expected[0].version == 0 && expected[1].version > 0, "expected={expected:?}");
+        force_erasure(&target).await?;
+        ensure!(!is_in_archive(scenario, &target, 0).await?, "the archive has the group");
+        check_groups(scenario, &target, &expected).await?;
+        target.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn older_copy_erases_the_later_writes_of_its_original() -> Result<()> {
+    run_script_with_options(create_erasure_options(), async |scenario| {
+        let original = &scenario.cluster;
+        original.create_backup().await?;
+        original.power_off_all();
+        let copy = original.create_copy(CopyKind::Files);
+        scenario.wait_until_healthy().await?;
+        scenario.write_turn(1).await?;
+        scenario.move_group(1, Tier::Archive).await?;
+        original.create_backup().await?;
+        // The final checks of the scenario run on the original, which must not need that pack.
+        scenario.delete_group(1).await?;
+        original.skip_deletion_audits();
+        original.power_off_all();
+
+        copy.heal();
+        copy.wait_until_healthy(Duration::from_secs(60)).await?;
+        sleep_seconds(30).await;
+        ensure!(is_in_archive(scenario, &copy, 1).await?, "the archive lacks the group");
+        get_leader_service(&copy, 0)?.take_archive_ownership().await?;
+        force_erasure(&copy).await?;
+        ensure!(!is_in_archive(scenario, &copy, 1).await?, "the archive has the group");
+        copy.audit_copy()?;
+        copy.power_off_all();
+        Ok(())
+    })
+}
