@@ -51,6 +51,7 @@ class Compaction:
         added_values: The encoded items that the replacement has tried to add.
         own_address: The address of `unwrap_session()`, if that instance has read in the context.
         skips_rollback: `own_address` is unchanged, or another writer has cleared it.
+        pop_versions: The version that the latest accepted pop of the replacement has read.
     """
 
     wrapper: Any
@@ -59,6 +60,39 @@ class Compaction:
     added_values: dict[Address, list[bytes]] = field(default_factory=dict)
     own_address: Address | None = None
     skips_rollback: bool = False
+    pop_versions: dict[Address, int] = field(default_factory=dict)
+
+    def get_expected_versions(self, address: Address) -> set[int]:
+        if address in self.pop_versions:
+            return {self.pop_versions[address]}
+        return {tail.version for tail in self.inputs.get(address, [])}
+
+    def check_pop(self, address: Address, tail: Tail) -> None:
+        """Check a pop of `tail` that precedes the replacement's clear and appends.
+
+        Raises:
+            ConflictError: The session has changed before the first pop, or the item is no input.
+        """
+        inputs = self.inputs.get(address)
+        outcomes = {clear.outcome for clear in self.list_own_clears() if clear.address == address}
+        if not inputs or "committed" in outcomes or self.added_values.get(address):
+            return
+        if address in self.pop_versions:
+            has_conflict = tail.newest_version > inputs[0].version
+        else:
+            has_conflict = self.get_expected_versions(address) != {tail.version}
+        if has_conflict:
+            self.clears.append(Clear(address, True, "refused"))
+            raise ConflictError(
+                "another writer changed the session during the compaction, so it is not stored"
+            )
+        self.pop_versions[address] = tail.version
+
+    def has_emptied_inputs(self) -> bool:
+        """Return whether each stored item must come from another writer."""
+        return not any(self.added_values.values()) and all(
+            Clear(address, True, "committed") in self.clears for address in self.inputs
+        )
 
     def list_own_clears(self) -> list[Clear]:
         """If the context reaches the session, the clears outside it come from other writers."""
@@ -84,6 +118,8 @@ class Step:
     output_items: Sequence[Any]
     writes: list[Future[None]] = field(default_factory=list)
     has_failed: bool = False
+    has_raised_conflict: bool = False
+    late_deletions: set[Address] = field(default_factory=set)
 
     def is_in_context(self) -> bool:
         return _context_step.get() is self
@@ -102,20 +138,28 @@ class Step:
 
     def record_append(self, address: Address, items: list[Any], values: list[bytes]) -> None:
         """Keep the `values` of those `items` that come from the replacement, for its rollback."""
+        has_context = any(clear.is_in_context for clear in self.compaction.clears)
+        output_ids = set(map(id, self.output_items))
         self.compaction.added_values.setdefault(address, []).extend(
             value
             for item, value in zip(items, values, strict=True)
-            if self.is_in_context() or item in self.output_items
+            if self.is_in_context()
+            or (id(item) in output_ids if has_context else item in self.output_items)
         )
 
     def is_replacement_write(self, address: Address, items: list[Any] | None) -> bool:
         """Return whether an append of `items`, or a deletion if `None`, is part of this step.
 
         The context is no proof: a worker task that the step has started keeps it for later calls.
+        An append after a late deletion is exempt, because its refusal could empty the session.
         """
         if items is not None:
+            if address in self.late_deletions:
+                return False
             return not set(map(id, items)).isdisjoint(map(id, self.output_items))
         inputs, clears = self.compaction.inputs, self.compaction.clears
+        if self.has_raised_conflict and Clear(address, True, "refused") in clears:
+            return False
         return (address in inputs or not inputs) and Clear(address, True, "committed") not in clears
 
 
@@ -156,6 +200,8 @@ def track_write(address: Address, items: list[Any] | None = None) -> Iterator[No
     try:
         if step.has_failed and step.is_replacement_write(address, items):
             raise ConflictError("the call belongs to a compaction that has ended, so it is refused")
+        if step.has_failed and items is None:
+            step.late_deletions.add(address)
         yield
     finally:
         step.writes.remove(write)
@@ -193,6 +239,7 @@ def _track_rollback(method: _Method) -> _Method:
     async def run_rollback(self: object, *args: Any, **kwargs: Any) -> None:
         if step := _running_steps.get(id(self)):
             step.has_failed = True
+            step.has_raised_conflict = any(isinstance(arg, ConflictError) for arg in args)
             for write in step.writes.copy():
                 await asyncio.wrap_future(write)
         with _enter_step(self, "restore"):
@@ -211,7 +258,7 @@ def _restrict_rollback(method: _Method) -> _Method:
     ) -> None:
         compaction = _running_steps[id(self)].compaction
         outcomes = {clear.outcome for clear in compaction.list_own_clears()}
-        if outcomes and outcomes <= {"refused", "deferred"}:
+        if outcomes and outcomes <= {"refused", "deferred"} and not compaction.pop_versions:
             return
         # The SDK passes `surviving_items` only if `clear_session` has failed.
         current_items = kwargs.get("surviving_items")
@@ -220,7 +267,7 @@ def _restrict_rollback(method: _Method) -> _Method:
         if compaction.inputs and current_items:
             # The SDK pops what follows the common prefix, but the compaction has added nothing.
             previous_items, kwargs["surviving_items"] = list(previous_items), []
-            for item in current_items:
+            for item in [] if compaction.has_emptied_inputs() else current_items:
                 with suppress(ValueError):
                     previous_items.remove(item)
         await method(self, previous_items, *args, **kwargs)

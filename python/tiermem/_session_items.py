@@ -148,15 +148,23 @@ def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
         selection = replace(selection, cursor=page.next_cursor, limit=_SCAN_PAGE_LENGTH)
 
 
-def pop_item(group: GroupBase, validate: Callable[[Any], None] | None) -> Operation[Any | None]:
+def pop_item(
+    group: GroupBase,
+    validate: Callable[[Any], None] | None,
+    check_tail: Callable[[Tail], None] | None = None,
+) -> Operation[Any | None]:
     backoff = Backoff(group)
-    while (tail := (yield from read_tail(group, 1))).items:
+    while True:
+        tail = yield from read_tail(group, 1)
+        if check_tail:
+            check_tail(tail)
+        if not tail.items:
+            return None
         if validate:
             validate(tail.items[0])
         if (yield from replace_suffix(group, tail, 0, [], None)):
             return tail.items[0]
         yield from backoff.wait()
-    return None
 
 
 def replace_suffix(

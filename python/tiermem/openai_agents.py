@@ -7,6 +7,7 @@ SDK look them up on a session, and without them fall back to sequences of calls 
 from __future__ import annotations
 
 import asyncio
+import functools
 import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -107,7 +108,7 @@ class TiermemSession(SessionABC):
         concurrent_compactions = []
         for step in self._find_steps("replace"):
             compaction = step.compaction
-            versions.update(tail.version for tail in compaction.inputs.get(address, []))
+            versions.update(compaction.get_expected_versions(address))
             may_be_caller = step.is_in_context() or compaction.unwrap_session() is self
             if may_be_caller or compaction.own_address != address:
                 clears.append(compactions.Clear(address, step.is_in_context()))
@@ -162,8 +163,12 @@ class TiermemSession(SessionABC):
         self, validate: Callable[[TResponseInputItem], None] | None = None
     ) -> TResponseInputItem | None:
         """Pop the newest item, unless `validate` raises an exception for it."""
-        with compactions.track_write(self._get_address()):
-            return await self._run_mutation(session_items.pop_item(self._group, validate))
+        address, step = self._get_address(), self._find_calling_replacement()
+        check_tail = functools.partial(step.compaction.check_pop, address) if step else None
+        with compactions.track_write(address):
+            return await self._run_mutation(
+                session_items.pop_item(self._group, validate, check_tail)
+            )
 
     async def _get_compaction_snapshot(
         self, limit: int, *, prune_prefix: Callable[[TResponseInputItem], bool] | None = None
