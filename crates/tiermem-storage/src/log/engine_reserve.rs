@@ -12,12 +12,20 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 const RELEASE_STEP_BYTES: u64 = 256 << 10;
+/// Segments leave a headroom on the device, and commits leave twice that, so that compaction can
+/// rewrite a segment of up to 64 MiB. A headroom of 96 MiB or more fits the reserve too. This value
+/// keeps the space of compaction for each smaller one.
+const MIN_FREE_BYTES: u64 = 160 << 20;
+
+fn allows_growth(free_bytes: u64, growth_bytes: u64) -> bool {
+    free_bytes >= MIN_FREE_BYTES + growth_bytes
+}
 
 #[derive(Default)]
 pub(super) struct SpaceReserve(Mutex<Option<File>>);
 
 impl SpaceReserve {
-    /// Grows to `size_bytes` in `directory`, if the file system then still has that much free.
+    /// Grows to `size_bytes` in `directory`, if the file system then still has `MIN_FREE_BYTES`.
     pub fn allocate_space(&self, directory: &str, size_bytes: u64) -> io::Result<()> {
         let mut guard = self.0.lock();
         let file = match &mut *guard {
@@ -28,7 +36,7 @@ impl SpaceReserve {
         let (length, device) = (file.metadata()?.len(), fstatvfs(&*file)?);
         let free_bytes = device.f_bavail.saturating_mul(device.f_frsize);
         if length < size_bytes
-            && free_bytes >= 2 * size_bytes - length
+            && allows_growth(free_bytes, size_bytes - length)
             && let Err(error) =
                 fallocate(&*file, FallocateFlags::empty(), length, size_bytes - length)
         {
@@ -59,5 +67,19 @@ impl SpaceReserve {
         let file = guard.as_ref()?;
         let length = file.metadata().ok()?.len();
         (length > 0).then(|| file.set_len(length.saturating_sub(RELEASE_STEP_BYTES)))?.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn reserve_leaves_compaction_the_space_for_one_segment() {
+        for headroom_mib in 32..=1024 {
+            let free_mib = (2 * headroom_mib..4096)
+                .find(|free_mib| super::allows_growth(free_mib << 20, 32 << 20))
+                .unwrap();
+            let compaction_mib = free_mib - 32 - headroom_mib;
+            assert!(compaction_mib >= headroom_mib.min(64), "headroom_mib={headroom_mib}");
+        }
     }
 }
