@@ -103,7 +103,9 @@ impl Catalog {
 
     pub fn remove_segment(&mut self, id: SegmentId) {
         self.used_bytes -= self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
-        self.overdraft = self.overdraft.map(|overdraft| overdraft.lower_base(self.used_bytes));
+        self.overdraft = self
+            .overdraft
+            .map(|overdraft| overdraft.lower_base(self.used_bytes, self.find_max_segment_bytes()));
         if self.get_limit_bytes(Priority::SpaceRelief) == self.options.capacity_bytes {
             self.overdraft = None;
         }
@@ -219,8 +221,9 @@ impl Catalog {
 
     pub fn reserve_bytes(&mut self, required_bytes: u64, priority: Priority) -> Result<()> {
         if required_bytes > self.get_available_bytes(priority) {
-            if priority == Priority::SpaceRelief {
-                self.overdraft.get_or_insert_with(|| Overdraft::new(self.used_bytes));
+            if priority == Priority::SpaceRelief && self.overdraft.is_none() {
+                self.overdraft =
+                    Some(Overdraft::new(self.used_bytes, self.find_max_segment_bytes()));
             }
             return Err(self.create_full_error(required_bytes, priority, ""));
         }
@@ -247,6 +250,10 @@ impl Catalog {
             self.used_bytes,
             self.device_free_bytes,
         ))
+    }
+
+    fn find_max_segment_bytes(&self) -> u64 {
+        self.segments.values().map(|state| state.physical_bytes).max().unwrap_or(0)
     }
 
     fn get_reserve_bytes(&self) -> u64 {
