@@ -453,7 +453,7 @@ impl Progress {
                 let cause = match job.purpose {
                     Purpose::Move => DemotionCause::Explicit,
                     _ if job.requirement.is_pinned_to_archive() => DemotionCause::Explicit,
-                    Purpose::SpaceRelief => DemotionCause::SpaceRelief,
+                    Purpose::SpaceRelief if !job.is_expedited => DemotionCause::SpaceRelief,
                     _ => DemotionCause::Aging,
                 };
                 history.record_demotion(cause, now, placement.last_access_time);
