@@ -293,3 +293,9 @@ These pass at their own seed, but failed at others (`TIERMEM_SEED_OFFSET`), so a
 | `idle_nodes_fail_over_within_a_second_of_the_first_request` and `idle_shard_fails_over_…` | 1 of 24 each. The votes were split: all four survivors had the next term and no leader. Two election timeouts can exceed the 900 ms, and the promise is "usually". Only the error message has changed. |
 | `node_with_packet_loss_is_evicted_and_returns` | 6 of 48 without the fix of STATUS-7, and the same four of the first 24 with it. At offset 8, each leadership moved once, but later than the 5 s that the test allows. |
 | `copy_whose_packs_were_deleted_reports_a_problem_from_its_start` | 1 of 24. One node finished its check after 22 s instead of 20. |
+
+## Random cancellations of a compaction
+
+With the withdrawal of the write buffer, `test_random_cancellations_keep_the_history_and_concurrent_items` accepted concurrent items at any
+index. A model tester found the old assertion wrong and the new one too weak. The test now has the check that this tester proposed, which
+passed 1,500 seeds: the summary exactly if the compaction returned, at an index within the real-time order of the appends.

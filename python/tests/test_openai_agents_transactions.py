@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import random
+import time
 from contextlib import suppress
 
 import pytest
@@ -303,13 +304,20 @@ def test_random_cancellations_keep_the_history_and_concurrent_items(create_sessi
     async def sleep_randomly():
         await asyncio.sleep(generator.choice([0, generator.random() / 100]))
 
+    own_intervals, concurrent_intervals = [], []
+
+    async def call_base_method(name, *args):
+        start_time = time.monotonic()
+        await getattr(TiermemSession, name)(*args)
+        own_intervals.append((args[1:], start_time, time.monotonic()))
+
     async def run_scenario():
         is_replacing = asyncio.Event()
 
         def create_method(name):
             async def call_method(*args):
                 is_replacing.set()
-                await generator.choice(dispatchers)(getattr(TiermemSession, name)(*args))
+                await generator.choice(dispatchers)(call_base_method(name, *args))
                 await sleep_randomly()
 
             return call_method
@@ -317,7 +325,9 @@ def test_random_cancellations_keep_the_history_and_concurrent_items(create_sessi
         async def add_concurrently():
             for item in added_items:
                 await sleep_randomly()
+                start_time = time.monotonic()
                 await create_session().add_items([item])
+                concurrent_intervals.append((start_time, time.monotonic()))
 
         session = create_session(**{n: create_method(n) for n in ("add_items", "clear_session")})
         compaction = asyncio.create_task(wrap_session(session).run_compaction())
@@ -326,17 +336,22 @@ def test_random_cancellations_keep_the_history_and_concurrent_items(create_sessi
         for _ in range(generator.randrange(4)):
             await sleep_randomly()
             compaction.cancel()
+        result = HISTORY
         with suppress(ConflictError, asyncio.CancelledError):
             await compaction
+            result = [SUMMARY]
         await writer
         tasks = asyncio.all_tasks() - {asyncio.current_task()}
         await asyncio.gather(*tasks, return_exceptions=True)
+        return result
 
-    asyncio.run(run_scenario())
-    items = asyncio.run(create_session().get_items())
-    # An item that is added after the clear precedes the output or the restored history.
-    assert items in [
+    result = asyncio.run(run_scenario())
+    # Only an item that was added before the append of `result` ended may precede it.
+    intervals = (interval for args, *interval in own_intervals if args == (result,))
+    start_time, end_time = next(intervals, (0, 0))
+    min_index = sum(end < start_time for _, end in concurrent_intervals)
+    max_index = sum(start < end_time for start, _ in concurrent_intervals)
+    assert asyncio.run(create_session().get_items()) in [
         added_items[:index] + result + added_items[index:]
-        for result in (HISTORY, [SUMMARY])
-        for index in range(len(added_items) + 1)
+        for index in range(min_index, max_index + 1)
     ]
