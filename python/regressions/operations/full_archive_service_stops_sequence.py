@@ -1,0 +1,73 @@
+"""While one of two archive services is full, an outdated copy of the other one is accepted.
+
+Promises: B1 (a write survives any migration), and docs/archive.md: "An outdated copy of the archive, such as the
+directory beneath a mount point, is refused", "within about 10 s of each change".
+
+Trigger: service 1 answers each upload with 507. The operator copies the directory of service 2, which then
+receives further packs. After COPY_AGE_S, service 2 restarts on that copy by mistake, and one group moves to
+the archive. The operator then corrects the directory. The control group has a quorum throughout.
+
+Expected: the copy takes no pack, and all groups are readable with the real archive.
+With `--control`, service 1 is not full.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from _cluster import (
+    find_bad_reads,
+    poll_until,
+    run_reproduction,
+    send_http_request,
+    start_cluster,
+    wait_until,
+    write_groups,
+)
+
+COPY_AGE_S = int(os.environ.get("COPY_AGE_S", "25"))
+
+
+def restart_archive(cluster, archive, directory) -> None:
+    archive.stop_process(signal.SIGTERM)
+    archive.data_directory = directory
+    cluster.start_archive(archive)
+
+
+def try_move(cluster, group: str) -> bool:
+    """The name of a pack selects its service, so about half of the attempts reach the full one."""
+    try:
+        return cluster.run_command("move", group, "archive", timeout_s=20).returncode == 0
+    except subprocess.TimeoutExpired:
+        return False
+
+
+def reproduce_bug(is_control: bool) -> bool:
+    with start_cluster(5, shard_count=1, archive_count=2) as cluster:
+        client, (full_archive, archive) = cluster.create_client(), cluster.archives
+        values = write_groups(client, "first", 1, 5_000)
+        cluster.check_command("move", "first-0/group", "archive")
+        if not is_control:
+            send_http_request(full_archive.port, "/_tiermem/faults", "PUT", b'{"full": true}')
+        real_directory, copy_directory = archive.data_directory, cluster.directory / "copy"
+        archive.stop_process(signal.SIGTERM)
+        shutil.copytree(real_directory, copy_directory)
+        cluster.start_archive(archive)
+        values |= write_groups(client, "second", 1, 5_000)
+        wait_until(lambda: try_move(cluster, "second-0/group"), 60, "a move to service 2")
+        time.sleep(COPY_AGE_S)
+
+        restart_archive(cluster, archive, copy_directory)
+        values |= write_groups(client, "third", 1, 5_000)
+        is_moved = poll_until(lambda: try_move(cluster, "third-0/group"), 19)
+        restart_archive(cluster, archive, real_directory)
+        time.sleep(3)
+        failures = find_bad_reads(client, values)
+        print("expected: is_moved=False, failed reads {}")
+        print(f"actual:   {is_moved=}, failed reads {failures}")
+        return is_moved or bool(failures)
+
+
+run_reproduction(reproduce_bug, __doc__)

@@ -1,0 +1,70 @@
+"""The reserve of the Raft log takes the space of compaction, so a full disk stays full after deletions.
+
+Promise: P9 (a commit succeeds once space is freed) and U2.
+
+Trigger: the release in TIERMEM_RELEASED_BINARY runs on file systems with 66 MiB of free space, and
+accepts commits; `nvme.capacity` is 1 GiB. The nodes are upgraded one by one, and every second object
+is deleted. With --control, they restart without an upgrade.
+
+Expected: 20 commits succeed within 60 s.
+
+The script needs root for its mounts.
+"""
+
+import os
+import signal
+import time
+
+import _cluster
+from _cluster import BINARY, Cluster, run_main, wait_until
+
+import tiermem
+
+OBJECT_COUNT, VALUE_BYTES, FREE_BYTES = 500, 320 << 10, 66 << 20
+CONFIG = '[archive]\ndurable = false\n[nvme]\ncapacity = "1 GiB"\n'
+
+
+def main(is_control):
+    _cluster.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+    with Cluster(config=CONFIG) as cluster:
+        for node in cluster.nodes:
+            node.create_tmpfs(256)
+        cluster.start()
+        client = tiermem.Client(cluster.endpoints)
+
+        def get_group(index):
+            return client.group(f"user-{index // 16}", "files")
+
+        def try_put(index):
+            try:
+                get_group(index).commit({str(index): tiermem.Put(os.urandom(VALUE_BYTES), "blob")})
+                return True
+            except tiermem.TierFullError:
+                return False
+
+        def list_free_mib():
+            return [round(node.get_free_bytes() / (1 << 20), 1) for node in cluster.nodes]
+
+        assert all(map(try_put, range(OBJECT_COUNT)))
+        for node in cluster.nodes:
+            (node.mount_point / "other").write_bytes(bytes(node.get_free_bytes() - FREE_BYTES))
+        time.sleep(3)
+        assert try_put(OBJECT_COUNT), "the release refuses commits"
+        print(f"released: free_mib={list_free_mib()}")
+        if not is_control:
+            _cluster.BINARY = BINARY
+        for node in cluster.nodes:
+            node.stop(signal.SIGTERM)
+            node.start()
+            assert cluster.wait_until_healthy(30), "the restarted cluster is not healthy"
+        time.sleep(4)
+        print(f"restarted: free_mib={list_free_mib()}")
+        for index in range(0, OBJECT_COUNT, 2):
+            get_group(index).commit(deletes=[str(index)])
+        is_accepted = wait_until(lambda: all(try_put(-index) for index in range(1, 21)), 60, 1)
+        print("expected: is_accepted=True")
+        print(f"actual:   is_accepted={is_accepted}, free_mib={list_free_mib()}")
+        return not is_accepted
+
+
+run_main(main)

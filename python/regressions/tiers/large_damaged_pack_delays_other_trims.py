@@ -1,0 +1,45 @@
+"""One damaged pack keeps the trimmed records of intact groups on all nodes.
+
+Promise: E1, and docs/erasure.md, "Other data is erased meanwhile".
+Trigger: a pack with the payloads of 3,000 trimmed traces is corrupt. A later group of the same shard has a trimmed
+record in an intact pack. With --control, the pack is intact.
+Expected: no file has the trimmed record of the intact group after TIMEOUT_S.
+"""
+
+import os
+import time
+
+from _cluster import SetupError, poll_until, run_scenario, start_cluster
+
+CONFIG = '[erasure]\ndeadline = "30s"\n'
+TIMEOUT_S = 150
+
+
+def check_erasure(is_control):
+    with start_cluster(CONFIG) as cluster:
+        damaged, intact = cluster.client.group("app", "a"), cluster.client.group("app", "b")
+        marker, record = (os.urandom(32).hex().encode() for _ in range(2))
+        names = [f"trace{index}" for index in range(3000)]
+        damaged.commit(appends={name: [b"trimmed", marker] for name in names})
+        intact.commit(appends={"trace": [record, b"remaining"]})
+        for group in (damaged, intact):
+            group.set_target("archive")
+            group.move("archive")
+        packs = [path for path in cluster.find_files(marker) if "archive" in path.parts]
+        if not packs or set(packs) & set(cluster.find_files(record)):
+            raise SetupError(f"the groups have no separate packs: {cluster.find_files(marker)}")
+        for path in [] if is_control else packs:
+            path.write_bytes(path.read_bytes().replace(marker, bytes(len(marker))))
+
+        damaged.commit(trim_to_last=dict.fromkeys(names, 1))
+        intact.commit(trim_to_last={"trace": 1})
+        start_time = time.monotonic()
+        poll_until(lambda: not cluster.find_files(record), TIMEOUT_S, interval_s=2)
+        paths = cluster.find_files(record)
+        print(cluster.run_command("status").stdout)
+        print("expected: 0 files have the trimmed record of the intact group")
+        print(f"actual:   {len(paths)} after {time.monotonic() - start_time:.0f} s")
+        return bool(paths)
+
+
+run_scenario(check_erasure)
