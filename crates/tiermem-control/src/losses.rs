@@ -201,7 +201,13 @@ impl Declaration<'_> {
             let survivors = voters.filter(|node| !self.is_lost(node) && !is_ahead(node)).collect();
             let term = self.compute_resume_term();
             let lost_names = self.unknown_names.iter().copied().cloned().collect();
-            floor.losses.push(AcceptedLoss { position: *applied, term, survivors, lost_names });
+            floor.losses.push(AcceptedLoss {
+                position: *applied,
+                term,
+                survivors,
+                lost_names,
+                claim_ids: BTreeSet::new(),
+            });
             (floor.position, floor.is_resuming, floor.configuration_index) = (*applied, true, 0);
         }
         Ok(floor)

@@ -43,6 +43,9 @@ pub struct AcceptedLoss {
     /// The names of the lost nodes that the map of the survivors lacked. Other nodes reuse their IDs.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_names: BTreeSet<String>,
+    /// For the control group, the claims of the cluster that the archive had during the command.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub claim_ids: BTreeSet<u64>,
 }
 
 /// The lower bound for the log of each leader of one group. The default bounds nothing.

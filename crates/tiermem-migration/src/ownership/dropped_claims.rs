@@ -3,13 +3,13 @@
 //! Such a claim names the nodes that have joined meanwhile. Its writer is gone, unless the survivors
 //! are a snapshot of a running cluster, so they adopt it only if nobody answers a challenge.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use tiermem_control::{ClusterMap, NodeState, OwnershipCommand};
 use tiermem_member::Warning;
-use tiermem_proto::Error;
 use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, ClaimExtension};
 use tokio::time::Instant;
@@ -63,8 +63,11 @@ pub(super) async fn find_dropped_claims(
     // A known snapshot that has started together with this cluster writes claims of the same kind.
     let is_ambiguous = !ownership.foreign_claims.is_empty() && claims.len() > 1;
     claims.retain(|id, _| !ownership.has_claim(*id));
+    let losses = map.extension.commit_floors.get_floor(ShardId::CONTROL).losses;
     let is_dropped = |(id, claim): (&u64, &Claim)| {
         !ownership.foreign_claims.contains(id)
+            // The writer of any other claim has run after the command, and may own the archive.
+            && losses.iter().any(|loss| loss.claim_ids.contains(id))
             && claim.extension.identity == Some(map.compute_identity())
             && claim.extension.resume_term < resume_term
     };
@@ -153,12 +156,12 @@ impl ClaimManager {
         }
     }
 
-    /// Lists the nodes that the claims of this cluster name. It needs no control leader.
-    pub async fn list_claimed_nodes(&self) -> Result<BTreeSet<String>, StorageError> {
+    /// Maps the ID of each claim of this cluster to its node names. It needs no control leader.
+    pub async fn list_claimed_nodes(&self) -> Result<BTreeMap<u64, Vec<String>>, StorageError> {
         let identity = Some(self.member.get_map().compute_identity());
         let mut claims = self.read_all_claims().await?;
         claims.retain(|_, claim| claim.extension.identity == identity);
-        Ok(claims.into_values().flat_map(|claim| claim.extension.0.node_names).collect())
+        Ok(claims.into_iter().map(|(id, claim)| (id, claim.extension.0.node_names)).collect())
     }
 
     /// Makes the control leader replace the claim if it lacks a committed change of the map.

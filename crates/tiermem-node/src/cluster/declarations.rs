@@ -153,8 +153,15 @@ pub(super) async fn adopt_lost_nodes(node: &Node, peer: NodeId, lost: LostNodes)
 }
 
 /// Adopts the confirmed floors of `peer`. This node may be the only one that can win an election.
+/// Only a surviving control voter counts, because any other node may have missed the end of the loss.
 pub(super) async fn adopt_confirmation(node: &Node, peer: NodeId) {
+    let is_survivor = || {
+        let map = node.member.cluster.get_map_with_lost_nodes();
+        let floor = map.extension.commit_floors.get_floor(ShardId::CONTROL);
+        floor.is_resuming && floor.losses.last().is_some_and(|loss| loss.survivors.contains(&peer))
+    };
     if node.member.cluster.has_unconfirmed_loss()
+        && is_survivor()
         && matches!(node.member.call(peer, GetFloorConfirmation, CALL_TIMEOUT).await, Ok(true))
         && fetch_declarations(node, peer).await.is_ok()
     {
@@ -288,7 +295,7 @@ async fn execute_declaration(
     {
         return Err(Error::unavailable("another command has changed the cluster during this one"));
     }
-    let floors = Declaration {
+    let mut floors = Declaration {
         map: &earlier_map,
         named,
         unknown_names,
@@ -298,6 +305,15 @@ async fn execute_declaration(
         reports,
     }
     .plan_floors()?;
+    let (node_names, claim_ids) =
+        node_names.map(|listing| (listing.names, listing.claim_ids)).unzip();
+    let earlier_floor = earlier_map.extension.commit_floors.get_floor(ShardId::CONTROL);
+    if let Some(loss) =
+        floors.0.get_mut(&ShardId::CONTROL).and_then(|floor| floor.losses.last_mut())
+        && loss.term > earlier_floor.get_resume_term()
+    {
+        loss.claim_ids = claim_ids.unwrap_or_default();
+    }
     if accept_data_loss
         && floors.0.values().any(|floor| floor.is_resuming)
         && map.extension.cluster_version >= ClusterVersion::V5

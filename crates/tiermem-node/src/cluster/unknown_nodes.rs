@@ -66,13 +66,23 @@ pub(super) async fn publish_node_names(node: &Node) {
     }
 }
 
+/// The result of [`fetch_node_names`].
+pub(super) struct NodeListing {
+    pub names: BTreeSet<String>,
+    /// The claims that list `names`. It is empty if the control leader has answered.
+    pub claim_ids: BTreeSet<u64>,
+}
+
 /// Asks the control leader, or else the archive, for the names of all nodes.
-pub(super) async fn fetch_node_names(node: &Node) -> Option<BTreeSet<String>> {
+pub(super) async fn fetch_node_names(node: &Node) -> Option<NodeListing> {
     if let Some(map) = read_committed_map(node).await {
-        return Some(map.nodes.into_values().map(|node| node.info.name).collect());
+        let names = map.nodes.into_values().map(|node| node.info.name).collect();
+        return Some(NodeListing { names, claim_ids: BTreeSet::new() });
     }
     let listing = node.migrator.ownership.list_claimed_nodes();
-    tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()
+    let claims = tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()?;
+    let claim_ids = claims.keys().copied().collect();
+    Some(NodeListing { names: claims.into_values().flatten().collect(), claim_ids })
 }
 
 /// Fails unless `unknown_names` are exactly those of `node_names` that `map` lacks.

@@ -209,7 +209,8 @@ fn claim_lists_a_node_before_it_becomes_a_member() -> Result<()> {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
             let service = scenario.get_service(0)?;
-            let names = service.get_node()?.migrator.ownership.list_claimed_nodes().await?;
+            let claims = service.get_node()?.migrator.ownership.list_claimed_nodes().await?;
+            let names = Vec::from_iter(claims.into_values().flatten());
             ensure!(names.contains(&cluster.get_machine(machine).name()), "names={names:?}");
         }
         Ok(())
@@ -322,19 +323,46 @@ fn earlier_accepted_loss_does_not_reverse_take_ownership() -> Result<()> {
         snapshot.heal();
         sleep_seconds(2).await;
         replace_lost_machines(&snapshot).await?;
-        snapshot.power_off_all();
-        cluster.heal();
-        sleep_seconds(20).await;
-        scenario.get_service(0)?.take_archive_ownership().await?;
-        sleep_seconds(20).await;
-        cluster.power_off_all();
-        snapshot.heal();
-        sleep_seconds(60).await;
-        let is_copy = snapshot.get_ownership().map(|ownership| ownership.is_copy);
-        snapshot.power_off_all();
-        ensure!(is_copy == Some(true), "is_copy={is_copy:?}");
-        Ok(())
+        ensure_original_keeps_ownership(scenario, &snapshot).await
     })
+}
+
+#[test]
+fn interrupted_challenge_does_not_reverse_take_ownership() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        sleep_seconds(10).await;
+        let snapshot = cluster.create_copy(CopyKind::Identical);
+        wait_for_new_claim(cluster).await?;
+        cluster.power_off_all();
+        (2..5).for_each(|machine| snapshot.destroy(machine));
+        snapshot.heal();
+        sleep_seconds(2).await;
+        // The challenge cannot end while the archive refuses writes.
+        snapshot.archive.set_faults(FULL_ARCHIVE);
+        replace_lost_machines(&snapshot).await?;
+        snapshot.archive.set_faults(ArchiveFaults { is_full: false, ..FULL_ARCHIVE });
+        ensure_original_keeps_ownership(scenario, &snapshot).await
+    })
+}
+
+/// Stops `snapshot`, runs `take-ownership` on the original, and expects `snapshot` to restart as a copy.
+async fn ensure_original_keeps_ownership(
+    scenario: &Scenario,
+    snapshot: &Arc<Cluster>,
+) -> Result<()> {
+    snapshot.power_off_all();
+    scenario.cluster.heal();
+    sleep_seconds(20).await;
+    scenario.get_service(0)?.take_archive_ownership().await?;
+    sleep_seconds(20).await;
+    scenario.cluster.power_off_all();
+    snapshot.heal();
+    sleep_seconds(60).await;
+    let is_copy = snapshot.get_ownership().map(|ownership| ownership.is_copy);
+    snapshot.power_off_all();
+    ensure!(is_copy == Some(true), "is_copy={is_copy:?}");
+    Ok(())
 }
 
 #[test]
@@ -355,17 +383,23 @@ fn accepted_loss_in_a_snapshot_leaves_the_ownership_with_the_running_original() 
     })
 }
 
-/// Isolates the machines 0 and 1 with their disks from just after an accepted loss.
-async fn roll_back_survivors(scenario: &Scenario) -> Result<()> {
+/// Isolates the machines 0 and 1 with their disks from just after an accepted loss, together with
+/// `outdated_machines`, which have been isolated since that time.
+async fn roll_back_survivors(scenario: &Scenario, outdated_machines: &[usize]) -> Result<()> {
     let cluster = &scenario.cluster;
     (2..5).for_each(|machine| cluster.destroy(machine));
     accept_loss(cluster).await?;
     sleep_seconds(10).await;
     let images = [0, 1].map(|machine| cluster.capture_image(machine));
     (0..3).for_each(|_| drop(cluster.add_machine()));
-    scenario.wait_until_healthy().await?;
+    if outdated_machines.is_empty() {
+        scenario.wait_until_healthy().await?;
+    } else {
+        cluster.partition(outdated_machines);
+        sleep_seconds(60).await;
+    }
     scenario.write_turn(0).await?;
-    cluster.partition(&[0, 1]);
+    cluster.partition(&[&[0, 1], outdated_machines].concat());
     for (machine, image) in images.iter().enumerate() {
         cluster.restore_image(machine, image);
         cluster.get_machine(machine).reset_directory_identity();
@@ -377,7 +411,16 @@ async fn roll_back_survivors(scenario: &Scenario) -> Result<()> {
 #[test]
 fn rolled_back_survivors_do_not_use_an_accepted_loss_again() -> Result<()> {
     run_script(async |scenario| {
-        roll_back_survivors(scenario).await?;
+        roll_back_survivors(scenario, &[]).await?;
+        super::ensure_unavailable(scenario, &[0, 1], 20).await
+    })
+}
+
+#[test]
+fn outdated_non_voter_confirms_no_accepted_loss() -> Result<()> {
+    run_script(async |scenario| {
+        add_drained_machine(scenario).await?;
+        roll_back_survivors(scenario, &[5]).await?;
         super::ensure_unavailable(scenario, &[0, 1], 20).await
     })
 }
@@ -385,7 +428,7 @@ fn rolled_back_survivors_do_not_use_an_accepted_loss_again() -> Result<()> {
 #[test]
 fn repeated_command_needs_answers_from_nodes_that_only_the_archive_lists() -> Result<()> {
     run_script(async |scenario| {
-        roll_back_survivors(scenario).await?;
+        roll_back_survivors(scenario, &[]).await?;
         sleep_seconds(5).await;
         ensure_refusal(&scenario.cluster, "node-7").await?;
         super::ensure_unavailable(scenario, &[0, 1], 20).await
@@ -465,13 +508,19 @@ fn restarted_survivor_with_the_longest_log_resumes_the_control_group() -> Result
     })
 }
 
+/// Adds machine 5 without replicas.
+async fn add_drained_machine(scenario: &Scenario) -> Result<()> {
+    scenario.cluster.add_machine();
+    sleep_seconds(5).await;
+    scenario.get_service(0)?.drain(&scenario.cluster.get_machine(5).name()).await?;
+    sleep_seconds(20).await;
+    Ok(())
+}
+
 /// Cuts `isolated_machines` off while machine 5 accepts a loss, and cancels that command.
 async fn interrupt_acceptance(scenario: &Scenario, isolated_machines: &[usize]) -> Result<()> {
     let cluster = &scenario.cluster;
-    cluster.add_machine();
-    sleep_seconds(5).await;
-    scenario.get_service(0)?.drain(&cluster.get_machine(5).name()).await?;
-    sleep_seconds(20).await;
+    add_drained_machine(scenario).await?;
     cluster.partition(&[0, 1, 5]);
     sleep_seconds(5).await;
     let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
