@@ -19,3 +19,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | EXPORT | A resumed `import --overwrite` may replace an incomplete group that another client has written to. |
 | QUORUM | Once, `upgrade finalize` was refused for a lost node just after `status` was healthy. |
+| QUORUM | QUORUM-50 may remain if the archive is full, and QUORUM-52 with three survivors, of which one is paused and two are rolled back. |
+| ARCHIVE | With two services at 3 s of latency, neither `backup` nor `erase` finished in one run. A queued `take-ownership` may apply long after its timeout. |
+| ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. A second corruption may drop the link of ERASE-16 unreported. |
