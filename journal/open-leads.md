@@ -22,3 +22,5 @@ Model testers and the authors of the fixes reported these from reading the code,
 | QUORUM | QUORUM-50 may remain if the archive is full, and QUORUM-52 with three survivors, of which one is paused and two are rolled back. |
 | ARCHIVE | With two services at 3 s of latency, neither `backup` nor `erase` finished in one run. A queued `take-ownership` may apply long after its timeout. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. A second corruption may drop the link of ERASE-16 unreported. |
+| QUORUM | In one of two runs at cluster version 4, the cluster was not healthy 120 s after an accepted loss and three joins. |
+| BACKUP | A brief 507 may end the hold after an accepted loss for good. |

@@ -299,3 +299,13 @@ These pass at their own seed, but failed at others (`TIERMEM_SEED_OFFSET`), so a
 With the withdrawal of the write buffer, `test_random_cancellations_keep_the_history_and_concurrent_items` accepted concurrent items at any
 index. A model tester found the old assertion wrong and the new one too weak. The test now has the check that this tester proposed, which
 passed 1,500 seeds: the summary exactly if the compaction returned, at an index within the real-time order of the appends.
+
+## Review of 6dfcd280 and 4faee8e7
+
+A model tester who wrote none of these changes read them, and ran none.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| The final leak check lowers `backup.retention` during a loss hold | Yes. Its 90 s contradict the hold. | Nearly. A stuck hold still fails, but the lower retention also removes map backups, which could hide a leaked one. |
+| `deletion_fails_while_a_version_cannot_be_deleted` expects no delete marker | Yes. That marker caused ERASE-15. | Stricter overall. It no longer covers the removal of an existing marker. |
+| The unit tests of `pack/sequence.rs` use the step of the owner | The product changed. | Yes, with more cases. |

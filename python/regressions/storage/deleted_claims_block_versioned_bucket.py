@@ -71,7 +71,8 @@ def main(is_control):
         tiermem.Client(cluster.endpoints).group("user", "group").commit(
             puts={"object": bytes(5000)}
         )
-        assert try_command(cluster, "backup") and try_command(cluster, "archive", "take-ownership")
+        assert try_command(cluster, "backup")
+        assert try_command(cluster, "archive", "take-ownership")
         markers = s3.list_object_versions(Bucket=BUCKET).get("DeleteMarkers", [])
         deleted_keys = [marker["Key"] for marker in markers if "/claims/" in marker["Key"]]
         print(f"claims with a delete marker: {deleted_keys}", flush=True)
