@@ -123,9 +123,17 @@ impl ReplicaHost {
         halves.iter_mut().for_each(|half| half.retain(|id| !lost.contains_key(id)));
         let repair = RowRepair { shard, index, accept_data_loss: request.accept_data_loss };
         if request.log_index == 0 && !map.extension.row_repairs.contains(&repair) {
-            if !has_halted_majority(&halves, &halted().map(|(id, _)| *id).collect())
-                || reports.values().any(|report| report.applied_index >= index)
-            {
+            let halted_ids = BTreeSet::from_iter(halted().map(|(id, _)| *id));
+            let has_majority = has_halted_majority(&halves, &halted_ids);
+            let mut silent_ids = &halves[0] | &halves[1];
+            silent_ids.retain(|id| !reports.contains_key(id));
+            if !has_majority && has_halted_majority(&halves, &(&halted_ids | &silent_ids)) {
+                let silent_count = silent_ids.len();
+                return Err(Error::unavailable(format!(
+                    "{silent_count} voters of shard {shard} have not reported whether they have halted"
+                )));
+            }
+            if !has_majority || reports.values().any(|report| report.applied_index >= index) {
                 return Err(Error::invalid_argument(format!(
                     "{halted_count} of the {} replicas of shard {shard} have halted at one log entry; a \
                      repair needs a majority of the voters, and no replica that has applied that entry; see \
