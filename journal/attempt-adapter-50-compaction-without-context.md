@@ -11,3 +11,14 @@ The fix of ADAPTER-51 cannot refuse such calls, because one of them may be anoth
 therefore still empty the session (expected failures in `test_openai_agents_transactions.py`). The fix of ADAPTER-59 adds
 one case: a subclass reads in the context, clears through another instance outside it, and fails before its `clear_session` returns.
 Its expected failure is `test_rollback_undoes_its_own_clear_outside_the_context[False]`.
+
+## With the undo log
+
+[The undo log](session-undo-log.md) also checks pops without the context, and matches a session in an attribute of the class. If a
+class that also reads without the context is cancelled before its clear arrives, the next deletion is refused once. Their tests
+were seen to fail before.
+
+Three losses remain, with the earlier expected failures. A session with another ID that is no attribute is not matched. A subclass
+that clears through another instance makes the calls of ADAPTER-59. A queued clear of a class that reads in the context equals an
+ordinary clear after a cancellation. Also, transformed appends count as foreign, so a rollback keeps or repeats them, and a class
+that deletes them again can be refused.

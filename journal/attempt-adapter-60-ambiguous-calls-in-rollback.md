@@ -9,3 +9,9 @@ Found by a model while fixing ADAPTER-51 and 59. In both cases the session keeps
 
 The expected failures are `test_rollback_keeps_a_concurrent_clear[False]` and `test_copy_of_the_output_is_refused_after_the_rollback`.
 The cases of the same instance and of another process are from the code.
+
+## With the undo log
+
+A late copy of the entire output is now refused, and its test is a plain one. A transformed or partial copy still stays. A
+concurrent clear or pop during the replacement remains ambiguous, as [the undo log](session-undo-log.md) explains, and can also be
+followed by the output. `test_replacement_keeps_the_clear_of_another_process` is a further expected failure.

@@ -16,10 +16,6 @@ CONCURRENT_ITEM = {"role": "user", "content": "concurrent"}
 create_session = transactions.create_session
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=(AssertionError, ConflictError), reason=reason)
-
-
 def run_failing_compaction(session, error_type):
     with pytest.raises(error_type):
         asyncio.run(wrap_session(session).run_compaction())
@@ -55,7 +51,7 @@ def test_clear_succeeds_after_its_own_pops(create_session):
     assert asyncio.run(session.get_items()) == [SUMMARY]
 
 
-def test_late_clear_permits_the_late_append(create_session):
+def test_late_rewrite_is_refused(create_session):
     calls = []
 
     async def add_items(self, items):
@@ -66,9 +62,10 @@ def test_late_clear_permits_the_late_append(create_session):
 
     run_failing_compaction(create_session(add_items=add_items), OSError)
     ((context, output),) = calls
-    context.run(asyncio.run, create_session().clear_session())
-    context.run(asyncio.run, create_session().add_items(output))
-    assert asyncio.run(create_session().get_items()) == [SUMMARY]
+    for call in (create_session().clear_session(), create_session().add_items(output)):
+        with pytest.raises(ConflictError, match="has ended"):
+            context.run(asyncio.run, call)
+    assert asyncio.run(create_session().get_items()) == HISTORY
 
 
 @pytest.mark.parametrize("error_type", [ConflictError, asyncio.CancelledError])
@@ -105,7 +102,6 @@ def test_rollback_keeps_an_equal_concurrent_item(create_session, name, item):
     assert run_failing_compaction(session, OSError) == [item, *HISTORY]
 
 
-@expect_failure("ADAPTER-65: the pop may be the compaction's own")
 def test_rollback_keeps_a_concurrent_pop(create_session):
     async def clear_session(self):
         await run_in_empty_context(create_session().pop_item())
@@ -115,7 +111,6 @@ def test_rollback_keeps_a_concurrent_pop(create_session):
     assert run_failing_compaction(session, OSError) == HISTORY[:-1]
 
 
-@expect_failure("ADAPTER-69: the pops of a rollback are unconditional")
 def test_rollback_with_pops_keeps_a_concurrent_item(create_session):
     async def add_items(self, items):
         if items == [SUMMARY]:

@@ -11,7 +11,7 @@ from agents import SQLiteSession
 from test_openai_agents_dispatch import HISTORY, run_in_empty_context
 from test_openai_agents_wrappers import ITEM, REFUSED, SUMMARY, ForwardingSession, wrap_session
 
-from tiermem import Client, ConflictError
+from tiermem import Client, ConflictError, _session_items
 from tiermem.openai_agents import TiermemSession
 
 WITHOUT_CONTEXT = pytest.mark.xfail(
@@ -274,7 +274,6 @@ def test_rollback_runs_in_a_worker_that_the_replacement_has_started(create_sessi
     assert asyncio.run(session.get_items()) == [*HISTORY, ITEM]
 
 
-@AMBIGUOUS_CALL
 def test_copy_of_the_output_is_refused_after_the_rollback(create_session):
     contexts = []
 
@@ -292,7 +291,9 @@ def test_copy_of_the_output_is_refused_after_the_rollback(create_session):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_random_cancellations_keep_the_history_and_concurrent_items(create_session, seed):
+def test_random_cancellations_keep_the_history_and_concurrent_items(
+    create_session, seed, monkeypatch
+):
     generator = random.Random(seed)
     added_items = [{"role": "user", "content": f"added {index}"} for index in range(seed % 3)]
     dispatchers = [
@@ -306,10 +307,14 @@ def test_random_cancellations_keep_the_history_and_concurrent_items(create_sessi
 
     own_intervals, concurrent_intervals = [], []
 
-    async def call_base_method(name, *args):
+    append_values = _session_items.append_values
+
+    def record_append(group, values, *args):
         start_time = time.monotonic()
-        await getattr(TiermemSession, name)(*args)
-        own_intervals.append((args[1:], start_time, time.monotonic()))
+        yield from append_values(group, values, *args)
+        own_intervals.append((values, start_time, time.monotonic()))
+
+    monkeypatch.setattr(_session_items, "append_values", record_append)
 
     async def run_scenario():
         is_replacing = asyncio.Event()
@@ -317,7 +322,7 @@ def test_random_cancellations_keep_the_history_and_concurrent_items(create_sessi
         def create_method(name):
             async def call_method(*args):
                 is_replacing.set()
-                await generator.choice(dispatchers)(call_base_method(name, *args))
+                await generator.choice(dispatchers)(getattr(TiermemSession, name)(*args))
                 await sleep_randomly()
 
             return call_method
@@ -347,7 +352,8 @@ def test_random_cancellations_keep_the_history_and_concurrent_items(create_sessi
 
     result = asyncio.run(run_scenario())
     # Only an item that was added before the append of `result` ended may precede it.
-    intervals = (interval for args, *interval in own_intervals if args == (result,))
+    result_values = _session_items.encode_items(result)
+    intervals = (interval for values, *interval in own_intervals if values == result_values)
     start_time, end_time = next(intervals, (0, 0))
     min_index = sum(end < start_time for _, end in concurrent_intervals)
     max_index = sum(start < end_time for start, _ in concurrent_intervals)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from contextlib import nullcontext, suppress
+from contextvars import Context
 from datetime import timedelta
 from types import SimpleNamespace
 from typing import Any
@@ -263,15 +264,19 @@ def test_compaction_that_is_not_atomic_keeps_a_concurrent_item(session):
 
 @pytest.mark.parametrize("change", ["append", "pop", "clear"])
 @pytest.mark.parametrize("case", ["subclass", "session per call"])
-def test_refused_compaction_keeps_the_changes_of_another_writer(client, namespace, case, change):
+@pytest.mark.parametrize("event", ["model call", "clear"])
+def test_refused_compaction_keeps_the_changes_of_another_writer(
+    client, namespace, case, change, event
+):
     late_item = {"role": "user", "content": "added before the rollback"}
 
     class RacingSession(TiermemSession):
         async def clear_session(self):
+            await change_session("clear")
             try:
                 await super().clear_session()
             finally:
-                await asyncio.create_task(other.add_items([late_item]))
+                await Context().run(asyncio.create_task, other.add_items([late_item]))
 
     def create_session(session_type):
         if case == "subclass":
@@ -279,9 +284,14 @@ def test_refused_compaction_keeps_the_changes_of_another_writer(client, namespac
         wrapper = ForwardingSession(lambda: [session_type("chat", client, namespace=namespace)])
         return EncryptedSession("chat", wrapper, encryption_key="key")
 
-    async def compact(**arguments):
+    async def change_session(current_event):
         removals = {"pop": other.pop_item, "clear": other.clear_session}
-        await asyncio.create_task(removals.get(change, lambda: other.add_items([ITEM]))())
+        if current_event == event:
+            call = removals.get(change, lambda: other.add_items([ITEM]))()
+            await Context().run(asyncio.create_task, call)
+
+    async def compact(**arguments):
+        await change_session("model call")
         return SimpleNamespace(output=[SUMMARY], usage=None)
 
     other, compacting = create_session(TiermemSession), wrap_session(create_session(RacingSession))
@@ -290,7 +300,7 @@ def test_refused_compaction_keeps_the_changes_of_another_writer(client, namespac
     with pytest.raises(ConflictError, match="during the compaction"):
         asyncio.run(compacting.run_compaction({"force": True}))
     item_count = {"append": 3, "pop": 1, "clear": 0}[change]
-    assert asyncio.run(other.get_items()) == [ITEM] * item_count + [late_item]
+    assert asyncio.run(other.get_items()) == [ITEM] * item_count + [late_item] * (event == "clear")
 
 
 @pytest.mark.parametrize("case", ["read in clear", "second session", "repeated clear"])

@@ -4,284 +4,361 @@ Below a session class of the application, a compaction is a sequence of ordinary
 of the SDK reaches the session. Importing this module therefore wraps the steps of
 `OpenAIResponsesCompactionSession`. A compaction that involves no `TiermemSession` is unaffected.
 
-The rule: while a compaction replaces the items of a session, a clear requires the version that the
-compaction has read. A call matches a step by its session ID, in any task or thread, or by its
-context, which also proves that it comes from the compaction and not from another writer.
-Each write commits before it returns, and a rollback first waits for those that are running.
+This module decides which calls belong to a compaction, and passes them to an `UndoLog`. In doubt,
+a deletion is the compaction's and an append is another writer's, so a rollback keeps the items.
 """
 
 from __future__ import annotations
 
 import asyncio
 import functools
+import logging
 import warnings
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from dataclasses import dataclass, field
-from typing import Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
-from agents.memory import OpenAIResponsesCompactionSession
+from agents.memory import OpenAIResponsesCompactionSession, SessionABC
+from agents.memory.session import await_session_mutation
 
-from ._errors import ConflictError
+from ._errors import ConflictError, TiermemError
+from ._operation import Operation, run_async
 from ._session_callers import ENCRYPTION_MODULE
 from ._session_items import Tail
+from ._session_undo import Caller, UndoLog
+
+if TYPE_CHECKING:
+    from .openai_agents import TiermemSession
 
 Address: TypeAlias = tuple[object, ...]
 Phase: TypeAlias = Literal["run", "read", "replace", "restore"]
 _Method: TypeAlias = Callable[..., Awaitable[Any]]
 
-
-@dataclass
-class Clear:
-    """A call of `clear_session` during a replacement. An atomic replacement defers it."""
-
-    address: Address
-    is_in_context: bool
-    outcome: Literal["unknown", "committed", "refused", "deferred"] = "unknown"
+_logger = logging.getLogger("tiermem.openai_agents")
 
 
-@dataclass
 class Compaction:
     """One compaction by the SDK's session `wrapper`.
 
     Attributes:
-        inputs: The end of each read that may have become the input of the model.
-        added_values: The encoded items that the replacement has tried to add.
-        own_address: The address of `unwrap_session()`, if that instance has read in the context.
-        skips_rollback: `own_address` is unchanged, or another writer has cleared it.
-        pop_versions: The version that the latest accepted pop of the replacement has read.
+        readers: The instances that have read in the context of the compaction.
+        requested_items: The argument of `add_items`: the output, or in a rollback the history.
+        context_writes: The kinds of write that have arrived in the context of the running phase.
+        rollback_contexts: The phases in whose contexts writes have arrived during the rollback.
+        task_appends: The appends that only the context of another task attributes to it.
+        is_cleared: `clear_session` had returned when the replacement failed.
+        refuses_late_writes: It has failed, and a call of the replacement may still be running.
     """
 
-    wrapper: Any
-    inputs: dict[Address, list[Tail]] = field(default_factory=dict)
-    clears: list[Clear] = field(default_factory=list)
-    added_values: dict[Address, list[bytes]] = field(default_factory=dict)
-    own_address: Address | None = None
-    skips_rollback: bool = False
-    pop_versions: dict[Address, int] = field(default_factory=dict)
+    def __init__(self, wrapper: Any) -> None:
+        self.wrapper, self.session = wrapper, _unwrap_session(wrapper)
+        has_custom_storage = getattr(type(self.session), "_has_custom_storage", None)
+        self.is_atomic = bool(has_custom_storage and not has_custom_storage(self.session))
+        self.session_ids = [getattr(s, "session_id", None) for s in (wrapper, self.session)]
+        self.phase: Phase = "run"
+        self.logs: dict[Address, UndoLog] = {}
+        self.readers: list[TiermemSession] = []
+        self.output_items: list[Any] = []
+        self.requested_items: list[Any] = []
+        self.running_writes: list[Future[None]] = []
+        self.context_writes: set[Literal["append", "deletion"]] = set()
+        self.rollback_contexts: set[Phase | None] = set()
+        self.task_appends: list[tuple[asyncio.Task[Any], Caller]] = []
+        self.refuses_late_writes = self.is_cleared = False
 
-    def get_expected_versions(self, address: Address) -> set[int]:
-        if address in self.pop_versions:
-            return {self.pop_versions[address]}
-        return {tail.version for tail in self.inputs.get(address, [])}
+    def get_context_phase(self) -> Phase | None:
+        compaction, phase = _context.get()
+        return phase if compaction is self else None
 
-    def check_pop(self, address: Address, tail: Tail) -> None:
-        """Check a pop of `tail` that precedes the replacement's clear and appends.
+    def get_log(self, session: TiermemSession) -> UndoLog:
+        return self.logs.setdefault(session._get_address(), UndoLog(session._group))
 
-        Raises:
-            ConflictError: The session has changed before the first pop, or the item is no input.
-        """
-        inputs = self.inputs.get(address)
-        outcomes = {clear.outcome for clear in self.list_own_clears() if clear.address == address}
-        if not inputs or "committed" in outcomes or self.added_values.get(address):
-            return
-        if address in self.pop_versions:
-            has_conflict = tail.newest_version > inputs[0].version
-        else:
-            has_conflict = self.get_expected_versions(address) != {tail.version}
-        if has_conflict:
-            self.clears.append(Clear(address, True, "refused"))
-            raise ConflictError(
-                "another writer changed the session during the compaction, so it is not stored"
-            )
-        self.pop_versions[address] = tail.version
-
-    def has_emptied_inputs(self) -> bool:
-        """Return whether each stored item must come from another writer."""
-        return not any(self.added_values.values()) and all(
-            Clear(address, True, "committed") in self.clears for address in self.inputs
-        )
-
-    def list_own_clears(self) -> list[Clear]:
-        """If the context reaches the session, the clears outside it come from other writers."""
-        return [clear for clear in self.clears if clear.is_in_context] or self.clears
-
-    def unwrap_session(self) -> Any:
-        """Return the first session below `wrapper` whose writes are not those of an SDK wrapper."""
-        session = self.wrapper
-        while True:
-            session = getattr(session, "underlying_session", None)
-            methods = [getattr(session, name, None) for name in ("add_items", "clear_session")]
-            modules = {getattr(method, "__globals__", {}).get("__name__") for method in methods}
-            if not modules <= {OpenAIResponsesCompactionSession.__module__, ENCRYPTION_MODULE}:
-                return session
-
-
-@dataclass(eq=False)
-class Step:
-    """A running method of `compaction`. The phase "run" encloses the others."""
-
-    compaction: Compaction
-    phase: Phase
-    output_items: Sequence[Any]
-    writes: list[Future[None]] = field(default_factory=list)
-    has_failed: bool = False
-    has_raised_conflict: bool = False
-    late_deletions: set[Address] = field(default_factory=set)
-
-    def is_in_context(self) -> bool:
-        return _context_step.get() is self
-
-    def record_read(self, session: object, address: Address, tail: Tail) -> None:
-        """Keep a read of the input, or else the first read of the session by the compaction."""
-        inputs = self.compaction.inputs
-        if self.is_in_context() and session is self.compaction.unwrap_session():
-            if self.phase in ("run", "read"):
-                self.compaction.own_address = address
-            elif self.phase == "restore" and address == self.compaction.own_address:
-                self.compaction.skips_rollback |= 0 < tail.version == inputs[address][0].version
-        if self.phase == "read" or (self.is_in_context() and address not in inputs):
-            end = tail._replace(names=tail.names[-1:], items=[])
-            inputs.setdefault(address, []).append(end)
-
-    def record_append(self, address: Address, items: list[Any], values: list[bytes]) -> None:
-        """Keep the `values` of those `items` that come from the replacement, for its rollback."""
-        has_context = any(clear.is_in_context for clear in self.compaction.clears)
-        output_ids = set(map(id, self.output_items))
-        self.compaction.added_values.setdefault(address, []).extend(
-            value
-            for item, value in zip(items, values, strict=True)
-            if self.is_in_context()
-            or (id(item) in output_ids if has_context else item in self.output_items)
-        )
-
-    def is_replacement_write(self, address: Address, items: list[Any] | None) -> bool:
-        """Return whether an append of `items`, or a deletion if `None`, is part of this step.
-
-        The context is no proof: a worker task that the step has started keeps it for later calls.
-        An append after a late deletion is exempt, because its refusal could empty the session.
-        """
-        if items is not None:
-            if address in self.late_deletions:
-                return False
-            return not set(map(id, items)).isdisjoint(map(id, self.output_items))
-        inputs, clears = self.compaction.inputs, self.compaction.clears
-        if self.has_raised_conflict and Clear(address, True, "refused") in clears:
+    def may_call(self, session: TiermemSession) -> bool:
+        """Return whether a call of `session` outside the context may come from this compaction."""
+        if self.is_atomic or type(self.session).__module__.startswith("agents."):
             return False
-        return (address in inputs or not inputs) and Clear(address, True, "committed") not in clears
+        attributes = list(getattr(self.session, "__dict__", {}).values())
+        inner_ids = [
+            getattr(a, "session_id", None) for a in attributes if isinstance(a, SessionABC)
+        ]
+        return (
+            session.session_id in self.session_ids + inner_ids
+            or session._get_address() in self.logs
+        )
+
+    def record_read(self, session: TiermemSession, tail: Tail) -> None:
+        is_in_context = self.get_context_phase() == self.phase
+        if is_in_context and self.phase in ("run", "read"):
+            self.readers.append(session)
+        log = self.get_log(session)
+        if self.get_context_phase() or not self.context_writes:
+            log.read_version = max(log.read_version, tail.version)
+        if self.phase == "read" or (is_in_context and not log.inputs):
+            log.inputs.append(tail.objects[-1:])
+
+    def attribute_deletion(self, session: TiermemSession, method: str) -> Caller | None:
+        """Return `None` if the deletion is known to come from another writer."""
+        log, is_in_context = self.get_log(session), self.get_context_phase() not in (None, "run")
+        is_own_instance = any(session is other for other in (self.session, *self.readers))
+        if not is_in_context and not is_own_instance and self._has_reader(session.session_id):
+            return None if log.deletion_methods else Caller(False)
+        if (
+            self.phase == "restore"
+            and not self.is_cleared
+            and self.get_context_phase() != "restore"
+        ):
+            _refuse_late_write(session)
+        if is_in_context:
+            self.context_writes.add("deletion")
+        log.deletion_methods.add(method)
+        return Caller(True)
+
+    def append_items(
+        self, session: TiermemSession, items: list[Any], values: list[bytes]
+    ) -> Operation[None]:
+        log, is_in_context = self.get_log(session), self.get_context_phase() == self.phase
+        new_items, requested = items[len(log.skipped_values) :], self.requested_items
+        lacks_context = "deletion" not in self.context_writes
+        is_output_copy = lacks_context and self.phase == "replace" and new_items == requested != []
+        is_requested = is_output_copy or _is_subset(new_items, requested)
+        is_own = is_in_context or (is_requested and "append" not in self.context_writes)
+        caller = Caller(is_own, self.phase == "restore")
+        if is_in_context:
+            self.context_writes.add("append")
+            if not is_requested and (task := asyncio.current_task()):
+                self.task_appends.append((task, caller))
+        may_be_rewrite = self.phase == "replace" or len(new_items) == len(requested) > 0
+        if is_own or (lacks_context and log.skipped_values and may_be_rewrite):
+            values = log.strip_skipped_values(caller, values, self.requested_items)
+        return log.append_values(caller, values)
+
+    async def check_inputs(self) -> None:
+        """Raise `ConflictError` if the compacted session has changed since it was read."""
+        addresses = {reader._get_address() for reader in self.readers}
+        for address, log in self.logs.copy().items():
+            if not log.inputs or (address not in addresses and self._has_reader(log.group.name)):
+                del self.logs[address]
+        logs = list(self.logs.values())
+        for log in [log for log in logs if log.group.name in self.session_ids] or logs:
+            await run_async(log.read_history())
+        for other in _running_compactions.copy().values():
+            if other.session_ids == self.session_ids and any(
+                map(other.is_replacing, self.logs.copy())
+            ):
+                raise ConflictError(f"another compaction is replacing {self.wrapper.session_id!r}")
+
+    def is_replacing(self, address: Address) -> bool:
+        log = self.logs.get(address)
+        return self.phase in ("replace", "restore") and bool(log and log.history)
+
+    async def roll_back(self, previous_items: list[Any]) -> None:
+        """Restore the state of the session class through its methods, and then the stored items."""
+        await self._wait_for_writes()
+        logs = [log for log in self.logs.copy().values() if log.history or log.deletion_methods]
+        is_class_restored = False
+        with _log_failure("the session class"):
+            if self.is_cleared:
+                await self.wrapper.underlying_session.clear_session()
+                self.requested_items = previous_items
+            with suppress(Exception):
+                # The class may have kept a prefix. A failure of this read must not stop the append.
+                items, _ = await self.wrapper._read_rollback_items(observe_tail=False)
+                counts = [await run_async(log.count_foreign_items()) for log in logs if log.history]
+                if items == previous_items[: len(items)] and set(counts) <= {0}:
+                    self.requested_items = previous_items[len(items) :]
+                elif items[:1] != previous_items[:1] and any(n and n >= len(items) for n in counts):
+                    self.requested_items = previous_items
+            if self.requested_items:
+                await self.wrapper.underlying_session.add_items(list(self.requested_items))
+                is_class_restored = True
+        self.phase = "run"
+        if self.rollback_contexts - {None} == {"replace"} and (
+            is_class_restored or self.is_cleared
+        ):
+            # A worker task has the context of the replacement, and will use it for later calls.
+            self.refuses_late_writes = False
+        await self._wait_for_writes()
+        for log in logs:
+            with _log_failure(repr(log.group)):
+                await run_async(log.undo_writes(is_class_restored))
+
+    def revise_callers(self, error: BaseException) -> None:
+        """Attribute the writes of the replacement again, now that it has failed with `error`."""
+        for task, caller in self.task_appends:
+            # A task that is still running may be a worker that also serves other writers.
+            caller.is_compaction = task.done() or task is asyncio.current_task()
+        logs = self.logs.copy()
+        has_deleted = self.is_cleared or any(log.deletion_methods for log in logs.values())
+        lacks_context = "deletion" not in self.context_writes and (has_deleted or not self.readers)
+        # A subclass is assumed to delete through itself, unless its clear has already returned.
+        may_have_deleted = self.is_cleared or all(self.session is not r for r in self.readers)
+        is_abandoned = isinstance(error, (asyncio.CancelledError, asyncio.TimeoutError))
+        for address, log in logs.items():
+            log.skipped_values = []
+            if not log.deletion_methods and (lacks_context or (may_have_deleted and log.history)):
+                for entry in log.entries:
+                    if entry.deleted:
+                        entry.caller.is_compaction = True
+                        log.deletion_methods.add("clear")
+                        # The context of the reads says nothing about that of the deletions.
+                        self.readers = []
+            is_clear_pending = not self.is_cleared and "clear" not in log.deletion_methods
+            if lacks_context and is_abandoned and is_clear_pending and log.history:
+                _abandoned_clears.add(address)
+        self.context_writes.discard("append")
+        self.requested_items = []
+        self.refuses_late_writes = not isinstance(error, TiermemError)
+
+    def _has_reader(self, session_id: str) -> bool:
+        return any(reader.session_id == session_id for reader in self.readers)
+
+    async def _wait_for_writes(self) -> None:
+        """A shielded task or a thread continues a write after the cancellation of its caller."""
+        for write in self.running_writes.copy():
+            await asyncio.wrap_future(write)
 
 
-_context_step: ContextVar[Step | None] = ContextVar("compaction_step", default=None)
+_context: ContextVar[tuple[Compaction | None, Phase]]
+_context = ContextVar("compaction", default=(None, "run"))
 
-_running_steps: dict[int, Step] = {}
-"""The innermost step by the `id` of its wrapper, which runs one compaction at a time."""
+_running_compactions: dict[int, Compaction] = {}
+"""By the `id` of the wrapper, which runs one compaction at a time."""
+
+_abandoned_clears: set[Address] = set()
+"""The sessions whose next deletion may be that of a cancelled compaction, without its context."""
 
 
-def find_steps(session_id: str, phase: Phase | None = None) -> list[Step]:
-    """Return the running steps, of `phase` or any, that may be calling the session `session_id`."""
+def _unwrap_session(session: Any) -> Any:
+    """Return the first session below `session` whose writes are not those of an SDK wrapper."""
+    while True:
+        session = getattr(session, "underlying_session", None)
+        methods = [getattr(session, name, None) for name in ("add_items", "clear_session")]
+        modules = {getattr(method, "__globals__", {}).get("__name__") for method in methods}
+        if not modules <= {OpenAIResponsesCompactionSession.__module__, ENCRYPTION_MODULE}:
+            return session
 
-    def is_match(step: Step) -> bool:
-        wrapper = step.compaction.wrapper
-        inner_id = getattr(wrapper.underlying_session, "session_id", None)
-        is_sdk_storage = type(step.compaction.unwrap_session()).__module__.startswith("agents.")
-        has_same_id = session_id in (wrapper.session_id, inner_id)
-        return step.is_in_context() or (has_same_id and not is_sdk_storage)
 
-    return [s for s in _running_steps.copy().values() if phase in (None, s.phase) and is_match(s)]
+def _is_subset(items: list[Any], requested: list[Any]) -> bool:
+    """Compare by identity, because another writer may append an equal item."""
+    return bool(items) and set(map(id, items)) <= set(map(id, requested))
+
+
+def _refuse_late_write(session: TiermemSession) -> None:
+    _abandoned_clears.discard(session._get_address())
+    raise ConflictError("the call may belong to a compaction that has ended, so it is refused")
 
 
 @contextmanager
-def track_write(address: Address, items: list[Any] | None = None) -> Iterator[None]:
-    """Make the rollback of the calling replacement wait for an append of `items`, or a deletion.
+def _log_failure(target: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        # The message of an application's exception may contain items.
+        _logger.warning(
+            "the rollback of a compaction could not restore %s: %s", target, type(error).__name__
+        )
+
+
+def find_compactions(session: TiermemSession) -> list[Compaction]:
+    """Return the running compactions that may be calling `session`."""
+    running = _running_compactions.copy().values()
+    in_context = [c for c in running if c.get_context_phase() == c.phase]
+    return in_context or [c for c in running if c.get_context_phase() or c.may_call(session)]
+
+
+@contextmanager
+def track_write(
+    session: TiermemSession, items: list[Any] | None = None
+) -> Iterator[Compaction | None]:
+    """Yield the compaction, if any, that must log an append of `items`, or a deletion if `None`.
 
     Raises:
         ConflictError: The write belongs to a replacement that has already failed.
     """
-    step = _context_step.get()
-    if not step or step.phase != "replace":
-        yield
-        return
-    # Registration precedes the check, so a rollback in another thread cannot miss the write.
+    address, (origin, phase) = session._get_address(), _context.get()
+    candidates = [c for c in find_compactions(session) if not c.is_atomic or phase == "replace"]
+    candidates.sort(key=lambda c: not c.is_replacing(address))
+    # Registration precedes the check of the phase, so a rollback in another thread cannot miss it.
     write: Future[None] = Future()
     write.set_running_or_notify_cancel()
-    step.writes.append(write)
+    for candidate in candidates:
+        candidate.running_writes.append(write)
     try:
-        if step.has_failed and step.is_replacement_write(address, items):
-            raise ConflictError("the call belongs to a compaction that has ended, so it is refused")
-        if step.has_failed and items is None:
-            step.late_deletions.add(address)
-        yield
+        compaction = next((c for c in candidates if c.phase in ("replace", "restore")), None)
+        is_late = not compaction and not items and address in _abandoned_clears
+        if origin and phase == "replace" and origin.refuses_late_writes:
+            if items:
+                is_late = items == origin.output_items or _is_subset(items, origin.output_items)
+            elif not compaction:
+                is_late = origin.may_call(session) or not origin.logs
+        if is_late:
+            _refuse_late_write(session)
+        if origin and phase == origin.phase == "read":
+            # `get_items` of the class writes, so its next read is the input.
+            origin.logs.pop(address, None)
+        if compaction and compaction.phase == "restore":
+            compaction.rollback_contexts.add(compaction.get_context_phase())
+        yield compaction
     finally:
-        step.writes.remove(write)
+        for candidate in candidates:
+            candidate.running_writes.remove(write)
         write.set_result(None)
 
 
 @contextmanager
-def _enter_step(wrapper: object, phase: Phase, output_items: Sequence[Any] = ()) -> Iterator[None]:
-    outer = _running_steps.get(id(wrapper))
-    step = Step(outer.compaction if outer else Compaction(wrapper), phase, output_items)
-    _running_steps[id(wrapper)], token = step, _context_step.set(step)
+def _enter_phase(compaction: Compaction, phase: Phase) -> Iterator[None]:
+    compaction.phase, token = phase, _context.set((compaction, phase))
     try:
         yield
     finally:
-        if outer:
-            _running_steps[id(wrapper)] = outer
+        compaction.phase = "run"
+        _context.reset(token)
+
+
+async def _run_compaction(wrapper: Any, method: _Method, /, *args: Any, **kwargs: Any) -> None:
+    compaction = _running_compactions[id(wrapper)] = Compaction(wrapper)
+    try:
+        with _enter_phase(compaction, "run"):
+            await method(wrapper, *args, **kwargs)
+    finally:
+        del _running_compactions[id(wrapper)]
+
+
+async def _read_input(wrapper: Any, method: _Method, /, *args: Any, **kwargs: Any) -> Any:
+    with _enter_phase(_running_compactions.get(id(wrapper)) or Compaction(wrapper), "read"):
+        return await method(wrapper, *args, **kwargs)
+
+
+async def _replace_items(wrapper: Any, method: _Method, /, **kwargs: Any) -> None:
+    compaction = _running_compactions[id(wrapper)]
+    compaction.output_items = compaction.requested_items = list(kwargs["output_items"])
+    if not compaction.is_atomic:
+        await compaction.check_inputs()
+    with _enter_phase(compaction, "replace"):
+        await method(wrapper, **kwargs)
+
+
+async def _restore_items(wrapper: Any, method: _Method, /, **kwargs: Any) -> None:
+    compaction = _running_compactions[id(wrapper)]
+    if compaction.is_atomic:
+        return
+    compaction.is_cleared = kwargs["cleared"]
+    compaction.revise_callers(kwargs["error"])
+    with _enter_phase(compaction, "restore"):
+        if compaction.logs:
+            await await_session_mutation(compaction.roll_back(kwargs["previous_items"]))
         else:
-            del _running_steps[id(wrapper)]
-        _context_step.reset(token)
-
-
-def _track_step(phase: Phase, method: _Method) -> _Method:
-    @functools.wraps(method)
-    async def run_step(self: object, *args: Any, **kwargs: Any) -> Any:
-        with _enter_step(self, phase, kwargs.get("output_items", ())):
-            return await method(self, *args, **kwargs)
-
-    return run_step
-
-
-def _track_rollback(method: _Method) -> _Method:
-    """A shielded task or a thread continues a write after the cancellation of its caller."""
-
-    @functools.wraps(method)
-    async def run_rollback(self: object, *args: Any, **kwargs: Any) -> None:
-        if step := _running_steps.get(id(self)):
-            step.has_failed = True
-            step.has_raised_conflict = any(isinstance(arg, ConflictError) for arg in args)
-            for write in step.writes.copy():
-                await asyncio.wrap_future(write)
-        with _enter_step(self, "restore"):
-            await method(self, *args, **kwargs)
-
-    return run_rollback
-
-
-def _restrict_rollback(method: _Method) -> _Method:
-    """The SDK's rollback would also undo the changes of other writers."""
-
-    @_track_rollback
-    @functools.wraps(method)
-    async def restore_items(
-        self: object, previous_items: list[Any], *args: Any, **kwargs: Any
-    ) -> None:
-        compaction = _running_steps[id(self)].compaction
-        outcomes = {clear.outcome for clear in compaction.list_own_clears()}
-        if outcomes and outcomes <= {"refused", "deferred"} and not compaction.pop_versions:
-            return
-        # The SDK passes `surviving_items` only if `clear_session` has failed.
-        current_items = kwargs.get("surviving_items")
-        if current_items is not None and compaction.skips_rollback:
-            return
-        if compaction.inputs and current_items:
-            # The SDK pops what follows the common prefix, but the compaction has added nothing.
-            previous_items, kwargs["surviving_items"] = list(previous_items), []
-            for item in [] if compaction.has_emptied_inputs() else current_items:
-                with suppress(ValueError):
-                    previous_items.remove(item)
-        await method(self, previous_items, *args, **kwargs)
-
-    return restore_items
+            await method(wrapper, **kwargs)
 
 
 def _wrap_sdk_methods() -> None:
-    decorators: dict[str, Callable[[_Method], _Method]] = {
-        "_run_compaction_locked": functools.partial(_track_step, "run"),
-        "_ensure_compaction_candidates": functools.partial(_track_step, "read"),
-        "_replace_underlying_session_items": functools.partial(_track_step, "replace"),
-        "_restore_underlying_session_items": _restrict_rollback,
-        "_restore_underlying_session_items_after_failed_clear": _track_rollback,
+    decorators: dict[str, _Method] = {
+        "_run_compaction_locked": _run_compaction,
+        "_ensure_compaction_candidates": _read_input,
+        "_replace_underlying_session_items": _replace_items,
+        "_recover_from_failed_replacement": _restore_items,
     }
     sdk_type = OpenAIResponsesCompactionSession
     if missing := [name for name in decorators if not hasattr(sdk_type, name)]:
@@ -293,7 +370,7 @@ def _wrap_sdk_methods() -> None:
         )
         return
     for name, decorator in decorators.items():
-        setattr(sdk_type, name, decorator(getattr(sdk_type, name)))
+        setattr(sdk_type, name, functools.partialmethod(decorator, getattr(sdk_type, name)))
 
 
 _wrap_sdk_methods()

@@ -12,11 +12,10 @@ from __future__ import annotations
 
 import json
 import re
-from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 from . import _group
 from ._adapter import (
@@ -28,15 +27,25 @@ from ._adapter import (
     read_ranges,
     strip_format_version,
 )
-from ._errors import ConflictError, LimitExceededError
+from ._errors import ConflictError
 from ._group import GroupBase
 from ._operation import Operation
-from ._types import NameRange, Object, ObjectRead, RangeRead
+from ._types import CommitResult, NameRange, Object, ObjectRead, RangeRead
 
 _FORMAT_VERSION = 1
 _INDEX_PATTERN = re.compile("[0-9]{12}")
 _ITEM_RANGE = RangeRead(start=f"{0:012}", end=f"{10**10:012}")
 _SCAN_PAGE_LENGTH = 100
+
+Commit: TypeAlias = Callable[..., Operation[CommitResult]]
+
+
+class StoredItem(NamedTuple):
+    """The object of an item. The sort order is that of the session."""
+
+    version: int
+    name: str
+    data: bytes
 
 
 class Tail(NamedTuple):
@@ -44,14 +53,12 @@ class Tail(NamedTuple):
 
     Attributes:
         is_complete: No item precedes `items`.
-        newest_version: The object version of the last of `items`.
     """
 
     version: int
-    names: list[str]
+    objects: list[StoredItem]
     items: list[Any]
     is_complete: bool
-    newest_version: int
 
 
 def encode_items(items: Iterable[object]) -> list[bytes]:
@@ -88,20 +95,16 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
     selection = replace(_ITEM_RANGE, reverse=True, limit=min(item_count or MAX_COUNT, MAX_COUNT))
     snapshot = yield from _group.read(group, ranges=[selection])
     version = snapshot.version
-    items: dict[str, Any] = {}
-    newest_version = 0
+    items: list[tuple[StoredItem, Any]] = []
     while True:
         (page,) = snapshot.ranges
-        items |= {s.name: item for s in page.objects if (item := _decode_item(s)) is not None}
-        newest_version = newest_version or next(
-            (s.version for s in page.objects if s.name in items), 0
-        )
+        for stored in page.objects:
+            if (item := _decode_item(stored)) is not None:
+                items.append((StoredItem(stored.version, stored.name, stored.data), item))
         if not page.next_cursor or (item_count and len(items) >= item_count):
-            names = list(items)[:item_count][::-1]
-            is_complete = not page.next_cursor and len(names) == len(items)
-            return Tail(
-                version, names, [items[name] for name in names], is_complete, newest_version
-            )
+            pairs = items[:item_count][::-1]
+            is_complete = not page.next_cursor and len(pairs) == len(items)
+            return Tail(version, [s for s, _ in pairs], [item for _, item in pairs], is_complete)
         oldest = page.objects[-1]
         limit = min(2 * selection.limit, MAX_COUNT)
         selection = replace(selection, cursor=page.next_cursor, limit=limit)
@@ -113,25 +116,17 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
             return None
 
 
-def append_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
+def append_values(
+    group: GroupBase, values: list[bytes], commit: Commit | None = None
+) -> Operation[None]:
     backoff = Backoff(group)
     while True:
         version, next_index = yield from _read_next_index(group)
         with suppress(ConflictError):
-            yield from _group.commit(group, _assign_names(values, next_index), if_version=version)
+            puts = _assign_names(values, next_index)
+            yield from (commit or _group.commit)(group, puts, if_version=version)
             return
         yield from backoff.wait()
-
-
-def append_batches(group: GroupBase, values: list[bytes]) -> Operation[None]:
-    """Append `values` in as many commits as the limits of a commit require."""
-    try:
-        yield from append_values(group, values)
-    except LimitExceededError:
-        if not (middle := len(values) // 2):
-            raise
-        yield from append_batches(group, values[:middle])
-        yield from append_batches(group, values[middle:])
 
 
 def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
@@ -151,18 +146,17 @@ def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
 def pop_item(
     group: GroupBase,
     validate: Callable[[Any], None] | None,
-    check_tail: Callable[[Tail], None] | None = None,
+    prepare_commit: Callable[[Tail], Commit] | None = None,
 ) -> Operation[Any | None]:
     backoff = Backoff(group)
     while True:
         tail = yield from read_tail(group, 1)
-        if check_tail:
-            check_tail(tail)
+        commit = prepare_commit(tail) if prepare_commit else None
         if not tail.items:
             return None
         if validate:
             validate(tail.items[0])
-        if (yield from replace_suffix(group, tail, 0, [], None)):
+        if (yield from replace_suffix(group, tail, 0, [], None, commit)):
             return tail.items[0]
         yield from backoff.wait()
 
@@ -173,20 +167,23 @@ def replace_suffix(
     start: int,
     values: list[bytes],
     is_expired: Callable[[Any], bool] | None,
+    commit: Commit | None = None,
 ) -> Operation[bool]:
     """Replace `tail.items[start:]`, and delete the oldest items as long as `is_expired` holds.
 
     The result is false, and nothing changes, if the session has changed since `tail` was read.
     """
-    if start >= len(tail.names):
+    if start >= len(tail.objects):
         return False
-    first_name = tail.names[start]
+    first_name = tail.objects[start].name
     ranges = [NameRange(start=first_name, end=_ITEM_RANGE.end)]
     if is_expired and (name := (yield from _find_last_expired(group, first_name, is_expired))):
         ranges.append(NameRange(start=_ITEM_RANGE.start, end=f"{name}\0"))
     puts = _assign_names(values, int(first_name))
     try:
-        yield from _group.commit(group, puts, delete_ranges=ranges, if_version=tail.version)
+        yield from (commit or _group.commit)(
+            group, puts, delete_ranges=ranges, if_version=tail.version
+        )
     except ConflictError:
         return False
     return True
@@ -208,7 +205,9 @@ def _find_last_expired(
         selection = replace(selection, cursor=page.next_cursor)
 
 
-def replace_values(group: GroupBase, values: list[bytes], tail: Tail | None) -> Operation[None]:
+def replace_values(
+    group: GroupBase, values: list[bytes], tail: list[StoredItem] | None
+) -> Operation[None]:
     """Replace the items up to the end of `tail`, or all, and keep those that were added since.
 
     Raises:
@@ -217,7 +216,9 @@ def replace_values(group: GroupBase, values: list[bytes], tail: Tail | None) -> 
     ranges = [NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)]
     backoff = Backoff(group)
     while True:
-        version, added = (yield from _read_added_values(group, tail)) if tail else (None, [])
+        version, added = (
+            (None, []) if tail is None else (yield from _read_added_values(group, tail))
+        )
         with suppress(ConflictError):
             puts = _assign_names(values + added, 0)
             yield from _group.commit(group, puts, delete_ranges=ranges, if_version=version)
@@ -225,52 +226,43 @@ def replace_values(group: GroupBase, values: list[bytes], tail: Tail | None) -> 
         yield from backoff.wait()
 
 
-def _read_added_values(group: GroupBase, tail: Tail) -> Operation[tuple[int, list[bytes]]]:
+def _read_added_values(
+    group: GroupBase, tail: list[StoredItem]
+) -> Operation[tuple[int, list[bytes]]]:
     selection = replace(
-        _ITEM_RANGE, start=max(tail.names, default=_ITEM_RANGE.start), limit=MAX_COUNT
+        _ITEM_RANGE, start=tail[-1].name if tail else _ITEM_RANGE.start, limit=MAX_COUNT
     )
     version, (objects,) = yield from read_ranges(group, [selection])
-    if tail.names and (not objects or objects.pop(0).version != tail.newest_version):
+    if tail and (not objects or objects.pop(0).version != tail[-1].version):
         raise ConflictError(
             f"another writer removed items of {group!r} during the compaction, so it is not stored"
         )
     return version, [stored.data for stored in objects if _decode_item(stored) is not None]
 
 
-def remove_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
-    """Delete the oldest occurrence of each of `values`, and keep all other items."""
-    backoff = Backoff(group)
-    while True:
-        tail = yield from read_tail(group, None)
-        counts, kept_values, start = Counter(values), [], len(tail.items)
-        for index, value in enumerate(encode_items(tail.items)):
-            counts[value] -= 1
-            if counts[value] >= 0:
-                start = min(start, index)
-            elif index > start:
-                kept_values.append(value)
-        is_unchanged = start == len(tail.items)
-        if is_unchanged or (yield from replace_suffix(group, tail, start, kept_values, None)):
-            return
-        yield from backoff.wait()
-
-
-def clear_items(group: GroupBase, expected_versions: Collection[int]) -> Operation[None]:
-    """Delete the items conditionally, so that a delayed commit cannot delete later ones.
-
-    Raises:
-        ConflictError: One of `expected_versions`, which a compaction has read, is outdated.
-    """
+def clear_items(group: GroupBase) -> Operation[None]:
+    """Delete the items conditionally, so that a delayed commit cannot delete later ones."""
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
-    while (version := (yield from _group.stat(group)).version) or expected_versions:
-        if any(expected != version for expected in expected_versions):
-            raise ConflictError(
-                f"another writer changed {group!r} during the compaction, so it is not stored"
-            )
+    while True:
+        version = (yield from _group.stat(group)).version
         with suppress(ConflictError):
-            ranges = [NameRange()] * keeps_group
-            yield from _group.commit(
-                group, delete_ranges=ranges, delete_group=not keeps_group, if_version=version
-            )
-            return
+            return (yield from clear_version(group, version, keeps_group, _group.commit))
         yield from backoff.wait()
+
+
+def clear_version(
+    group: GroupBase, version: int, keeps_group: bool, commit: Commit
+) -> Operation[None]:
+    """Delete `group`, or only its objects, if it exists and has `version`."""
+    if version:
+        ranges = [NameRange()] * keeps_group
+        yield from commit(
+            group, {}, delete_ranges=ranges, delete_group=not keeps_group, if_version=version
+        )
+
+
+def increase_version(group: GroupBase) -> Operation[None]:
+    """Make each delayed conditional commit fail, by deleting an index that is not in use."""
+    version, next_index = yield from _read_next_index(group)
+    with suppress(ConflictError):
+        yield from _group.commit(group, deletes=[f"{next_index:012}"], if_version=version)

@@ -7,7 +7,6 @@ SDK look them up on a session, and without them fall back to sequences of calls 
 from __future__ import annotations
 
 import asyncio
-import functools
 import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -21,7 +20,6 @@ from . import _session_compaction as compactions
 from . import _session_items as session_items
 from ._adapter import Namespace
 from ._client import AsyncClient, Client
-from ._errors import ConflictError
 from ._operation import Operation, run_async
 
 __all__ = ["TiermemSession"]
@@ -57,26 +55,24 @@ class TiermemSession(SessionABC):
         if limit == 0:
             return []
         item_count = None if limit is None or limit < 0 else limit
-        steps = self._find_steps()
+        readers = compactions.find_compactions(self)
         tail = await run_async(session_items.read_tail(self._group, item_count))
-        for step in steps:
-            step.record_read(self, self._get_address(), tail)
+        for compaction in readers:
+            compaction.record_read(self, tail)
         return tail.items
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
         items = list(items)
-        with compactions.track_write(self._get_address(), items):
-            step = self._find_calling_replacement()
-            if step and self._is_replacement_atomic(step):
+        if not (values := session_items.encode_items(items)):
+            return
+        with compactions.track_write(self, items) as compaction:
+            if not compaction:
+                await self._run_mutation(session_items.append_values(self._group, values))
+            elif compaction.is_atomic:
                 await self._atomic_replace_items(items)
-            elif values := session_items.encode_items(items):
-                for step in self._find_steps("replace"):
-                    step.record_append(self._get_address(), items, values)
-                if self._find_steps("restore"):
-                    await self._run_mutation(session_items.append_batches(self._group, values))
-                else:
-                    await self._run_mutation(session_items.append_values(self._group, values))
+            else:
+                await self._run_mutation(compaction.append_items(self, items, values))
 
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
@@ -84,76 +80,20 @@ class TiermemSession(SessionABC):
 
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
-        with compactions.track_write(self._get_address()):
-            # The outcome of a clear must be recorded even if the caller is cancelled.
-            await await_session_mutation(self._dispatch_clear())
-
-    async def _dispatch_clear(self) -> None:
-        address, step = self._get_address(), self._find_calling_replacement()
-        if step and self._is_replacement_atomic(step):
-            # The `add_items` that follows replaces the items in one commit.
-            step.compaction.clears.append(compactions.Clear(address, True, "deferred"))
-            if not step.output_items:
-                await self._atomic_replace_items([])
-        elif compaction := self._find_cleared_compaction():
-            values = compaction.added_values.get(address, [])
-            await self._run_mutation(session_items.remove_values(self._group, values))
-        else:
-            await self._clear_items()
-
-    async def _clear_items(self) -> None:
-        """Delete all items. During a replacement, that requires the version that it has read."""
-        address, clears = self._get_address(), []
-        versions: set[int] = set()
-        concurrent_compactions = []
-        for step in self._find_steps("replace"):
-            compaction = step.compaction
-            versions.update(compaction.get_expected_versions(address))
-            may_be_caller = step.is_in_context() or compaction.unwrap_session() is self
-            if may_be_caller or compaction.own_address != address:
-                clears.append(compactions.Clear(address, step.is_in_context()))
-                compaction.clears.append(clears[-1])
+        with compactions.track_write(self) as compaction:
+            if compaction and compaction.is_atomic:
+                # The `add_items` that follows replaces the items in one commit.
+                if not compaction.output_items:
+                    await self._atomic_replace_items([])
+            elif compaction and (caller := compaction.attribute_deletion(self, "clear")):
+                await self._run_mutation(compaction.get_log(self).clear_items(caller))
             else:
-                concurrent_compactions.append(compaction)
-        try:
-            await self._run_mutation(session_items.clear_items(self._group, versions))
-        except ConflictError:
-            for clear in clears:
-                clear.outcome = "refused"
-            raise
-        for clear in clears:
-            clear.outcome = "committed"
-        for compaction in concurrent_compactions:
-            compaction.skips_rollback = True
+                await self._run_mutation(session_items.clear_items(self._group))
 
     def _get_address(self) -> tuple[object, ...]:
         """Identify the stored session, for which a wrapper may create an instance in each call."""
         client = self._client
         return client._endpoints, client._credentials, self._group.namespace, self._group.name
-
-    def _find_steps(self, phase: compactions.Phase | None = None) -> list[compactions.Step]:
-        """Return the possible callers. All calls of an atomic compaction are in its context."""
-        return [
-            step
-            for step in compactions.find_steps(self.session_id, phase)
-            if step.is_in_context() or _find_atomic_session(step) is None
-        ]
-
-    def _find_calling_replacement(self) -> compactions.Step | None:
-        return next((step for step in self._find_steps("replace") if step.is_in_context()), None)
-
-    def _find_cleared_compaction(self) -> compactions.Compaction | None:
-        """Return the compaction that clears the session again, in a retry or in its rollback."""
-        for step in self._find_steps():
-            expected = compactions.Clear(self._get_address(), step.is_in_context(), "committed")
-            is_rollback = step.phase == "restore" and expected.address in step.compaction.inputs
-            is_caller = step.is_in_context() or is_rollback
-            if is_caller and expected in step.compaction.list_own_clears():
-                return step.compaction
-        return None
-
-    def _is_replacement_atomic(self, step: compactions.Step) -> bool:
-        return _find_atomic_session(step) is self
 
     # The SDK compares these with the methods of a subclass before it uses the matching hook.
     _windowed_get_items = get_items
@@ -163,12 +103,10 @@ class TiermemSession(SessionABC):
         self, validate: Callable[[TResponseInputItem], None] | None = None
     ) -> TResponseInputItem | None:
         """Pop the newest item, unless `validate` raises an exception for it."""
-        address, step = self._get_address(), self._find_calling_replacement()
-        check_tail = functools.partial(step.compaction.check_pop, address) if step else None
-        with compactions.track_write(address):
-            return await self._run_mutation(
-                session_items.pop_item(self._group, validate, check_tail)
-            )
+        with compactions.track_write(self) as compaction:
+            if compaction and (caller := compaction.attribute_deletion(self, "pop")):
+                return await self._run_mutation(compaction.get_log(self).pop_item(caller, validate))
+            return await self._run_mutation(session_items.pop_item(self._group, validate))
 
     async def _get_compaction_snapshot(
         self, limit: int, *, prune_prefix: Callable[[TResponseInputItem], bool] | None = None
@@ -191,6 +129,10 @@ class TiermemSession(SessionABC):
     ) -> tuple[list[TResponseInputItem], bool]:
         """Return the items and whether they are all. A compaction then uses no cached ones."""
         items = await self.get_items(limit)
+        readers = [c for c in compactions.find_compactions(self) if c.get_context_phase() == "read"]
+        if readers and not any(log.inputs for log in readers[0].logs.copy().values()):
+            # A subclass has answered from its cache, but the compaction needs the newest item.
+            await TiermemSession.get_items(self, 1)
         return items, limit is not None and len(items) < limit
 
     async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
@@ -198,9 +140,8 @@ class TiermemSession(SessionABC):
         if self._has_custom_storage():
             return False
         values = session_items.encode_items(items)
-        step = self._find_calling_replacement()
-        inputs = step.compaction.inputs.get(self._get_address()) if step else None
-        tail = inputs[-1] if inputs else None
+        logs = (c.get_log(self) for c in compactions.find_compactions(self) if c.is_atomic)
+        tail = next((log.inputs[-1] for log in logs if log.inputs), None)
         await self._run_mutation(session_items.replace_values(self._group, values, tail))
         return True
 
@@ -229,10 +170,3 @@ class TiermemSession(SessionABC):
                 lock.release()
 
         return await await_session_mutation(run_with_lock())
-
-
-def _find_atomic_session(step: compactions.Step) -> TiermemSession | None:
-    """Return the compacted session, unless application code may split, omit or redirect calls."""
-    session = step.compaction.unwrap_session()
-    is_atomic = isinstance(session, TiermemSession) and not session._has_custom_storage()
-    return session if is_atomic else None
