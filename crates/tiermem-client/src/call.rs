@@ -16,7 +16,7 @@ use tonic::{Code, Request, Status};
 
 use crate::channel::Channel;
 use crate::locks::Mutex;
-use crate::peer::{describe_status, iterate_causes};
+use crate::peer::{InterruptedCall, describe_status, iterate_causes};
 use crate::request_id::generate_request_id;
 use crate::retry::{Decision, Failure, RetryState, Semantics};
 use crate::router::{PROBE_INTERVAL, Route};
@@ -216,6 +216,7 @@ impl Client {
         F: Future<Output = Result<T, Failure>>,
     {
         let mut extension_count = 0;
+        let mut interrupted_call: Option<InterruptedCall> = None;
         for attempt_index in 0.. {
             let routing = self.router.wait_for_route(target, attempt_index);
             let Ok(route) = timeout_at(deadline, routing).await else {
@@ -231,9 +232,17 @@ impl Client {
             let start_time = Instant::now();
             let future = Box::pin(run_attempt(attempt.clone()));
             let failure = match self.supervise(target, &attempt, deadline, future).await {
-                Ok(value) => return Ok(value),
+                Ok(value) => {
+                    if let Some(call) = interrupted_call {
+                        call.finish(start_time.elapsed());
+                    }
+                    return Ok(value);
+                }
                 Err(failure) => failure,
             };
+            if attempt.route.connection.is_broken() {
+                interrupted_call = Some(InterruptedCall::new(&attempt.route.connection.peer));
+            }
             state.request_id = attempt.progress.lock().new_request_id.or(state.request_id);
             if let Some(id) = attempt.progress.lock().source_request_id {
                 state.adopt_request_id(&self.begin_write(Some(id)));

@@ -24,7 +24,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// On a slow link, a probe waits behind the upload of a call, and no frame arrives meanwhile. Each
 /// replacement therefore doubles `SILENCE_TIMEOUT`, up to this many times.
 const MAX_SILENCE_DOUBLINGS: u32 = 4;
-/// The doublings end this long after the last replacement.
+/// The doublings end this long after the last replacement, or by [`InterruptedCall::finish`].
 const SILENCE_BACKOFF_PERIOD: Duration = Duration::from_secs(300);
 /// The limit for connecting and answering the first probe.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -100,6 +100,32 @@ pub(crate) struct Peer {
     channels: ChannelFactory,
     state: Mutex<PeerState>,
     activity_time: ActivityTime,
+    /// Each [`InterruptedCall`] holds one reference.
+    interrupted_calls: Arc<()>,
+}
+
+/// A call that is retried because its connection to a peer was replaced.
+pub(crate) struct InterruptedCall {
+    peer: Arc<Peer>,
+    registration: Arc<()>,
+}
+
+impl InterruptedCall {
+    pub fn new(peer: &Arc<Peer>) -> Self {
+        Self { peer: peer.clone(), registration: peer.interrupted_calls.clone() }
+    }
+
+    /// Notes that an attempt has succeeded after `attempt_duration`. If the last interrupted call
+    /// succeeds at once, the replaced connection was dead and not slow.
+    pub fn finish(self, attempt_duration: Duration) {
+        drop(self.registration);
+        let is_last = Arc::strong_count(&self.peer.interrupted_calls) == 1;
+        let mut state = self.peer.state.lock();
+        if is_last && attempt_duration < SILENCE_TIMEOUT + state.round_trip_time.unwrap_or_default()
+        {
+            state.silences = None;
+        }
+    }
 }
 
 /// The exclusive right to probe a peer.
@@ -123,6 +149,7 @@ impl Peer {
             channels: channels.clone(),
             state: Mutex::default(),
             activity_time: ActivityTime::default(),
+            interrupted_calls: Arc::default(),
         })
     }
 

@@ -18,6 +18,16 @@ async fn large_messages_pass_a_slow_link() {
 }
 
 #[tokio::test]
+async fn repeatedly_dropped_connections_are_replaced_within_the_timeout() {
+    let cluster = MockCluster::start([]).await;
+    let group = cluster.connect().with_timeout(Duration::from_secs(7)).group("n", "g");
+    for _ in 0..6 {
+        group.commit().put("a", "value").await.unwrap();
+        cluster.proxies[0].freeze_connections();
+    }
+}
+
+#[tokio::test]
 async fn calls_leave_a_former_leader_without_state() {
     let cluster = MockCluster::start([]).await;
     let group = cluster.connect().group("n", "g");
