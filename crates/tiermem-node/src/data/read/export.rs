@@ -32,6 +32,8 @@ const PAGE_ENTRY_COUNT: usize = 1000;
 /// With the most metadata keys for each object, a listing still fits into one step of a read.
 const LISTING_ENTRY_COUNT: u32 = 100;
 const PAGE_RECORD_COUNT: u64 = 8000;
+/// A page is planned and encoded without yielding, and each metadata key takes allocations.
+const PAGE_METADATA_KEY_COUNT: usize = 100_000;
 const WINDOW_BYTES: u64 = 4 << 20;
 const STEPS_IN_FLIGHT: usize = 4;
 /// Planning one entry takes about as long as sending this many bytes.
@@ -186,10 +188,12 @@ impl Pager {
     fn plan_page(&mut self) -> Result<Vec<Step>> {
         let (mut entries, mut slices) = (Vec::new(), Vec::new());
         let (mut free_bytes, mut free_record_count) = (PAGE_BYTES, PAGE_RECORD_COUNT);
+        let mut free_key_count = PAGE_METADATA_KEY_COUNT;
         self.list_objects()?;
         while let Some(object) = self.pending.front()
             && entries.len() < PAGE_ENTRY_COUNT
             && free_record_count > 0
+            && object.metadata.len() <= free_key_count
         {
             let (entry, entry_slices) = self.plan_entry(object, free_bytes, free_record_count)?;
             if entry.size > free_bytes && !entries.is_empty() {
@@ -197,6 +201,7 @@ impl Pager {
             }
             let is_oversized = entry.size > free_bytes;
             free_bytes = free_bytes.saturating_sub(entry.size);
+            free_key_count -= entry.metadata.len();
             free_record_count -= entry.record_sizes.len() as u64;
             self.exported_record_count += entry.record_sizes.len() as u64;
             entries.push(entry);
