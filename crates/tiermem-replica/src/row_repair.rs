@@ -57,10 +57,12 @@ struct HaltReport {
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 struct HaltExtension {
-    /// The voters as of the failed entry. A halted shard cannot follow the map.
+    /// The voters as of the failed entry, or else the last applied one. A halted shard cannot follow the map.
     voters: BTreeSet<NodeId>,
     /// The other half of a joint configuration.
     outgoing_voters: BTreeSet<NodeId>,
+    /// False after any halt, also one without a failed entry.
+    is_running: bool,
 }
 
 pub(crate) fn start(host: &Arc<ReplicaHost>) {
@@ -69,9 +71,11 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
         let _ = host.inbox.send(Input::AnnounceHalt(id));
         let failed = list_commands_through_failure(&shard).pop();
         let failed_index = failed.as_ref().map(|command| command.index);
-        let membership = failed.map(|command| command.membership).unwrap_or_default();
+        let membership =
+            failed.map_or_else(|| shard.get_membership(), |command| command.membership);
         let Membership { voters, outgoing_voters, .. } = Membership::clone(&membership);
-        let extension = HaltExtension { voters, outgoing_voters }.into();
+        let is_running = shard.get_halt_cause().is_none();
+        let extension = HaltExtension { voters, outgoing_voters, is_running }.into();
         let attempts = shard.halt.lock().attempts.clone();
         Ok(HaltReport {
             applied_index: shard.get_view().applied.index,
@@ -106,7 +110,9 @@ impl ReplicaHost {
         };
         let halted = || reports.iter().filter(|(_, report)| report.failed_index == Some(index));
         let halted_count = halted().count();
-        let mut halves = match halted().map(|(_, r)| &r.extension).find(|e| !e.voters.is_empty()) {
+        let newest = reports.values().max_by_key(|report| report.applied_index);
+        let mut extensions = halted().map(|(_, r)| r).chain(newest).map(|r| &r.extension);
+        let mut halves = match extensions.find(|extension| !extension.voters.is_empty()) {
             Some(extension) => [extension.voters.clone(), extension.outgoing_voters.clone()],
             // A build of cluster version 4 names no voters.
             None => [
@@ -122,7 +128,10 @@ impl ReplicaHost {
         };
         halves.iter_mut().for_each(|half| half.retain(|id| !lost.contains_key(id)));
         let repair = RowRepair { shard, index, accept_data_loss: request.accept_data_loss };
-        if request.log_index == 0 && !map.extension.row_repairs.contains(&repair) {
+        // A retry may reach a node whose map lacks the repair of the first attempt.
+        let attempts = reports.values().flat_map(|report| report.attempts.keys());
+        let authorized = BTreeSet::from_iter(attempts.chain(&map.extension.row_repairs));
+        if request.log_index == 0 && !authorized.contains(&repair) {
             let halted_ids = BTreeSet::from_iter(halted().map(|(id, _)| *id));
             let has_majority = has_halted_majority(&halves, &halted_ids);
             let mut silent_ids = &halves[0] | &halves[1];
@@ -132,6 +141,12 @@ impl ReplicaHost {
                 return Err(Error::unavailable(format!(
                     "{silent_count} voters of shard {shard} have not reported whether they have halted"
                 )));
+            }
+            // The replicas may have resumed between two attempts of the command.
+            if reports.values().all(|report| report.extension.is_running)
+                && authorized.iter().any(|repair| repair.shard == shard)
+            {
+                return Ok(RepairShardResponse::default());
             }
             if !has_majority || reports.values().any(|report| report.applied_index >= index) {
                 return Err(Error::invalid_argument(format!(

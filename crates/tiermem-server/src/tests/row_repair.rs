@@ -98,3 +98,30 @@ async fn shard_that_halts_with_three_running_voters_is_repaired_after_the_map_ha
         futures::future::try_join_all(stopped.into_iter().map(TestNode::start)).await.unwrap();
     verify_recovery(&client).await;
 }
+
+/// Sends the first request of `shard repair` to `node`, without a retry.
+async fn request_repair(node: &TestNode, shard_id: u32) -> Result<api::RepairShardResponse, Error> {
+    let request = api::RepairShardRequest { shard_id, ..Default::default() };
+    node.gateway.get_service().unwrap().get_node()?.replicas.repair_shard(request).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retry_of_a_finished_repair_succeeds() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    let shard_id = halt_shard(&nodes, &client, NAMESPACE_TABLE).await;
+    client.repair_shard(shard_id, false).await.unwrap();
+    verify_recovery(&client).await;
+    client.repair_shard(shard_id, false).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repair_is_unavailable_while_silent_voters_may_be_a_halted_majority() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = start_cluster(root.path()).await;
+    let shard_id = halt_shard(&nodes, &client, NAMESPACE_TABLE).await;
+    futures::future::join_all(nodes.drain(2..).map(TestNode::stop)).await;
+    let error = request_repair(&nodes[0], shard_id).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+    assert!(error.message.contains("have not reported"), "{error}");
+}
