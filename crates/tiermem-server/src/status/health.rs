@@ -252,6 +252,10 @@ fn find_problems(
     if problems.is_empty() && active_count < VOTER_COUNT {
         problems.insert(Problem::TooFewActiveVoters(active_count));
     }
+    // A learner takes payload copies, whose repair starts only once it is down or lost.
+    let learners = leader.learner_ids.iter().filter_map(|node_id| nodes_by_id.get(node_id));
+    let unreachable = learners.filter(|node| node.state == "up" && !node.reachable);
+    problems.extend(unreachable.map(|node| Problem::UnreachableVoter(node.name.clone())));
     if leader.pending_repair_count > 0 {
         problems.insert(Problem::PendingRepair);
     }
@@ -288,6 +292,31 @@ mod tests {
             let status =
                 assess_health(&nodes, &[(1, vec![2])].into(), &[(1, Replicas::new())].into());
             assert_eq!(status.problems.concat().contains("tiermem restore"), expected);
+        }
+    }
+
+    #[test]
+    fn unreachable_learner_is_a_problem_until_it_is_down() {
+        let replica = ReplicaStatus {
+            shard_id: 1,
+            leader_id: 1,
+            active: true,
+            applied_index: 1,
+            voter_ids: (1..=5).collect(),
+            learner_ids: vec![6],
+            active_voter_count: 5,
+            ..Default::default()
+        };
+        let replicas = [(1, Replicas::from_iter((1..=5).map(|id| (id, &replica))))].into();
+        for (state, reachable, expected) in
+            [("up", true, true), ("up", false, false), ("down", false, true)]
+        {
+            let create_node =
+                |node_id| NodeStatus { node_id, reachable: true, ..Default::default() };
+            let mut nodes = Vec::from_iter((1..=5).map(create_node));
+            nodes.push(NodeStatus { state: state.into(), reachable, ..create_node(6) });
+            let status = assess_health(&nodes, &[(1, (2..=6).collect())].into(), &replicas);
+            assert_eq!(status.healthy, expected, "state={state} reachable={reachable}");
         }
     }
 
