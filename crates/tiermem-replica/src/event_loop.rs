@@ -364,7 +364,7 @@ impl EventLoop {
             self.changed.insert(id);
         }
         if let Some(tombstone) = output.removal
-            && self.prepare_removal(id)?
+            && self.prepare_removal(id, tombstone)?
         {
             self.remove_replica(id, tombstone);
         } else if let Some(source) = output.snapshot_source.filter(|_| !self.is_awaiting_parent(id))

@@ -8,6 +8,7 @@
 
 use bytes::Bytes;
 use tiermem_consensus::{AppliedState, Tombstone};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_shard::query;
 use tiermem_storage::Result;
@@ -97,13 +98,20 @@ impl EventLoop {
     }
 
     /// Whether the replica `id` may be removed now. Otherwise it probes its peers again.
-    pub(crate) fn prepare_removal(&mut self, id: ShardId) -> Result<bool> {
+    pub(crate) fn prepare_removal(&mut self, id: ShardId, tombstone: Tombstone) -> Result<bool> {
         let (map, members) =
             (self.host.member.get_map(), &self.replicas[&id].row.applied.membership.members);
         match map.shards.get(&id) {
             // A replica that has applied its own removal has also applied all earlier splits.
             Some(shard) if members.contains_key(&self.host.member.id) => {
-                self.fetch_successors(id, shard.range.end.clone(), None)
+                // A map with the floor of `tombstone` has each earlier split, or its request.
+                let floor = map.extension.commit_floors.get_floor(id);
+                let may_lack_child = id != ShardId::CONTROL
+                    && map.extension.cluster_version >= ClusterVersion::V5
+                    && tombstone.index > 0
+                    && (floor.position < tombstone.get_position()
+                        || map.split_requests.contains_key(&id));
+                Ok(!may_lack_child && self.fetch_successors(id, shard.range.end.clone(), None)?)
             }
             _ => Ok(true),
         }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use tiermem_proto::api;
+use tiermem_control::{Command, ReplicaMove, ShardChange};
+use tiermem_proto::{NodeId, ShardId, api};
 use tiermem_verify::simulation::ClusterOptions;
 
-use super::{declare_lost, ensure_unavailable};
+use super::declarations::list_voters;
+use super::{CONTROL_SHARD, declare_lost, ensure_unavailable};
 use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds};
 
 const CHILD_SHARD: u32 = 2;
@@ -92,6 +94,44 @@ fn wiped_nodes_that_join_with_an_old_map_do_not_revive_a_child() -> Result<()> {
         cluster.destroy(4);
         declare_lost(scenario, 0, &[4], true).await?;
         cluster.add_machine();
+        Ok(())
+    })
+}
+
+#[test]
+fn removal_that_precedes_the_map_keeps_the_keys_of_the_child() -> Result<()> {
+    let mut options = ClusterOptions { node_count: 12, ..ClusterOptions::new(0) };
+    options.config.cluster.max_moves_per_node = 0;
+    options.config.cluster.failure_timeout = Duration::from_secs(600);
+    run_script_with_options(options, async |scenario| {
+        let (cluster, voters) = (&scenario.cluster, list_voters(scenario, DATA_SHARD)?);
+        let mut followers = voters.clone();
+        followers.retain(|machine| Some(*machine) != cluster.find_leader(DATA_SHARD));
+        let (peer, removed) = (followers[0], followers[1]);
+        scenario.write_turns().await?;
+        cluster.partition(&[removed]);
+        split_shard(scenario).await?;
+        let spare = (0..12).find(|machine| !voters.contains(machine)).context("no spare")?;
+        let [source, target] = [removed, spare].map(|machine| NodeId(machine as u32 + 1));
+        let service =
+            scenario.get_service(cluster.find_leader(CONTROL_SHARD).context("no leader")?)?;
+        let change = ShardChange::StartMove(ReplicaMove { source, target });
+        let command = Command::ChangeShards {
+            map_version: service.get_map()?.version,
+            changes: vec![(ShardId(DATA_SHARD), change)],
+        };
+        let control = service.get_node()?.replicas.get_led_shard(ShardId::CONTROL)?;
+        control.propose_control(&command).await?;
+        sleep_seconds(15).await;
+        // The Raft messages of `removed` reach `peer` before one of its heartbeats does.
+        cluster.partition(&[removed, peer]);
+        let get_index = |shard_id| {
+            scenario.get_replica_status(removed, shard_id).map_or(0, |status| status.applied_index)
+        };
+        while get_index(DATA_SHARD) > 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        ensure!(get_index(CHILD_SHARD) > 0, "the node has discarded the upper half");
         Ok(())
     })
 }
