@@ -1,5 +1,6 @@
 //! The stored identity of this node and its copy of the cluster map.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -16,6 +17,7 @@ use tiermem_storage::index::{Index, IndexRead};
 use crate::addresses::AddressBook;
 use crate::history::{DirectoryHistory, get_ownership};
 use crate::node_rows::{CLUSTER_KEY, encode_row};
+use crate::prepared_loss::PreparedLoss;
 
 /// A zero byte and the version of the row. A row of format 3 starts with a node ID, which is not 0.
 const ROW_HEADER: [u8; 2] = [0, 4];
@@ -37,6 +39,9 @@ pub struct ClusterRecord {
 struct RecordExtension {
     /// The newest floors in any map or declaration.
     commit_floors: CommitFloors,
+    /// None of them is superseded by `commit_floors`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    prepared_losses: Vec<PreparedLoss>,
 }
 
 impl ClusterRecord {
@@ -74,13 +79,36 @@ impl ClusterRecord {
         encode_row(CLUSTER_KEY, &(ROW_HEADER, self))
     }
 
-    /// Adds the lost nodes and the floors of `map`.
+    /// Adds the lost nodes and the floors of `map`. A node must have the same name in both maps,
+    /// because later nodes reuse the IDs of the joins that an accepted loss has dropped.
     fn merge_declarations(&mut self, map: &ClusterMap) {
-        self.extension.commit_floors.merge_floors(&map.extension.commit_floors);
-        self.add_lost_nodes(map.nodes.iter().filter_map(|(id, node)| match node.state {
-            NodeState::Lost { accept_data_loss } => Some((*id, accept_data_loss)),
-            _ => None,
+        let RecordExtension { commit_floors, prepared_losses } = &mut self.extension.0;
+        commit_floors.merge_floors(&map.extension.commit_floors);
+        prepared_losses.retain(|loss| !loss.is_superseded(commit_floors));
+        let lost_names = BTreeSet::from_iter(commit_floors.iterate_lost_names());
+        let declared = Vec::from_iter(self.map.nodes.iter().filter_map(|(id, own)| {
+            let other = map.nodes.get(id).filter(|other| other.info.name == own.info.name);
+            match other.map(|other| other.state) {
+                Some(NodeState::Lost { accept_data_loss }) => Some((*id, accept_data_loss)),
+                _ => lost_names.contains(&own.info.name).then_some((*id, true)),
+            }
         }));
+        self.add_lost_nodes(declared);
+    }
+
+    /// Replaces the map. A lost ID that `map` lacks stays lost until another node gets that ID.
+    fn replace_map(&mut self, map: Arc<ClusterMap>) {
+        if map.extension.resume_term > 0 {
+            // Only the previous map may have the IDs of the nodes that were declared lost by name.
+            self.merge_declarations(&map);
+            let is_reused = |id: &NodeId| {
+                let previous_name = self.map.nodes.get(id).map(|node| &node.info.name);
+                map.nodes.get(id).is_some_and(|node| Some(&node.info.name) != previous_name)
+            };
+            Arc::make_mut(&mut self.lost).retain(|id, _| !is_reused(id));
+        }
+        self.map = map.clone();
+        self.merge_declarations(&map);
     }
 
     fn add_lost_nodes(&mut self, declared: impl IntoIterator<Item = (NodeId, bool)>) {
@@ -210,9 +238,7 @@ impl ClusterView {
                 return drop(self.version_refusal.set(refusal));
             }
             map.merge_shards(&record.map);
-            record.map = Arc::new(map);
-            let map = record.map.clone();
-            record.merge_declarations(&map);
+            record.replace_map(Arc::new(map));
             let mut rows = vec![record.to_row()];
             if get_ownership(&record.map).lineage.position.generation != position.generation {
                 rows.push(self.history.enter_new_history());
@@ -242,7 +268,29 @@ impl ClusterView {
         self.index.flush().await
     }
 
-    /// Durably records a declaration of cluster version 4.
+    /// The accepted losses whose outcome this node does not know.
+    pub fn list_prepared_losses(&self) -> Vec<PreparedLoss> {
+        self.record.read().extension.prepared_losses.clone()
+    }
+
+    /// Records `loss`, unless the floors supersede it. The caller flushes the index.
+    pub fn insert_prepared_loss(&self, loss: PreparedLoss) {
+        let mut record = self.record.write();
+        let RecordExtension { commit_floors, prepared_losses } = &mut record.extension.0;
+        if !loss.is_superseded(commit_floors) && !prepared_losses.contains(&loss) {
+            prepared_losses.push(loss);
+            self.index.write(vec![record.to_row()]);
+        }
+    }
+
+    /// Discards the aborted `loss`.
+    pub fn remove_prepared_loss(&self, loss: &PreparedLoss) {
+        let mut record = self.record.write();
+        record.extension.prepared_losses.retain(|prepared| prepared != loss);
+        self.index.write(vec![record.to_row()]);
+    }
+
+    /// Durably records a declaration of cluster version 4, or that this node itself is lost.
     pub async fn add_lost_nodes(&self, declared: LostNodes) -> Result<()> {
         {
             let mut record = self.record.write();

@@ -12,7 +12,7 @@ use tiermem_storage::StorageError;
 use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::{SegmentOptions, SegmentStore};
 
-use crate::cluster::{FailureDetector, PolicyVotes};
+use crate::cluster::{FailureDetector, PolicyVotes, RunningDeclarations};
 use crate::data::ArchiveFetches;
 use crate::quota::TenantUsage;
 
@@ -31,6 +31,7 @@ pub struct Node {
     /// The stored bytes of each tenant.
     pub tenant_usage: TenantUsage,
     pub(crate) archive_fetches: ArchiveFetches,
+    pub(crate) declarations: RunningDeclarations,
     pub(crate) failure_detector: FailureDetector,
     pub(crate) policy_votes: PolicyVotes,
     /// The sender of the latest heartbeat that this node has refused.
@@ -65,6 +66,7 @@ impl Node {
             store,
             tenant_usage: TenantUsage::default(),
             archive_fetches: ArchiveFetches::default(),
+            declarations: RunningDeclarations::default(),
             failure_detector: FailureDetector::default(),
             policy_votes: PolicyVotes::default(),
             refused_sender: Default::default(),

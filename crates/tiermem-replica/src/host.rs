@@ -87,6 +87,9 @@ impl ReplicaHost {
             if history.start_hold.holds_batch(&batch) || !history.may_run_data_shards() {
                 batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);
             }
+            for loss in member.cluster.list_prepared_losses() {
+                batch.messages.retain(|(id, _)| !loss.suspends_replica(&member.info.name, *id));
+            }
             member.record_contact(&batch);
             if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
                 let _ = self.inbox.send(Input::Messages(from.id, batch.messages, permit));

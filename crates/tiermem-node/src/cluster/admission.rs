@@ -101,7 +101,8 @@ impl NodeService {
             Ok(map)
         });
         calls.register(self, |service, call: StopLostNode| async move {
-            service.get_node().map(|node| call.apply_to(node))
+            call.apply_to(service.get_node()?).await;
+            Ok(())
         });
         calls.register(self, |service, ReadCommittedMap| async move {
             Ok(read_committed_map(service.get_node()?).await)

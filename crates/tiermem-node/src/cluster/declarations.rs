@@ -12,19 +12,29 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, Declaration, NodeState, ReplicaReports, ReplicaSummary};
-use tiermem_member::Member;
+use tiermem_member::{Member, PreparedLoss};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{CommitFloors, Error, ErrorKind, NodeId, Result, ShardId};
+use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
 
 use super::heartbeat::send_heartbeat;
+use super::prepared_losses::commit_loss;
 use super::unknown_nodes::{check_unknown_nodes, fetch_node_names};
 use crate::node::Node;
 
 /// Exceeds the duration of a request, whose node may fail before it has ended it.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The `declare-lost` commands in which this boot takes part.
+#[derive(Default)]
+pub(crate) struct RunningDeclarations {
+    /// For each request ID, the named nodes and the time of the latest report.
+    pub(super) requests: Mutex<BTreeMap<u64, (BTreeSet<NodeId>, Instant)>>,
+    /// Held while this node coordinates the two phases of an accepted loss.
+    pub(super) commit_lock: tokio::sync::Mutex<()>,
+}
 
 /// Tells a node of lost nodes at cluster version 4.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,12 +133,12 @@ pub(super) fn register_calls(node: &Arc<Node>) {
         let declared = Arc::new(member.cluster.get_map_with_lost_nodes());
         Ok(MergeDeclarations { map: member.get_map(), declared })
     });
-    let requests = Mutex::new(BTreeMap::<u64, (BTreeSet<NodeId>, Instant)>::new());
     calls.register(node, move |node, PrepareDeclaration { request_id, nodes }| {
-        let mut requests = requests.lock();
+        let mut requests = node.declarations.requests.lock();
         requests.retain(|id, (_, time)| *id != request_id && time.elapsed() < PENDING_TIMEOUT);
         let pending = requests.values().flat_map(|(nodes, _)| nodes).copied().collect();
         requests.insert(request_id, (nodes, Instant::now()));
+        drop(requests);
         async move {
             Ok(PreparationReport {
                 map_version: node.member.get_map().version,
@@ -142,10 +152,12 @@ pub(super) fn register_calls(node: &Arc<Node>) {
 
 /// Adopts the declarations of `peer`, if its `lost` nodes show that this node lacks any.
 pub(super) async fn adopt_lost_nodes(node: &Node, peer: NodeId, lost: LostNodes) -> Result<()> {
-    let known = node.member.cluster.get_lost_nodes();
-    if lost.iter().all(|(id, accepted)| known.get(id) >= Some(accepted)) {
+    let (known, map) = (node.member.cluster.get_lost_nodes(), node.member.get_map());
+    // `map` is as new as that of `peer`, so an accepted loss has dropped the join of such a node.
+    let is_dropped = |id| map.extension.resume_term > 0 && !map.nodes.contains_key(id);
+    if lost.iter().all(|(id, accepted)| known.get(id) >= Some(accepted) || is_dropped(id)) {
         Ok(())
-    } else if node.member.get_map().extension.cluster_version < ClusterVersion::V5 {
+    } else if map.extension.cluster_version < ClusterVersion::V5 {
         Ok(node.member.cluster.add_lost_nodes(lost).await?)
     } else {
         fetch_declarations(node, peer).await
@@ -169,12 +181,12 @@ pub(super) async fn adopt_confirmation(node: &Node, peer: NodeId) {
     }
 }
 
-async fn fetch_declarations(node: &Node, peer: NodeId) -> Result<()> {
+pub(super) async fn fetch_declarations(node: &Node, peer: NodeId) -> Result<()> {
     node.member.call(peer, GetDeclarations, CALL_TIMEOUT).await?.apply_to(&node.member).await
 }
 
 /// Returns the replies of those `peers` that answer `call`.
-async fn call_peers<C: PeerCall>(
+pub(super) async fn call_peers<C: PeerCall>(
     node: &Node,
     peers: impl IntoIterator<Item = &NodeId>,
     call: &C,
@@ -260,14 +272,6 @@ async fn collect_first_reports(
     }
 }
 
-/// Lists the survivors of the accepted losses in `floors` that `previous` lacks.
-fn list_new_survivors(floors: &CommitFloors, previous: &CommitFloors) -> BTreeSet<NodeId> {
-    let losses = floors.0.iter().filter_map(|(id, floor)| {
-        floor.losses.last().filter(|loss| loss.term > previous.get_floor(*id).get_resume_term())
-    });
-    losses.flat_map(|loss| &loss.survivors).copied().collect()
-}
-
 async fn execute_declaration(
     node: &Node,
     request: &PrepareDeclaration,
@@ -333,23 +337,39 @@ async fn execute_declaration(
         call_peers(node, survivors, &DeclareLost(declared)).await;
         return Ok(());
     }
-    let mut survivors = list_new_survivors(&floors, &map.extension.commit_floors);
+    let (mut previous_terms, mut survivors) = (BTreeMap::new(), BTreeSet::<NodeId>::new());
+    for (id, floor) in &floors.0 {
+        let previous_term = map.extension.commit_floors.get_floor(*id).get_resume_term();
+        if let Some(loss) = floor.losses.last().filter(|loss| loss.term > previous_term) {
+            previous_terms.insert(*id, previous_term);
+            survivors.extend(&loss.survivors);
+        }
+    }
     survivors.retain(|id| *id != node.member.id && reports.contains_key(id));
     map.extension.commit_floors.merge_floors(&floors);
+    let mut lost_names = BTreeSet::from_iter(unknown_names.iter().copied().cloned());
     for (_, record) in map.nodes.iter_mut().filter(|(id, _)| named.contains(id)) {
         record.state = NodeState::Lost { accept_data_loss };
+        lost_names.insert(record.info.name.clone());
     }
     let call = MergeDeclarations { map: cluster.get_map(), declared: Arc::new(map) };
-    // A loss that no survivor knows would take effect whenever this node returns.
-    if !survivors.is_empty() && call_peers(node, &survivors, &call).await.is_empty() {
-        let message = "no surviving voter has confirmed the accepted loss; see `tiermem status`";
-        return Err(Error::new(ErrorKind::OutcomeUnknown, message));
+    if previous_terms.is_empty() {
+        cluster.merge_declarations(&call.declared).await?;
+    } else {
+        let (request_id, coordinator) = (request.request_id, node.member.id);
+        let participants = reports.keys().copied().chain([coordinator]).collect();
+        let loss =
+            PreparedLoss { request_id, coordinator, participants, lost_names, previous_terms };
+        commit_loss(node, &loss, &call.declared).await?;
     }
-    cluster.merge_declarations(&call.declared).await?;
     let merged = call_peers(node, first_reports.keys(), &call).await;
+    let merged = BTreeSet::from_iter(merged.into_iter().map(|(peer, ())| peer));
     if accept_data_loss {
-        let peers = Vec::from_iter(merged.iter().map(|(peer, ())| peer));
-        call_peers(node, peers, &ConfirmFloors).await;
+        call_peers(node, &merged, &ConfirmFloors).await;
+    }
+    if !survivors.is_empty() && survivors.is_disjoint(&merged) {
+        let message = "no surviving voter has confirmed the accepted loss; repeat the command";
+        return Err(Error::new(ErrorKind::OutcomeUnknown, message));
     }
     Ok(())
 }

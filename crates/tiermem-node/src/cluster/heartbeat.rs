@@ -187,7 +187,8 @@ fn describe_led_shard(
 async fn run_heartbeats(node: Arc<Node>) {
     let mut reporter = Reporter { time: Instant::now(), request_counts: BTreeMap::new() };
     let mut hint = None;
-    for round in node.member.id.0 as usize.. {
+    let is_lost = || node.member.cluster.get_lost_nodes().contains_key(&node.member.id);
+    for round in (node.member.id.0 as usize..).take_while(|_| !is_lost()) {
         // The control replicas know their leader. If all of them have been replaced, any other
         // node has a map that names the new ones.
         let map = node.member.get_map();
@@ -206,18 +207,22 @@ async fn run_heartbeats(node: Arc<Node>) {
             hint = result.ok().flatten();
         }
         drop(map);
-        if node.member.cluster.get_lost_nodes().contains_key(&node.member.id) {
-            return stop_lost_node(&node);
+        if is_lost() {
+            break;
         }
         let interval = compute_heartbeat_interval(&node);
         // The search for the control leader must not slow down.
         let idle_interval = hint.map_or(interval, |_| compute_idle_heartbeat_interval(&node));
         node.member.activity.sleep_for_period(interval, idle_interval).await;
     }
+    stop_lost_node(&node).await;
 }
 
-/// Ends the process of `node`, which was declared lost.
-pub(super) fn stop_lost_node(node: &Node) {
+/// Ends the process of `node`, which was declared lost, and makes each later start end too.
+pub(super) async fn stop_lost_node(node: &Node) {
+    // A full or hanging disk must not keep the node running.
+    let flush = node.member.cluster.add_lost_nodes([(node.member.id, false)].into());
+    let _ = tokio::time::timeout(HEARTBEAT_TIMEOUT, flush).await;
     node.member.tasks.fail(StorageError::Fatal(format!(
         "node {:?} was declared lost; join with an empty directory and a new name",
         node.member.info.name

@@ -10,6 +10,7 @@ mod endpoints;
 mod foreign_directory;
 mod heartbeat;
 mod policy;
+mod prepared_losses;
 mod refresh;
 mod seeds;
 mod shutdown;
@@ -31,7 +32,7 @@ pub(crate) use admission::{
 };
 pub use changes::convert_to_unknown_outcome;
 pub(crate) use control_leader::FailureDetector;
-pub(crate) use declarations::declare_lost;
+pub(crate) use declarations::{RunningDeclarations, declare_lost};
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
 pub(crate) use policy::PolicyVotes;
@@ -46,6 +47,7 @@ pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {
     tenant_deletion::register_calls(node);
     versions::register_calls(node);
     heartbeat::start(node);
+    prepared_losses::start(node);
     foreign_directory::start(node);
     let (tasks, NodeOptions { seed_addresses, stored_addresses, .. }) =
         (&node.member.tasks, options.clone());

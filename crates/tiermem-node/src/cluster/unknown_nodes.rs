@@ -45,11 +45,11 @@ pub(super) struct StopLostNode {
 }
 
 impl StopLostNode {
-    pub fn apply_to(&self, node: &Node) {
+    pub async fn apply_to(&self, node: &Node) {
         if self.identity == node.member.get_map().compute_identity()
             && self.name == node.member.info.name
         {
-            stop_lost_node(node);
+            stop_lost_node(node).await;
         }
     }
 }

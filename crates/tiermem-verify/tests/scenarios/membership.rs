@@ -3,9 +3,11 @@
 mod availability;
 mod declarations;
 mod drained_nodes;
+mod dropped_joins;
 mod former_voters;
 mod lost_splits;
 mod outdated_survivors;
+mod prepared_losses;
 mod skipped_splits;
 
 use anyhow::{Context, Result, ensure};

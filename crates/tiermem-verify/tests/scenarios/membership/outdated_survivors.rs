@@ -10,6 +10,7 @@ use tiermem_proto::{ShardId, api};
 use tiermem_storage::pack::Claim;
 use tiermem_verify::simulation::{ArchiveFaults, Cluster, ClusterOptions, CopyKind};
 
+use super::declarations::run_with_spares;
 use super::declare_lost;
 use crate::fixture::{
     DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
@@ -18,14 +19,16 @@ use crate::fixture::{
 const OUTAGE: ArchiveFaults = ArchiveFaults { error_rate: 1.0, hang_rate: 0.0, is_full: false };
 const FULL_ARCHIVE: ArchiveFaults = ArchiveFaults { error_rate: 0.0, is_full: true, ..OUTAGE };
 
-fn run_without_failure_detection(script: impl AsyncFn(&Scenario) -> Result<()>) -> Result<()> {
+pub(super) fn run_without_failure_detection(
+    script: impl AsyncFn(&Scenario) -> Result<()>,
+) -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.config.cluster.failure_timeout = Duration::from_secs(600);
     run_script_with_options(options, script)
 }
 
 /// Isolates the machines 0 and 1, replaces 2 to 4 with the new machines 5 to 7, and destroys 2 to 4.
-async fn replace_majority(cluster: &Arc<Cluster>) -> Result<()> {
+pub(super) async fn replace_majority(cluster: &Arc<Cluster>) -> Result<()> {
     (0..3).for_each(|_| drop(cluster.add_machine()));
     cluster.partition(&[0, 1]);
     sleep_seconds(15).await;
@@ -39,11 +42,11 @@ async fn replace_majority(cluster: &Arc<Cluster>) -> Result<()> {
 }
 
 /// Declares the machines 2 to 4 lost through machine 0.
-async fn accept_loss(cluster: &Cluster) -> Result<()> {
+pub(super) async fn accept_loss(cluster: &Cluster) -> Result<()> {
     accept_loss_of(cluster, 2..5).await
 }
 
-async fn accept_loss_of(cluster: &Cluster, machines: Range<usize>) -> Result<()> {
+pub(super) async fn accept_loss_of(cluster: &Cluster, machines: Range<usize>) -> Result<()> {
     let names = machines.map(|machine| cluster.get_machine(machine).name()).collect();
     let service = cluster.get_machine(0).get_service().context("machine 0 is not running")?;
     Ok(service.declare_lost(&api::DeclareLostRequest { names, accept_data_loss: true }).await?)
@@ -86,7 +89,7 @@ fn nodes_without_a_running_seed_follow_the_heartbeats_of_unknown_peers() -> Resu
 }
 
 /// Replaces the cluster with an identical copy. Only such a twin tolerates the exit of a node.
-async fn start_twin(scenario: &Scenario) -> Arc<Cluster> {
+pub(super) async fn start_twin(scenario: &Scenario) -> Arc<Cluster> {
     sleep_seconds(10).await;
     scenario.cluster.power_off_all();
     let twin = scenario.cluster.create_copy(CopyKind::Identical);
@@ -96,13 +99,17 @@ async fn start_twin(scenario: &Scenario) -> Arc<Cluster> {
 }
 
 /// Returns the error with which `machine` has exited, or `None` if it is running.
-async fn get_exit_error(cluster: &Cluster, machine: usize) -> Result<Option<String>> {
+pub(super) async fn get_exit_error(cluster: &Cluster, machine: usize) -> Result<Option<String>> {
     let service = cluster.get_machine(machine).get_service().context("it has not started")?;
     let stop = service.environment.tasks.wait_until_stopped();
     Ok(tokio::time::timeout(Duration::ZERO, stop).await.ok().map(|error| format!("{error:?}")))
 }
 
-async fn ensure_exit(cluster: &Cluster, machines: &[usize], expected: &str) -> Result<()> {
+pub(super) async fn ensure_exit(
+    cluster: &Cluster,
+    machines: &[usize],
+    expected: &str,
+) -> Result<()> {
     for &machine in machines {
         let error = get_exit_error(cluster, machine).await?;
         let error = error.with_context(|| format!("machine {machine} is running"))?;
@@ -509,7 +516,7 @@ fn restarted_survivor_with_the_longest_log_resumes_the_control_group() -> Result
 }
 
 /// Adds machine 5 without replicas.
-async fn add_drained_machine(scenario: &Scenario) -> Result<()> {
+pub(super) async fn add_drained_machine(scenario: &Scenario) -> Result<()> {
     scenario.cluster.add_machine();
     sleep_seconds(5).await;
     scenario.get_service(0)?.drain(&scenario.cluster.get_machine(5).name()).await?;
@@ -517,41 +524,29 @@ async fn add_drained_machine(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-/// Cuts `isolated_machines` off while machine 5 accepts a loss, and cancels that command.
-async fn interrupt_acceptance(scenario: &Scenario, isolated_machines: &[usize]) -> Result<()> {
-    let cluster = &scenario.cluster;
-    add_drained_machine(scenario).await?;
-    cluster.partition(&[0, 1, 5]);
-    sleep_seconds(5).await;
-    let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
-    let isolate_coordinator = async {
-        let hit = breakpoint.wait_for_hit().await?;
-        cluster.partition(isolated_machines);
-        drop(hit);
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        anyhow::Ok(())
-    };
-    let declaration = async {
-        let _ = declare_lost(scenario, 5, &[2, 3, 4], true).await;
-        std::future::pending().await
-    };
-    tokio::select! { biased; result = isolate_coordinator => result?, () = declaration => {} }
-    for &machine in isolated_machines {
-        let lost = scenario.get_service(machine)?.get_node()?.member.cluster.get_lost_nodes();
-        ensure!(lost.is_empty(), "only isolated nodes have stored the accepted loss");
-    }
-    cluster.heal();
-    scenario.wait_until_healthy().await
-}
-
 #[test]
-fn isolated_coordinator_stores_no_accepted_loss() -> Result<()> {
-    run_without_failure_detection(async |scenario| interrupt_acceptance(scenario, &[5]).await)
-}
-
-#[test]
-#[should_panic(expected = "only isolated nodes have stored the accepted loss")]
-fn survivor_that_is_isolated_with_the_coordinator_stores_no_accepted_loss() {
-    run_without_failure_detection(async |scenario| interrupt_acceptance(scenario, &[1, 5]).await)
-        .unwrap();
+fn outdated_control_survivor_confirms_no_accepted_loss_of_a_data_shard() -> Result<()> {
+    run_with_spares(14, async |scenario, voters| {
+        let (cluster, survivors) = (&scenario.cluster, [voters[0], voters[1]]);
+        let outdated = (0..5).find(|machine| !voters.contains(machine)).context("no machine")?;
+        ensure!(survivors.iter().all(|machine| *machine >= 5), "voters={voters:?}");
+        let mut lost = Vec::from_iter((0..14).filter(|m| *m < 5 || voters[2..].contains(m)));
+        lost.retain(|machine| *machine != outdated);
+        lost.iter().for_each(|machine| cluster.destroy(*machine));
+        declare_lost(scenario, outdated, &lost, true).await?;
+        survivors.iter().for_each(|machine| cluster.power_off(*machine));
+        let images = survivors.map(|machine| cluster.capture_image(machine));
+        sleep_seconds(20).await;
+        cluster.partition(&[outdated]);
+        survivors.iter().for_each(|machine| cluster.power_on(*machine));
+        sleep_seconds(90).await;
+        scenario.write_turn(0).await?;
+        cluster.partition(&[survivors[0], survivors[1], outdated]);
+        for (machine, image) in survivors.into_iter().zip(&images) {
+            cluster.restore_image(machine, image);
+            cluster.get_machine(machine).reset_directory_identity();
+            cluster.power_on(machine);
+        }
+        super::ensure_unavailable(scenario, &survivors, 20).await
+    })
 }

@@ -1,0 +1,177 @@
+//! The two-phase commit of an accepted loss.
+//!
+//! Invariant: the coordinator stores a new loss only after all participants have durably prepared it.
+//! A prepared node takes no part in the groups of the loss until it knows the outcome, so it
+//! acknowledges no entry that a late commit would drop.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tiermem_control::ClusterMap;
+use tiermem_member::{PreparedLoss, Warning};
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{Error, NodeId, Result};
+use tiermem_transport::PeerCall;
+
+use super::declarations::{call_peers, fetch_declarations};
+use crate::node::Node;
+
+const PROBLEM_CODE: &str = "loss_undecided";
+/// Covers an index flush.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+const RESOLUTION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Makes a node store a prepared loss.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct PrepareLoss(PreparedLoss);
+
+impl PeerCall for PrepareLoss {
+    const NAME: &str = "PrepareLoss";
+    type Reply = ();
+}
+
+/// Asks a participant what it knows of a prepared loss.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GetLossState(PreparedLoss);
+
+impl PeerCall for GetLossState {
+    const NAME: &str = "GetLossState";
+    type Reply = LossState;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum LossState {
+    /// The node is the coordinator, and may still commit.
+    Running,
+    /// The node has prepared the loss, and does not know the outcome.
+    Prepared,
+    /// The floors of the node supersede the prepared loss.
+    Committed,
+    /// The node has not prepared the loss, and never will, or has learned of its abort.
+    Aborted,
+}
+
+pub(super) fn start(node: &Arc<Node>) {
+    node.member.calls.register(node, |node, PrepareLoss(loss)| async move {
+        insert_prepared_loss(&node, loss)?;
+        Ok(node.member.environment.index.flush().await?)
+    });
+    node.member
+        .calls
+        .register(node, |node, GetLossState(loss)| async move { Ok(report_state(&node, &loss)) });
+    node.member.tasks.spawn(run_resolutions(node.clone()));
+}
+
+fn insert_prepared_loss(node: &Node, loss: PreparedLoss) -> Result<()> {
+    let requests = node.declarations.requests.lock();
+    if loss.participants.contains(&node.member.id) && !requests.contains_key(&loss.request_id) {
+        return Err(Error::unavailable("it has restarted or aborted the request since its report"));
+    }
+    node.member.cluster.insert_prepared_loss(loss);
+    Ok(())
+}
+
+fn report_state(node: &Node, loss: &PreparedLoss) -> LossState {
+    let cluster = &node.member.cluster;
+    let mut requests = node.declarations.requests.lock();
+    // A concurrent commit changes these three inputs in the reverse order.
+    let is_running =
+        loss.coordinator == node.member.id && node.declarations.commit_lock.try_lock().is_err();
+    let is_prepared = cluster.list_prepared_losses().contains(loss);
+    if loss.is_superseded(&cluster.get_map_with_lost_nodes().extension.commit_floors) {
+        LossState::Committed
+    } else if !is_prepared {
+        requests.remove(&loss.request_id);
+        LossState::Aborted
+    } else if is_running {
+        LossState::Running
+    } else {
+        LossState::Prepared
+    }
+}
+
+/// Prepares `loss` on all its participants, and then stores `declared` on this node, the coordinator.
+pub(super) async fn commit_loss(
+    node: &Node,
+    loss: &PreparedLoss,
+    declared: &ClusterMap,
+) -> Result<()> {
+    let _guard = node.declarations.commit_lock.lock().await;
+    let prepare_on = |id: NodeId| async move {
+        node.member.call(id, PrepareLoss(loss.clone()), PREPARE_TIMEOUT).await.map_err(|error| {
+            let name = declared.nodes.get(&id).map_or("", |record| &record.info.name);
+            Error::unavailable(format!(
+                "no node was declared lost, because node {name:?} has not prepared the loss: {error}"
+            ))
+        })
+    };
+    let peers = Vec::from_iter(loss.participants.iter().filter(|id| **id != loss.coordinator));
+    let preparation = async {
+        // The coordinator answers `Aborted` unless it is prepared itself.
+        prepare_on(loss.coordinator).await?;
+        try_join_all(Vec::from_iter(peers.into_iter().copied().map(prepare_on))).await
+    };
+    preparation.await.inspect_err(|_| node.member.cluster.remove_prepared_loss(loss))?;
+    reach_failpoint(node.member.id, "Declaration.before_commit").await;
+    Ok(node.member.cluster.merge_declarations(declared).await?)
+}
+
+async fn run_resolutions(node: Arc<Node>) {
+    let (cluster, warnings) = (&node.member.cluster, &node.member.warnings);
+    loop {
+        let losses = cluster.list_prepared_losses();
+        join_all(Vec::from_iter(losses.iter().map(|loss| resolve_loss(&node, loss)))).await;
+        if cluster.list_prepared_losses().is_empty() {
+            warnings.clear(PROBLEM_CODE);
+        }
+        node.member.activity.sleep_until_tick(RESOLUTION_INTERVAL).await;
+    }
+}
+
+/// Adopts or discards `loss` if its participants know the outcome. Otherwise it passes `loss` on to
+/// all other nodes, because the named ones may be running, and be a quorum by themselves.
+async fn resolve_loss(node: &Node, loss: &PreparedLoss) {
+    let (cluster, query) = (&node.member.cluster, GetLossState(loss.clone()));
+    let mut replies = call_peers(node, [&loss.coordinator], &query).await;
+    if matches!(replies[..], [(_, LossState::Running)]) {
+        return;
+    }
+    let lost = BTreeSet::from_iter(cluster.get_lost_nodes().keys().copied());
+    let participants = &loss.participants - &lost;
+    replies.extend(call_peers(node, &(&participants - &[loss.coordinator].into()), &query).await);
+    let find_peer = |state| replies.iter().find(|reply| reply.1 == state).map(|reply| reply.0);
+    if let Some(peer) = find_peer(LossState::Committed) {
+        if let Err(error) = fetch_declarations(node, peer).await {
+            tracing::debug!(%error, "cannot fetch a committed loss");
+        }
+    } else if find_peer(LossState::Aborted).is_some()
+        || participants.is_subset(&replies.iter().map(|(peer, _)| *peer).collect())
+    {
+        node.declarations.requests.lock().remove(&loss.request_id);
+        cluster.remove_prepared_loss(loss);
+    } else if cluster.list_prepared_losses().contains(loss) {
+        report_undecided_loss(node, loss);
+        if participants.contains(&node.member.id) {
+            let nodes = BTreeSet::from_iter(cluster.get_map().nodes.keys().copied());
+            call_peers(node, &(&(&nodes - &lost) - &participants), &PrepareLoss(loss.clone()))
+                .await;
+        }
+    }
+}
+
+fn report_undecided_loss(node: &Node, loss: &PreparedLoss) {
+    let map = node.member.get_map();
+    let name = map.nodes.get(&loss.coordinator).map_or("", |record| &record.info.name);
+    let cause = format!(
+        "shards wait for the outcome of an interrupted `declare-lost --accept-data-loss` of {:?}",
+        Vec::from_iter(&loss.lost_names)
+    );
+    let remedy = format!(
+        "repeat the command; or start node {name:?} and all other unreachable nodes, or declare \
+         them lost"
+    );
+    node.member.warnings.set(Warning::new(PROBLEM_CODE, cause, remedy).mark_unhealthy());
+}

@@ -1,0 +1,100 @@
+//! Nodes whose joins an accepted loss has dropped, and the later nodes that reuse their IDs.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tiermem_proto::api;
+use tiermem_verify::simulation::Cluster;
+
+use super::declare_lost;
+use super::outdated_survivors::{
+    accept_loss, accept_loss_of, add_drained_machine, ensure_exit, get_exit_error,
+    replace_majority, run_without_failure_detection, start_twin,
+};
+use crate::fixture::{run_script, sleep_seconds};
+
+#[test]
+fn lost_nodes_that_only_the_archive_lists_exit_again_behind_a_partition() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let twin = start_twin(scenario).await;
+        replace_majority(&twin).await?;
+        accept_loss_of(&twin, 2..8).await?;
+        twin.partition(&[]);
+        sleep_seconds(30).await;
+        ensure_exit(&twin, &[5, 6, 7], "was declared lost").await?;
+        twin.partition(&[0, 1]);
+        (5..8).for_each(|machine| twin.power_off(machine));
+        (5..8).for_each(|machine| twin.power_on(machine));
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        ensure_exit(&twin, &[5, 6, 7], "was declared lost").await?;
+        twin.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn late_survivor_does_not_wait_for_nodes_that_were_lost_by_name() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        cluster.power_off(1);
+        sleep_seconds(60).await;
+        cluster.power_off(0);
+        cluster.power_on(1);
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        sleep_seconds(60).await;
+        cluster.power_off(1);
+        (2..8).for_each(|machine| cluster.destroy(machine));
+        cluster.power_on(0);
+        sleep_seconds(5).await;
+        declare_lost(scenario, 0, &[2, 3, 4, 5, 6, 7], true).await?;
+        cluster.power_on(1);
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        scenario.wait_until_healthy().await
+    })
+}
+
+/// Joins a machine, destroys it, and declares it lost through machine 2.
+async fn join_and_lose_machine(cluster: &std::sync::Arc<Cluster>) -> Result<()> {
+    let machine = cluster.add_machine();
+    sleep_seconds(5).await;
+    cluster.destroy(machine.index);
+    let service = cluster.get_machine(2).get_service().context("machine 2 is not running")?;
+    let request = api::DeclareLostRequest { names: vec![machine.name()], accept_data_loss: false };
+    Ok(service.declare_lost(&request).await?)
+}
+
+#[test]
+fn dropped_declarations_do_not_apply_to_nodes_that_reuse_their_ids() -> Result<()> {
+    [false, true].into_iter().try_for_each(|returns_before_joins| {
+        run_without_failure_detection(async |scenario| {
+            add_drained_machine(scenario).await?;
+            let twin = start_twin(scenario).await;
+            (0..2).for_each(|machine| twin.power_off(machine));
+            join_and_lose_machine(&twin).await?;
+            sleep_seconds(10).await;
+            twin.power_off(5);
+            (2..5).for_each(|machine| twin.destroy(machine));
+            (0..2).for_each(|machine| twin.power_on(machine));
+            sleep_seconds(5).await;
+            accept_loss(&twin).await?;
+            sleep_seconds(30).await;
+            if returns_before_joins {
+                twin.power_on(5);
+                sleep_seconds(30).await;
+            }
+            (0..3).for_each(|_| drop(twin.add_machine()));
+            sleep_seconds(60).await;
+            twin.power_on(5);
+            sleep_seconds(30).await;
+            for machine in [0, 1, 5, 7, 8, 9] {
+                let error = get_exit_error(&twin, machine).await?;
+                ensure!(error.is_none(), "machine {machine} has exited: {error:?}");
+                let service = twin.get_machine(machine).get_service().context("no service")?;
+                let lost = service.get_node()?.member.cluster.get_lost_nodes();
+                ensure!(lost.len() == 3, "machine {machine} has lost={lost:?}");
+            }
+            twin.power_off_all();
+            Ok(())
+        })
+    })
+}

@@ -1,0 +1,154 @@
+//! Interruptions of `declare-lost --accept-data-loss`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::outdated_survivors::{add_drained_machine, run_without_failure_detection};
+use super::{declare_lost, ensure_unavailable};
+use crate::fixture::{Scenario, sleep_seconds};
+
+/// Cuts `isolated_machines` off while machine 5 accepts a loss, and cancels that command.
+async fn interrupt_acceptance(scenario: &Scenario, isolated_machines: &[usize]) -> Result<()> {
+    let cluster = &scenario.cluster;
+    add_drained_machine(scenario).await?;
+    cluster.partition(&[0, 1, 5]);
+    sleep_seconds(5).await;
+    let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
+    let isolate_coordinator = async {
+        let hit = breakpoint.wait_for_hit().await?;
+        cluster.partition(isolated_machines);
+        drop(hit);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        anyhow::Ok(())
+    };
+    let declaration = async {
+        let _ = declare_lost(scenario, 5, &[2, 3, 4], true).await;
+        std::future::pending().await
+    };
+    tokio::select! { biased; result = isolate_coordinator => result?, () = declaration => {} }
+    for &machine in isolated_machines {
+        let lost = scenario.get_service(machine)?.get_node()?.member.cluster.get_lost_nodes();
+        ensure!(lost.is_empty(), "only isolated nodes have stored the accepted loss");
+    }
+    cluster.heal();
+    scenario.wait_until_healthy().await
+}
+
+#[test]
+fn isolated_coordinator_stores_no_accepted_loss() -> Result<()> {
+    run_without_failure_detection(async |scenario| interrupt_acceptance(scenario, &[5]).await)
+}
+
+#[test]
+fn survivor_that_is_isolated_with_the_coordinator_stores_no_accepted_loss() -> Result<()> {
+    run_without_failure_detection(async |scenario| interrupt_acceptance(scenario, &[1, 5]).await)
+}
+
+/// Accepts the loss of the partitioned machines 2 to 4 through machine 5, runs `inject_fault` at
+/// `failpoint`, and cancels the command. With `is_continued`, the command first runs for 500 ms more.
+async fn interrupt_at(
+    scenario: &Scenario,
+    failpoint: &'static str,
+    is_continued: bool,
+    inject_fault: impl FnOnce(),
+) -> Result<()> {
+    add_drained_machine(scenario).await?;
+    scenario.write_turn(0).await?;
+    scenario.move_group(0, tiermem_proto::Tier::Archive).await?;
+    sleep_seconds(6).await;
+    scenario.cluster.partition(&[0, 1, 5]);
+    sleep_seconds(5).await;
+    let breakpoint = scenario.breakpoints.set(failpoint);
+    let interruption = async {
+        let hit = breakpoint.wait_for_hit().await?;
+        inject_fault();
+        drop(hit);
+        if is_continued {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        Ok(())
+    };
+    let declaration = async {
+        let _ = declare_lost(scenario, 5, &[2, 3, 4], true).await;
+        std::future::pending().await
+    };
+    tokio::select! { biased; result = interruption => result, result = declaration => result }
+}
+
+async fn ensure_aborted(scenario: &Scenario) -> Result<()> {
+    scenario.wait_until_healthy().await?;
+    let lost = scenario.get_service(0)?.get_node()?.member.cluster.get_lost_nodes();
+    ensure!(lost.keys().all(|id| id.0 > 5), "lost={lost:?}");
+    scenario.write_turn(0).await
+}
+
+#[test]
+fn named_nodes_do_not_serve_while_only_isolated_nodes_know_the_commit() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        interrupt_at(scenario, "Declaration.before_commit", true, || {
+            cluster.power_off(0);
+            cluster.partition(&[1, 5]);
+        })
+        .await?;
+        cluster.power_on(0);
+        sleep_seconds(10).await;
+        ensure_unavailable(scenario, &[0, 2, 3, 4], 3).await?;
+        scenario.wait_for_condition("loss_undecided").await?;
+        (2..5).for_each(|machine| cluster.destroy(machine));
+        cluster.heal();
+        sleep_seconds(10).await;
+        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        Ok(())
+    })
+}
+
+#[test]
+fn restart_of_the_coordinator_aborts_a_prepared_loss() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let stop_coordinator = || scenario.cluster.power_off(5);
+        interrupt_at(scenario, "Declaration.before_commit", false, stop_coordinator).await?;
+        scenario.cluster.partition(&[]);
+        sleep_seconds(20).await;
+        ensure_aborted(scenario).await
+    })
+}
+
+#[test]
+fn unprepared_participant_aborts_a_loss_without_the_coordinator() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        let isolate_survivor = || cluster.partition(&[1, 5]);
+        interrupt_at(scenario, "Declaration.after_reports", true, isolate_survivor).await?;
+        cluster.destroy(5);
+        scenario.write_turn(0).await?;
+        ensure_aborted(scenario).await
+    })
+}
+
+#[test]
+fn declaration_of_the_coordinator_aborts_a_prepared_loss() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let destroy_coordinator = || scenario.cluster.destroy(5);
+        interrupt_at(scenario, "Declaration.before_commit", false, destroy_coordinator).await?;
+        scenario.cluster.heal();
+        sleep_seconds(20).await;
+        declare_lost(scenario, 0, &[5], false).await?;
+        ensure_aborted(scenario).await
+    })
+}
+
+#[test]
+fn repeated_command_replaces_the_prepared_loss_of_a_destroyed_coordinator() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let destroy_machines = || (2..6).for_each(|machine| scenario.cluster.destroy(machine));
+        interrupt_at(scenario, "Declaration.before_commit", false, destroy_machines).await?;
+        scenario.cluster.heal();
+        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        scenario.read(0).await?;
+        (0..3).for_each(|_| drop(scenario.cluster.add_machine()));
+        Ok(())
+    })
+}
