@@ -1,6 +1,7 @@
 """Imports beside other writers, and exports of unusual groups."""
 
 import itertools
+import json
 import os
 import subprocess
 
@@ -36,6 +37,19 @@ def test_overwriting_import_keeps_a_commit_between_its_pages(cluster, group, tmp
             assert (process.returncode, "another client wrote" in output) == (1, True)
             return
     pytest.fail("each import has ended before the commit")
+
+
+@pytest.mark.parametrize("options", [[], ["--overwrite"]])
+def test_resumed_import_keeps_a_commit_to_its_incomplete_group(cluster, group, tmp_path, options):
+    group.commit({"state": b"value"})
+    export_namespace(cluster, group.namespace, tmp_path)
+    export_id = json.loads((tmp_path / "manifest.json").read_text())["export"]["id"]
+    group.commit({f".tiermem-import-{export_id}": b""})
+    group.commit({"concurrent": b"value"})
+    process = start_import(cluster, tmp_path, *options)
+    output = process.communicate()[1]
+    assert group.get("concurrent") == b"value"
+    assert (process.returncode, "another client wrote" in output) == (1, True)
 
 
 def test_import_reports_a_group_that_another_import_left_incomplete(cluster, group, tmp_path):

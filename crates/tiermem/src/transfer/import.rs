@@ -317,8 +317,8 @@ impl Importer {
             _ if replaced_version.is_some_and(|replaced| replaced != version) => {
                 return Ok(Outcome::Modified);
             }
-            _ if version == 0 || self.arguments.overwrite => 0,
             Some(_) => return Ok(Outcome::Modified),
+            None if version == 0 || self.arguments.overwrite => 0,
             None if snapshot.ranges[0].objects.is_empty() => return Ok(Outcome::Existing),
             None => return Ok(Outcome::Abandoned),
         };
