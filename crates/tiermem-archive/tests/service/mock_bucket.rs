@@ -21,6 +21,8 @@ pub struct Bucket {
     pub is_versioned: bool,
     /// The replies to a PUT and a DELETE name no version, as on MinIO with suspended versioning.
     pub omits_version_header: bool,
+    /// The reply to a PUT names a version even without versioning.
+    pub always_names_version: bool,
     /// The ID and the size of each version, oldest first. A delete marker has no size.
     pub versions: Vec<(usize, Option<usize>)>,
     pub requests: Vec<Parts>,
@@ -67,6 +69,17 @@ impl Bucket {
                     .header("content-length", size);
             }
             ("DELETE", Some(id)) => self.versions.retain(|version| version.0.to_string() != id),
+            // A probe has another key, and is not stored.
+            (method, _) if path.ends_with(".probe") => {
+                if method == "DELETE" && self.is_versioned && !self.omits_version_header {
+                    response = response.header("x-amz-delete-marker", "true");
+                } else if method == "PUT"
+                    && (self.always_names_version
+                        || self.is_versioned && !self.omits_version_header)
+                {
+                    response = response.header("x-amz-version-id", "probe");
+                }
+            }
             (method, _) => {
                 let path = urlencoding::decode(path).unwrap();
                 self.key = path.strip_prefix("/bucket/").unwrap().to_owned();
@@ -74,6 +87,9 @@ impl Bucket {
                 self.versions.push((id, size));
                 if !self.is_versioned {
                     self.versions.retain(|version| version.0 == id && size.is_some());
+                    if self.always_names_version && size.is_some() {
+                        response = response.header("x-amz-version-id", id);
+                    }
                 } else if !self.omits_version_header {
                     response = match size {
                         None => response.header("x-amz-delete-marker", "true"),

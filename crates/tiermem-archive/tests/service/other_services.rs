@@ -200,6 +200,35 @@ async fn deletion_fails_while_a_version_cannot_be_deleted() {
 }
 
 #[tokio::test]
+async fn version_ids_without_versioning_need_no_permission_for_versions() {
+    for put_refusal in [None, Some((507, "InsufficientStorage")), Some((400, "QuotaExceeded"))] {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().always_names_version = true;
+        let packs = connect_packs(&endpoint, "").unwrap();
+        packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        bucket.lock().select_refusal = Some(Box::new(move |request| match request.uri.query() {
+            Some(_) => Some((403, "AccessDenied")),
+            None => put_refusal.filter(|_| request.method == "PUT"),
+        }));
+        packs.delete(PACK).await.unwrap();
+        assert_eq!(bucket.lock().list_sizes(), [], "put_refusal={put_refusal:?}");
+    }
+}
+
+#[tokio::test]
+async fn suspended_versioning_needs_the_permissions_for_versions() {
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().is_versioned = true;
+    let packs = connect_packs(&endpoint, "").unwrap();
+    packs.upload(PACK, PackBuilder::default()).await.unwrap();
+    bucket.lock().omits_version_header = true;
+    bucket.lock().select_refusal =
+        Some(Box::new(|request| request.uri.query().map(|_| (403, "AccessDenied"))));
+    let message = packs.delete(PACK).await.unwrap_err().to_string();
+    assert!(message.contains("allow s3:ListBucketVersions"), "{message}");
+}
+
+#[tokio::test]
 async fn redirected_put_or_delete_is_not_a_success() {
     let (endpoint, bucket) = start_bucket().await;
     bucket.lock().select_refusal = Some(Box::new(|_| Some((303, "SeeOther"))));

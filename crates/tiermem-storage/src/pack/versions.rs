@@ -16,7 +16,8 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpService,
 };
-use reqwest::{Method, StatusCode, Url, header::IF_NONE_MATCH};
+use reqwest::header::{CONTENT_LENGTH, IF_NONE_MATCH};
+use reqwest::{Method, StatusCode, Url};
 use serde::Deserialize;
 
 use super::client::ArchiveClient;
@@ -25,7 +26,7 @@ use super::signing_time::SigningTimeService;
 
 tokio::task_local! {
     /// The requests of each [`RequestKind`] of the current call, beyond the one that its caller counts.
-    static REQUEST_COUNTS: [Cell<i64>; 3];
+    static REQUEST_COUNTS: [Cell<i64>; 4];
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +34,7 @@ enum RequestKind {
     List,
     Delete,
     Get,
+    Put,
 }
 
 fn add_request_count(kind: RequestKind, change: i64) {
@@ -44,11 +46,13 @@ impl ArchiveClient {
     pub async fn count_version_requests<T>(&self, call: impl Future<Output = T>) -> T {
         let counted_call = async {
             let result = call.await;
-            let [list_count, delete_count, get_count] = REQUEST_COUNTS.get().map(Cell::into_inner);
+            let [list_count, delete_count, get_count, put_count] =
+                REQUEST_COUNTS.get().map(Cell::into_inner);
             let mut traffic = self.traffic.lock();
             traffic.list_requests = traffic.list_requests.saturating_add_signed(list_count);
             traffic.delete_requests = traffic.delete_requests.saturating_add_signed(delete_count);
             traffic.get_requests = traffic.get_requests.saturating_add_signed(get_count);
+            traffic.put_requests = traffic.put_requests.saturating_add_signed(put_count);
             result
         };
         REQUEST_COUNTS.scope(Default::default(), counted_call).await
@@ -256,11 +260,39 @@ impl VersionService {
             Err(error @ VersionError::Refused { status: StatusCode::FORBIDDEN, .. })
                 if has_version_ids =>
             {
-                Err(error)
+                if self.probe_versioning(url).await? {
+                    Err(error)
+                } else {
+                    Ok(())
+                }
             }
             Ok(_) | Err(VersionError::Refused { .. }) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether a bucket that names versions has versioning. It uploads and deletes an empty object beside `url`,
+    /// because the deletion of an absent key does not show that on all services.
+    async fn probe_versioning(&self, url: &Url) -> Result<bool, VersionError> {
+        let mut probe_url = url.clone();
+        probe_url.set_path(&format!("{}.probe", url.path()));
+        let response = self.execute_request(RequestKind::Put, &probe_url).await?;
+        match response.status().as_u16() {
+            // Only earlier objects have version IDs, so versioning is suspended.
+            200..300 if !has_version(&response) => return Ok(true),
+            200..300 => {}
+            // A policy that requires headers, such as those for encryption, refuses the probe.
+            403 => return Ok(true),
+            // Only deletions make space in a full bucket. The reply to the DELETE of the pack then decides.
+            400 | 507 => return Ok(false),
+            code => return Err(describe_failure(format_args!("status {code}"))),
+        }
+        let response = self.execute_request(RequestKind::Delete, &probe_url).await?;
+        if !response.status().is_success() {
+            return Err(describe_failure(format_args!("status {}", response.status().as_u16())));
+        }
+        self.bucket.is_versioned.fetch_or(has_version(&response), Ordering::Relaxed);
+        Ok(has_version(&response))
     }
 
     async fn delete_versions(&self, url: &Url, selection: Selection) -> Result<(), VersionError> {
@@ -299,11 +331,21 @@ impl VersionService {
         Ok((versions.map(|version| version.version_id).collect(), page.is_truncated))
     }
 
-    async fn send_request(&self, kind: RequestKind, url: &Url) -> Result<Bytes, VersionError> {
+    async fn execute_request(
+        &self,
+        kind: RequestKind,
+        url: &Url,
+    ) -> Result<HttpResponse, VersionError> {
         add_request_count(kind, 1);
         let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.method_mut() =
-            if matches!(kind, RequestKind::Delete) { Method::DELETE } else { Method::GET };
+        *request.method_mut() = match kind {
+            RequestKind::List | RequestKind::Get => Method::GET,
+            RequestKind::Delete => Method::DELETE,
+            RequestKind::Put => {
+                request.headers_mut().insert(CONTENT_LENGTH, 0.into());
+                Method::PUT
+            }
+        };
         *request.uri_mut() = url.as_str().parse().map_err(describe_failure)?;
         if let Some(provider) = self.bucket.credentials.get() {
             let credential = provider.get_credential().await.map_err(describe_failure)?;
@@ -312,7 +354,11 @@ impl VersionService {
                 .try_authorize(&mut request, None)
                 .map_err(describe_failure)?;
         }
-        let response = self.client.execute(request).await.map_err(describe_failure)?;
+        self.client.execute(request).await.map_err(describe_failure)
+    }
+
+    async fn send_request(&self, kind: RequestKind, url: &Url) -> Result<Bytes, VersionError> {
+        let response = self.execute_request(kind, url).await?;
         let status = response.status();
         let body = response.into_body().bytes().await.map_err(describe_failure)?;
         match status.as_u16() {
