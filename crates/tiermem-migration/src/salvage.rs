@@ -1,7 +1,8 @@
 //! Reads the intact payloads of a damaged pack for a migration.
 //!
-//! One corrupt payload fails the whole GET that includes it, so a failed fetch is split in halves.
-//! A payload that fails alone is tried again ever more rarely: repair never gives up, and each try
+//! One corrupt payload fails the whole GET that includes it, so the payloads of a failed fetch are read again
+//! and verified one by one.
+//! A corrupt payload is tried again ever more rarely: repair never gives up, and each try
 //! costs archive requests.
 
 use std::collections::BTreeMap;
@@ -9,10 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tiermem_proto::{GroupKey, Location};
+use tiermem_proto::{GroupKey, Location, PackId};
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::scheduler::Priority;
-use tiermem_storage::{Result, StorageError};
+use tiermem_storage::{Extent, Result, StorageError};
 use tokio::time::Instant;
 
 use crate::engine::{Engine, RETRY_DELAY};
@@ -61,22 +62,37 @@ impl Engine {
                 unreadable.get_recent_error(payload.locations[0]).map_or(Ok(Bytes::new()), Err)
             })
             .collect();
-        let mut runs = vec![Vec::from_iter((0..results.len()).filter(|i| results[*i].is_ok()))];
-        while let Some(run) = runs.pop() {
-            let selected: Vec<_> = run.iter().map(|index| payloads[*index]).collect();
-            let values = self.store.fetch_payloads(&selected, priority).await;
-            let mut suspects = Vec::new();
-            for (index, value) in run.iter().copied().zip(values) {
-                match &value {
-                    Err(StorageError::Corrupt(_)) if run.len() > 1 => suspects.push(index),
-                    Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) => {
-                        unreadable.record_failure(payloads[index].1.locations[0], error.clone());
-                    }
-                    _ => {}
+        let indexes = Vec::from_iter((0..results.len()).filter(|i| results[*i].is_ok()));
+        let selected = Vec::from_iter(indexes.iter().map(|index| payloads[*index]));
+        let values = self.store.fetch_payloads(&selected, priority).await;
+        let mut suspects = BTreeMap::<PackId, (Vec<usize>, Vec<Extent>)>::new();
+        for (index, value) in indexes.iter().copied().zip(values) {
+            let PayloadRecord { size, checksum, ref locations, .. } = *payloads[index].1;
+            for copy in locations {
+                if let (Some(pack), Err(StorageError::Corrupt(_))) = (copy.pack(), &value)
+                    && indexes.len() > 1
+                {
+                    let extent = Extent { offset: copy.offset, size, checksum };
+                    suspects.entry(pack).or_default().extend([(index, extent)]);
                 }
-                results[index] = value;
             }
-            runs.extend(suspects.chunks(suspects.len().div_ceil(2).max(1)).map(Vec::from));
+            results[index] = value;
+        }
+        for (pack, (indexes, extents)) in suspects {
+            let values = self.store.packs.salvage_extents(pack, &extents, priority).await;
+            let values = values.unwrap_or_else(|error| vec![Err(error); extents.len()]);
+            for (index, value) in indexes.into_iter().zip(values) {
+                if results[index].is_err() {
+                    results[index] = value;
+                }
+            }
+        }
+        for index in indexes {
+            if let Err(error @ (StorageError::Corrupt(_) | StorageError::NotFound(_))) =
+                &results[index]
+            {
+                unreadable.record_failure(payloads[index].1.locations[0], error.clone());
+            }
         }
         results
     }

@@ -190,6 +190,39 @@ impl PackStore {
         Ok(payloads)
     }
 
+    /// As [`Self::read`], for a damaged or truncated pack. Only the corrupt extents fail, and they cause at most
+    /// one further GET for each range.
+    pub async fn salvage_extents(
+        &self,
+        pack: PackId,
+        extents: &[Extent],
+        priority: Priority,
+    ) -> Result<Vec<Result<Bytes>>> {
+        let size = self.fetch_size(pack).await?;
+        let path = format_pack_path(self.cluster_id, pack);
+        let truncation = StorageError::Corrupt(format!("pack {path} has only {size} bytes"));
+        let mut results = vec![Err(truncation); extents.len()];
+        let (indexes, stored): (Vec<usize>, Vec<Extent>) = (extents.iter().copied().enumerate())
+            .filter(|(_, extent)| extent.offset + u64::from(extent.size) <= size)
+            .unzip();
+        for mut planned in plan_ranges(&stored, GET_LIMITS) {
+            // The second GET rules out damage in transit.
+            for _ in 0..2 {
+                let fetched =
+                    self.fetch_range(pack, planned.range.clone(), priority, false).await?;
+                planned.extent_indexes.retain(|index| {
+                    let result = self.extract_payload(pack, &fetched, stored[*index]);
+                    results[indexes[*index]] = result.map(|data| Bytes::copy_from_slice(&data));
+                    results[indexes[*index]].is_err()
+                });
+                if planned.extent_indexes.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(results)
+    }
+
     async fn read_range(
         &self,
         pack: PackId,

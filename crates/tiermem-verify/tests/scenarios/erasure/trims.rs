@@ -242,28 +242,39 @@ fn many_unreadable_payloads_delay_no_erasure_beyond_its_deadline() -> Result<()>
 #[test]
 fn damaged_pack_is_named_and_blocks_no_other_rewrite() -> Result<()> {
     run_script_with_options(create_options(), async |scenario| {
-        let mut commit = build_commit("a");
-        for name in (0..100).map(|index: u32| index.to_string()) {
-            let records = Vec::from([0, 1].map(|offset| format_record("a", offset)));
-            commit.appends.push(api::Append { name: name.clone(), records });
-            commit.trims.push(api::Trim { name, bound: Some(api::trim::Bound::BeforeOffset(1)) });
-        }
-        scenario.client.commit(commit).await?;
-        move_to_archive(scenario, "a").await?;
-        scenario.cluster.accept_payload_loss();
-        for (_, payload) in scenario.cluster.list_live_payloads() {
-            scenario.cluster.flip_pack_bit(payload.locations[0])?;
-        }
-        create_trimmed_trace(scenario, "b").await?;
-        move_to_archive(scenario, "b").await?;
-        let is_erased = async || {
-            let pending = poll_erasure(scenario).await.concat();
-            pending.contains("cannot rewrite") && check_erased(scenario, "b", 0).await.is_ok()
-        };
-        wait_until("the record of the intact group is erased", 120, is_erased).await?;
-        let pending = poll_erasure(scenario).await.concat();
-        ensure!(!pending.contains("no reachable leader"), "{pending}");
-        let deletion = api::CommitRequest { delete_group: true, ..build_commit("a") };
-        Ok(scenario.client.commit(deletion).await.map(drop)?)
+        check_erasure_beside_damaged_pack(scenario, 100).await
     })
+}
+
+#[test]
+fn damaged_pack_with_many_payloads_delays_no_other_erasure() -> Result<()> {
+    crate::fixture::run_script_once(create_options(), async |scenario| {
+        check_erasure_beside_damaged_pack(scenario, 3000).await
+    })
+}
+
+async fn check_erasure_beside_damaged_pack(scenario: &Scenario, trace_count: u32) -> Result<()> {
+    let mut commit = build_commit("a");
+    for name in (0..trace_count).map(|index| index.to_string()) {
+        let records = Vec::from([0, 1].map(|offset| format_record("a", offset)));
+        commit.appends.push(api::Append { name: name.clone(), records });
+        commit.trims.push(api::Trim { name, bound: Some(api::trim::Bound::BeforeOffset(1)) });
+    }
+    scenario.client.commit(commit).await?;
+    move_to_archive(scenario, "a").await?;
+    scenario.cluster.accept_payload_loss();
+    for (_, payload) in scenario.cluster.list_live_payloads() {
+        scenario.cluster.flip_pack_bit(payload.locations[0])?;
+    }
+    create_trimmed_trace(scenario, "b").await?;
+    move_to_archive(scenario, "b").await?;
+    let is_erased = async || {
+        let pending = poll_erasure(scenario).await.concat();
+        pending.contains("cannot rewrite") && check_erased(scenario, "b", 0).await.is_ok()
+    };
+    wait_until("the record of the intact group is erased", 120, is_erased).await?;
+    let pending = poll_erasure(scenario).await.concat();
+    ensure!(!pending.contains("no reachable leader"), "{pending}");
+    let deletion = api::CommitRequest { delete_group: true, ..build_commit("a") };
+    Ok(scenario.client.commit(deletion).await.map(drop)?)
 }
