@@ -11,4 +11,4 @@ link could delete live metadata, because the operator may have linked `index` to
 
 **Test.** `erasure::erase_waits_for_the_target_of_a_link_in_the_quarantine` failed without the fix.
 
-**Cost.** That node repeats its pass at least every 10 minutes until then. A second corruption before the next pass still drops the link unreported.
+**Cost.** That node repeats its pass at least every 10 minutes until then.

@@ -23,6 +23,25 @@ pub fn create_directory(directory: &Path, mode: u32) -> io::Result<()> {
     directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
 }
 
+/// Fails if any entry below `directory` is a symbolic link, whose target [`remove_directory`] would leave.
+pub fn refuse_links(directory: &Path) -> io::Result<()> {
+    if !directory.try_exists()? {
+        return Ok(());
+    }
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_symlink() {
+            let path = path.display();
+            let message = format!("{path} is a symbolic link; delete it and its old files");
+            return Err(io::Error::other(message));
+        }
+        if path.is_dir() {
+            refuse_links(&path)?;
+        }
+    }
+    Ok(())
+}
+
 /// Deletes `directory` with its contents. An absent one is not an error.
 pub fn remove_directory(directory: &Path) -> io::Result<()> {
     match fs::remove_dir_all(directory) {

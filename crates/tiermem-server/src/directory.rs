@@ -175,7 +175,8 @@ impl DataDirectory {
     pub fn quarantine_metadata(&self, has_caught_up: bool) -> Result<PathBuf, ServerError> {
         let quarantine = || {
             self.check_location()?;
-            if has_caught_up {
+            // A link stays, so that erasure reports the files of its target.
+            if has_caught_up && durable_fs::refuse_links(&self.get_quarantine_path()).is_ok() {
                 durable_fs::remove_directory(&self.get_quarantine_path())?;
             }
             self.create_subdirectory(NEW_QUARANTINE)?;
@@ -397,6 +398,20 @@ mod tests {
         let count_files = |name| fs::read_dir(root.path().join(name)).unwrap().count();
         let names = [SEGMENTS, INDEX, LOG, QUARANTINE, "quarantine/index", "quarantine/log"];
         assert_eq!(names.map(count_files), [3, 0, 0, 2, 1, 1]);
+    }
+
+    #[test]
+    fn later_quarantine_keeps_a_link_to_earlier_metadata() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), "a").unwrap();
+        let link = directory.quarantine_metadata(false).unwrap().join(INDEX);
+        fs::remove_dir(&link).unwrap();
+        let target = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(target.path(), &link).unwrap();
+        fs::write(root.path().join("index/second"), "").unwrap();
+        let quarantine = directory.quarantine_metadata(true).unwrap();
+        assert!(link.is_symlink());
+        assert!(quarantine.join("2/index/second").exists());
     }
 
     #[test]

@@ -1,11 +1,9 @@
 //! The last step of a pass: rewrites the index and the Raft log without what has been removed.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::path::Path;
 
 use tiermem_consensus::Standing;
-use tiermem_proto::durable_fs::remove_directory;
+use tiermem_proto::durable_fs::{refuse_links, remove_directory};
 use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::has_surplus_keyspaces;
 use tiermem_storage::StorageError;
@@ -57,6 +55,7 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
             .map(|shard| format!("keeps its quarantine until it has caught up with shard {shard}")))
     };
     wait_until_done(store, describe_wait).await?;
+    // The target of a link is not deleted, because it may be in use again.
     let directory = path.clone();
     let removal = tokio::task::spawn_blocking(move || {
         refuse_links(&directory).and_then(|()| remove_directory(&directory))
@@ -64,26 +63,6 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
     .await;
     (removal.unwrap_or_else(|error| Err(error.into())))
         .map_err(|error| Error::unavailable(format!("cannot delete {}: {error}", path.display())))
-}
-
-/// Fails if an index or a log below `directory` is a symbolic link. Its target keeps the data, and is
-/// not deleted, because it may be in use again.
-fn refuse_links(directory: &Path) -> io::Result<()> {
-    if !directory.try_exists()? {
-        return Ok(());
-    }
-    for entry in std::fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.is_symlink() {
-            let path = path.display();
-            let message = format!("{path} is a symbolic link; delete it and its old files");
-            return Err(io::Error::other(message));
-        }
-        if path.is_dir() {
-            refuse_links(&path)?;
-        }
-    }
-    Ok(())
 }
 
 fn stop_unless_transient(store: &PayloadStore, result: Result<(), StorageError>) -> Result<()> {

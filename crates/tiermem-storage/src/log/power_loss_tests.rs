@@ -73,3 +73,26 @@ async fn damaged_header_before_rewritten_entries_is_corruption() {
     assert!(matches!(EngineLog::open(directory.path()), Err(StorageError::Corrupt(_))));
     assert_eq!(fs::read(&path).unwrap(), content);
 }
+
+#[tokio::test]
+async fn purge_deletes_a_rewrite_file_before_a_gap() {
+    for restarts in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = EngineLog::open(directory.path()).unwrap();
+        let path = directory.path().join(FIRST_REWRITE_FILE);
+        let content = fs::read(&path).unwrap();
+        for index in 1..=3 {
+            append_entry(&log, index).await;
+            log.purge().await.unwrap();
+        }
+        assert!(!path.exists());
+        fs::write(&path, content).unwrap();
+        if restarts {
+            drop(log);
+            log = EngineLog::open(directory.path()).unwrap();
+        }
+        log.purge().await.unwrap();
+        assert!(!path.exists(), "restarts={restarts}");
+        assert_intact(&log, 3, "after the purge").await;
+    }
+}
