@@ -260,3 +260,9 @@ pub fn encode_listing_start(tenant: &str, request: &crate::api::ListGroupsReques
     let start = after_cursor.unwrap_or_default().max(request.prefix.clone());
     GroupKey::encode_prefix(tenant, &request.namespace, &start)
 }
+
+/// How long a download may transfer nothing after `sent_bytes`: 60 s for each MiB, from 1 to 10 minutes. A client
+/// reports its progress only once it has read much of its flow-control window, whose size it chooses.
+pub fn compute_download_timeout(sent_bytes: u64) -> std::time::Duration {
+    std::time::Duration::from_secs(60 * (sent_bytes >> 20).clamp(1, 10))
+}

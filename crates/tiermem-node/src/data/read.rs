@@ -151,7 +151,7 @@ async fn read(
             let reader = Reader { flow: flow.to_stream_flow(), ..reader };
             node.store.admission.check_delay(Resource::Bulk, reader.flow)?;
             let data = reader.stream(slices, source, permits.into_memory_permit());
-            return Ok((response, Some(spawn_relay(&node.member.tasks, data))));
+            return Ok((response, Some(spawn_relay(&node.member.tasks, data, Bytes::len))));
         }
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;

@@ -1,7 +1,7 @@
 //! Admits each request message by its length prefix, before it is buffered or decoded.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::pin::Pin;
 use std::sync::Arc;

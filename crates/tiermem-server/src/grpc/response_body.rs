@@ -4,19 +4,21 @@
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body as HttpBody, Frame};
 use parking_lot::Mutex;
 use tiermem_admission::Resource;
 use tiermem_proto::Result;
+use tiermem_proto::limits::compute_download_timeout;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::HeaderMap;
 
 use super::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 use super::method::DataMethod;
-use super::stall::{StallTimer, TRANSFER_TIMEOUT};
+use super::stall::StallTimer;
 
 /// hyper queues a whole frame as soon as the client accepts one byte of it. Only small frames
 /// therefore show whether the client reads.
@@ -27,7 +29,7 @@ const TAIL_BYTES: usize = 1 << 10;
 
 tokio::task_local! {
     /// Set while hyper holds a frame of the response. It does not poll the body meanwhile.
-    static SEND_TIMER: Mutex<Option<(StallTimer, Arc<StreamAccount>)>>;
+    static SEND_TIMER: Mutex<Option<(StallTimer, Arc<StreamAccount>, Duration)>>;
 }
 
 /// Runs the `task` of one HTTP/2 stream. If its response stalls, it drops the task, which resets the stream.
@@ -38,8 +40,8 @@ pub(super) async fn run_until_stalled(task: impl Future) {
             return Poll::Ready(());
         }
         SEND_TIMER.with(|slot| {
-            let Some((timer, account)) = &mut *slot.lock() else { return Poll::Pending };
-            let expiry = timer.poll_expiry(context, account, TRANSFER_TIMEOUT);
+            let Some((timer, account, timeout)) = &mut *slot.lock() else { return Poll::Pending };
+            let expiry = timer.poll_expiry(context, account, *timeout);
             expiry.map(|error| tracing::debug!(%error, "a stream was reset"))
         })
     });
@@ -63,6 +65,7 @@ pub(crate) struct ResponseBody {
     account: Arc<StreamAccount>,
     /// Whether the call has changed no data, and nothing has been sent.
     may_refuse: bool,
+    sent_bytes: u64,
     unsent: Bytes,
     tail: Option<Bytes>,
 }
@@ -71,7 +74,7 @@ impl ResponseBody {
     pub fn new(inner: Body, method: DataMethod, account: Arc<StreamAccount>) -> Self {
         // The other writes have empty responses, which are never refused.
         let may_refuse = matches!(method, DataMethod::Read | DataMethod::Other);
-        Self { inner, account, may_refuse, unsent: Bytes::new(), tail: None }
+        Self { inner, account, may_refuse, sent_bytes: 0, unsent: Bytes::new(), tail: None }
     }
 
     fn charge_data(&mut self, mut data: Bytes) -> Result<()> {
@@ -109,10 +112,11 @@ impl HttpBody for ResponseBody {
         let running_timer = SEND_TIMER.with(|slot| slot.lock().take());
         loop {
             if let Some(chunk) = this.take_chunk() {
-                let (mut timer, account) =
-                    running_timer.unwrap_or_else(|| (StallTimer::new(), this.account.clone()));
+                let mut timer = running_timer.map_or_else(StallTimer::new, |(timer, ..)| timer);
                 timer.record_transfer(chunk.len());
-                SEND_TIMER.with(|slot| *slot.lock() = Some((timer, account)));
+                this.sent_bytes += chunk.len() as u64;
+                let timeout = compute_download_timeout(this.sent_bytes);
+                SEND_TIMER.with(|slot| *slot.lock() = Some((timer, this.account.clone(), timeout)));
                 return Poll::Ready(Some(Ok(Frame::data(chunk))));
             }
             let frame = ready!(Pin::new(&mut this.inner).poll_frame(context)?);
@@ -131,5 +135,31 @@ impl HttpBody for ResponseBody {
 
     fn is_end_stream(&self) -> bool {
         self.unsent.is_empty() && self.tail.is_none() && self.inner.is_end_stream()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::{BodyExt, Full};
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::grpc::request_body::tests::create_account;
+
+    #[tokio::test(start_paused = true)]
+    async fn timeout_covers_the_bytes_that_the_client_may_have_buffered() {
+        for (sent_bytes, expected_seconds) in [(1, 60), (4 << 20, 240), (20 << 20, 600)] {
+            let inner = Body::new(Full::new(Bytes::from(vec![0; 32 << 20])));
+            let mut body = ResponseBody::new(inner, DataMethod::Read, create_account().await);
+            let start_time = Instant::now();
+            run_until_stalled(async {
+                for _ in 0..usize::div_ceil(sent_bytes, CHUNK_BYTES) {
+                    body.frame().await.unwrap().unwrap();
+                }
+                std::future::pending::<()>().await
+            })
+            .await;
+            assert_eq!(start_time.elapsed().as_secs(), expected_seconds, "sent_bytes={sent_bytes}");
+        }
     }
 }

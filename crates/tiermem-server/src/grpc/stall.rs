@@ -13,7 +13,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::account::StreamAccount;
 
-/// The timeout for the next bytes of a request message, and for a client to read its response.
+/// The timeout for the next bytes of a request message, and for a client to read its socket.
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A stream is stalled if it takes longer than this for `MIN_PROGRESS_BYTES`.
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_secs(3);

@@ -60,6 +60,24 @@ fn stalled_read_releases_the_segments_of_a_deleted_group() -> Result<()> {
 }
 
 #[test]
+fn read_completes_if_its_client_buffers_several_parts() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let commit = build_commit("read", create_value());
+        service.commit(DEFAULT_TENANT, &commit).await?;
+        let (_, data) = service.read_stream(DEFAULT_TENANT, &build_read(&commit)).await?;
+        let (mut windows, mut parts) =
+            (data.context("the read is not streamed")?.try_chunks(2), Vec::new());
+        while let Some(window) = windows.try_next().await? {
+            parts.extend(window);
+            sleep_seconds(2 * 35).await;
+        }
+        ensure!(parts.concat() == create_value(), "the read has returned other data");
+        Ok(())
+    })
+}
+
+#[test]
 fn read_completes_while_stalled_reads_hold_the_memory_for_streams() -> Result<()> {
     run_script(async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;

@@ -142,6 +142,8 @@ pub(crate) async fn export_group(
     Ok(spawn_relay(
         &node.member.tasks,
         stream::iter([Ok(Part::Header(header))]).chain(parts).boxed(),
+        // An export holds a snapshot, for which erasure waits, so it has the shortest timeout.
+        |_| 0,
     ))
 }
 

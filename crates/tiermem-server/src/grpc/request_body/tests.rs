@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use super::*;
 
-async fn create_account() -> Arc<StreamAccount> {
+pub async fn create_account() -> Arc<StreamAccount> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let connection = LimitedListener::new(listener, 100).accept().await.1.get_handle();
