@@ -147,3 +147,29 @@ fn retention_of_the_last_backup_begins_when_backups_are_turned_off() -> Result<(
         wait_until("no backup remains", 20, async || sum_backup_bytes(scenario) == 0).await
     })
 }
+
+#[test]
+fn overdue_backup_waits_for_no_upload_permit() -> Result<()> {
+    const MAX_AGE_SECONDS: u64 = 6;
+    let mut options = create_options(MAX_AGE_SECONDS, 3600);
+    options.config.policy.upload_delay = Duration::from_secs(15);
+    run_script_with_options(options, async |scenario| {
+        let (cluster, breakpoint) =
+            (&scenario.cluster, scenario.breakpoints.set("Upload.before_put"));
+        scenario.write_turn(1).await?;
+        sleep_seconds(15).await;
+        // A paused demotion keeps its permit, and failed PUTs lower the concurrency of uploads below two.
+        let hit = breakpoint.wait_for_hit().await?;
+        scenario.write_turn(2).await?;
+        cluster.archive.set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
+        scenario.spawn_move(2, Tier::Archive);
+        sleep_seconds(5).await;
+        cluster.heal();
+
+        scenario.write_turn(0).await?;
+        sleep_seconds(2 * MAX_AGE_SECONDS).await;
+        check_current_backup(scenario).await?;
+        drop(hit);
+        Ok(())
+    })
+}
