@@ -6,7 +6,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 |---|---|
 | QUORUM | `prepare_removal` may discard the keys of a child that the map of the node lacks, which leaves one empty voter. A simulated partition did not show it; the heartbeats of that node have yet to be delayed. |
 | ERASE | On a busy machine, a model tester saw `erase` miss limits of 60 s and 90 s with 90 idle shards, and a deadline of 90 s missed with 20 to 41 shards under faults. |
-| ERASE | A `.rewrite` file of the Raft log whose deletion has failed may stay behind a gap. |
 | SPACE | One stuck evacuation may keep others from being admitted. A write-back does not pin its copies. |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
@@ -17,10 +16,8 @@ Model testers and the authors of the fixes reported these from reading the code,
 | PLACEMENT | Once, a failover with a `policy set` discarded the measured archive latency. Once, an idle shard promoted nothing for 100 s after it had adopted one. |
 | NAMESPACE | Any override call on the same address may end the pending pin of another call. |
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
-| EXPORT | A resumed `import --overwrite` may replace an incomplete group that another client has written to. |
 | QUORUM | Once, `upgrade finalize` was refused for a lost node just after `status` was healthy. |
 | QUORUM | QUORUM-50 may remain if the archive is full, and QUORUM-52 with three survivors, of which one is paused and two are rolled back. |
 | ARCHIVE | With two services at 3 s of latency, neither `backup` nor `erase` finished in one run. A queued `take-ownership` may apply long after its timeout. |
-| ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. A second corruption may drop the link of ERASE-16 unreported. |
+| ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | QUORUM | In one of two runs at cluster version 4, the cluster was not healthy 120 s after an accepted loss and three joins. |
-| BACKUP | A brief 507 may end the hold after an accepted loss for good. |

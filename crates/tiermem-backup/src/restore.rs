@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_config::Config;
 use tiermem_control::{
-    ArchiveOwnership, ClusterMap, ClusterPolicy, ControlBackup, Founder, RestoreOrigin,
+    ArchiveOwnership, ClusterMap, ClusterPolicy, ControlBackup, Founder, LossHold, RestoreOrigin,
 };
 use tiermem_member::get_ownership;
 use tiermem_proto::codec::version::ClusterVersion;
@@ -200,6 +200,9 @@ pub async fn create_plan(
         ArchiveOwnership { claim: Some(claim_id), is_copy: is_clone, ..Default::default() };
     if !is_clone {
         adopt_source_claims(packs, &mut ownership).await?;
+        if map.extension.cluster_version >= ClusterVersion::V5 {
+            map.extension.loss_hold = LossHold::for_restore(time_us);
+        }
     }
     map.extension.ownership = Some(Box::new(ownership));
     map.extension.policy =

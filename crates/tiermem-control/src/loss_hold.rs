@@ -1,9 +1,9 @@
-//! The hold on deletions in the archive that follows an accepted loss.
+//! The hold on deletions in the archive that follows an accepted loss or a restore.
 
 use serde::{Deserialize, Serialize};
 
 /// The progress of that hold. Its sums are results of `CommitFloors::sum_resume_terms`, and deletions
-/// are held while that result exceeds `released_term_sum`.
+/// are held while that result exceeds `released_term_sum`. A restore, or a loss without a resume term, has the sum 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossHold {
     /// The losses after which every shard has written a backup.
@@ -15,6 +15,12 @@ pub struct LossHold {
 }
 
 impl LossHold {
+    /// The hold of a cluster that was restored at `time_us`. The backups of its source may belong to shards
+    /// that its map lacks.
+    pub fn for_restore(time_us: u64) -> Self {
+        Self { replaced_term_sum: 1, replacement_time_us: time_us, released_term_sum: 0 }
+    }
+
     /// Adopts the parts of `other` that concern later losses.
     pub(crate) fn merge_progress(&mut self, other: Self) {
         if other.replaced_term_sum > self.replaced_term_sum {

@@ -100,6 +100,13 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    /// Whether no shard is assigned to the node `id`, or still moves away from it.
+    pub fn is_node_replaced(&self, id: NodeId) -> bool {
+        self.shards.values().all(|shard| {
+            !shard.replicas.contains(&id) && shard.moves.iter().all(|change| change.source != id)
+        })
+    }
+
     /// Creates the first map. The founders get the IDs 1, 2, ... in order.
     pub fn create(
         cluster_id: BootId,

@@ -6,6 +6,7 @@ use object_store::ObjectStore;
 use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_proto::BootId;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_storage::Tasks;
 use tiermem_storage::disk::Disk;
 use tiermem_storage::index::Index;
@@ -38,6 +39,8 @@ pub struct Environment {
     /// Whether the node started with segments, or with metadata that it set aside as a member.
     pub has_earlier_files: bool,
     pub directory_identity: DirectoryIdentity,
+    /// An upper bound of the cluster version at which `init` creates a cluster.
+    pub max_initial_version: ClusterVersion,
     /// Runs all tasks of the node. A failure stops them: after `Corrupt`, the node can start again
     /// with an empty index and log.
     pub tasks: Tasks,

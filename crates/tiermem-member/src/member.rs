@@ -144,7 +144,7 @@ impl Member {
     }
 
     /// Whether the map forbids the deletion of packs, because a copy of the cluster or the backups that an
-    /// accepted loss has dropped may need them.
+    /// accepted loss or a restore has dropped may need them.
     pub fn is_archive_shared(&self) -> bool {
         self.get_map().extension.ownership.as_deref().is_some_and(ArchiveOwnership::is_shared)
             || self.cluster.find_held_term_sum().is_some()

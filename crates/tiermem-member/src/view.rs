@@ -1,7 +1,7 @@
 //! The stored identity of this node and its copy of the cluster map.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -135,6 +135,8 @@ pub struct ClusterView {
     record: RwLock<ClusterRecord>,
     /// See [`Self::confirm_floors`].
     are_floors_confirmed: AtomicBool,
+    /// See [`Self::release_hold_locally`].
+    released_term_sum: AtomicU64,
     index: Arc<dyn Index>,
 }
 
@@ -153,6 +155,7 @@ impl ClusterView {
             version_refusal: OnceLock::new(),
             record: RwLock::new(record),
             are_floors_confirmed: AtomicBool::new(false),
+            released_term_sum: AtomicU64::new(0),
             index,
         }
     }
@@ -199,11 +202,25 @@ impl ClusterView {
             && self.record.read().extension.commit_floors.0.values().any(|floor| floor.is_resuming)
     }
 
-    /// Returns the sum of the resume terms while an accepted loss holds the deletions in the archive.
+    /// Returns the `term_sum` of a `LossHold` while an accepted loss or a restore holds the deletions in the archive.
     pub fn find_held_term_sum(&self) -> Option<u64> {
         let record = self.record.read();
+        // A loss at cluster version 4 has no resume term.
+        let accepted_count =
+            record.lost.values().filter(|is_accepted| **is_accepted).count() as u64;
+        if record.map.extension.cluster_version < ClusterVersion::V5 {
+            return Some(accepted_count)
+                .filter(|count| *count > self.released_term_sum.load(Ordering::Relaxed));
+        }
+        let hold = record.map.extension.loss_hold;
         let term_sum = record.extension.commit_floors.sum_resume_terms();
-        (term_sum > record.map.extension.loss_hold.released_term_sum).then_some(term_sum)
+        let term_sum = term_sum.max(accepted_count.min(1)).max(hold.replaced_term_sum);
+        (term_sum > hold.released_term_sum).then_some(term_sum)
+    }
+
+    /// Ends the hold of `term_sum` for this boot, because a map of cluster version 4 cannot record its end.
+    pub fn release_hold_locally(&self, term_sum: u64) {
+        self.released_term_sum.fetch_max(term_sum, Ordering::Relaxed);
     }
 
     /// The floors of the declarations that the map lacks.

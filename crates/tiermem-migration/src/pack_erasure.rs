@@ -40,6 +40,7 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_EXCLUSIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// The longest pause before a poll is repeated. The first is `RETRY_DELAY`.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const HOLD_POLL_INTERVAL: Duration = Duration::from_secs(4);
 
 /// What the directories of packs without recorded contents say; `None` for a corrupt or missing one.
 pub(crate) type DirectoryContents = BTreeMap<PackId, Option<PackContents>>;
@@ -98,9 +99,15 @@ impl Engine {
         if !delay.is_zero() && forced_count <= archive_count {
             return Ok(TaskReport::DONE.run_after(delay));
         }
-        if let Some(reason) = describe_erasure_hold(&self.migrator.ownership) {
+        // The sweep of foreign packs does not end while any shard lacks a leader.
+        let sweep_timeout = (interval + interval / 2).checked_sub(wait);
+        if let Some(reason) = describe_erasure_hold(&self.migrator.ownership)
+            && (sweep_timeout.is_some() || self.member.is_archive_shared())
+        {
             self.report_activity(format!("waits, because {reason}"));
-            return Ok(TaskReport::DONE);
+            // At cluster version 4, no event marks the end of the hold after an accepted loss.
+            let poll_delay = self.member.cluster.find_held_term_sum().map(|_| HOLD_POLL_INTERVAL);
+            return Ok(TaskReport::DONE.run_after(poll_delay.or(sweep_timeout)));
         }
         // The passes of the nodes report and retry a failure, and each rewrite records a new deletion.
         if let Err(error) = rewrite_trimmed_payloads(&self.store, vec![rows], Duration::MAX).await {

@@ -186,6 +186,7 @@ impl Host {
             archive: self.archive.clone(),
             archive_service_count: self.archive_service_count,
             directory_identity: self.directory_identity.clone(),
+            max_initial_version: tiermem_proto::codec::version::get_supported_versions().max,
             has_earlier_files: self.directory.has_member_files(),
             quarantine_path: Some(self.directory.get_quarantine_path()),
             tasks: tasks.clone(),

@@ -20,10 +20,7 @@ use super::dropped_claims::{
     ClaimChallenge, adopt_dropped_claim, describe_history, find_dropped_claims,
     find_unreconciled_term,
 };
-use super::{
-    DELETION_BATCH_LENGTH, TICK_INTERVAL, authorize_deletions, get_ownership,
-    propose_archive_command, propose_command,
-};
+use super::{TICK_INTERVAL, get_ownership, propose_archive_command, propose_command};
 use crate::ownership::ClaimManager;
 
 /// How often the leader checks with a GET that its claim exists.
@@ -379,49 +376,7 @@ pub(super) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
             }
         }
     };
-    let sweep_shards = async {
-        loop {
-            sleep(CHECK_INTERVAL).await;
-            if manager.replicas.is_control_leader()
-                && let Err(error) = sweep_foreign_shards(&manager).await
-            {
-                tracing::debug!(%error, "cannot delete the packs of a forgotten cluster");
-            }
-        }
-    };
-    futures::future::join(check_claims, sweep_shards).await;
-}
-
-/// Deletes the packs that a forgotten history has written.
-async fn sweep_foreign_shards(manager: &Arc<ClaimManager>) -> Result<(), ClaimError> {
-    let ownership = get_ownership(manager);
-    if manager.member.is_archive_shared() || ownership.last_foreign_shard == 0 {
-        return Ok(());
-    }
-    // The last claim of that history may precede its last splits.
-    let last_listed_id = manager.store.packs.find_last_shard_id().await?;
-    for shard_id in 1..=last_listed_id.max(find_last_shard_id(&manager.member.get_map())) {
-        if shard_id <= find_last_shard_id(&manager.member.get_map()) {
-            let request = SweepForeignPacks(ShardId(shard_id));
-            manager.replicas.call_leader_within(ShardId(shard_id), request, SWEEP_TIMEOUT).await?;
-            continue;
-        }
-        let mut packs = manager.store.packs.list_packs(ShardId(shard_id)).await?;
-        packs.extend(manager.store.packs.list_backup_objects(ShardId(shard_id)).await?);
-        // A shard that is not reserved after the listing has written none of the listed packs.
-        manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
-        if shard_id <= find_last_shard_id(&manager.member.get_map()) {
-            return Err(Error::unavailable(format!("shard {shard_id} is being created")).into());
-        }
-        for batch in packs.chunks(DELETION_BATCH_LENGTH) {
-            authorize_deletions(manager).await?;
-            try_join_all(batch.iter().map(|(pack, _)| manager.store.packs.delete(*pack))).await?;
-        }
-    }
-    if get_ownership(manager) == ownership {
-        propose_command(manager, OwnershipCommand::FinishForeignSweep).await?;
-    }
-    Ok(())
+    futures::future::join(check_claims, super::foreign_sweep::run_foreign_sweeps(&manager)).await;
 }
 
 #[cfg(test)]

@@ -1,45 +1,62 @@
-//! Ends the hold on deletions in the archive that follows an accepted loss.
+//! Ends the hold on deletions in the archive that follows an accepted loss or a restore.
 //!
 //! No row names the backups of the dropped entries, or pins their packs. They may belong to any shard,
 //! to a dropped one or to the map, so the whole cluster deletes nothing until their retention has ended.
+//! At cluster version 4, each boot has its own hold.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tiermem_control::{Command, LossHold};
 use tiermem_proto::Result;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::ClaimManager;
 use super::claims::CHECK_INTERVAL;
-use super::restart_hold::{is_archive_full, is_erasure_forced};
+use super::restart_hold::is_archive_full;
+use super::{ClaimManager, has_version_5};
 
 pub(super) const HOLD_CAUSE: &str =
-    "no pack is deleted for backup.retention after an accepted loss";
+    "no pack is deleted for backup.retention after an accepted loss or a restore";
+/// An archive that is full for this long ends the hold. A single refusal counts for 60 s.
+const MAX_FULL_DURATION: Duration = Duration::from_secs(90);
+
+/// What this boot has seen of the hold with `term_sum`.
+struct Observation {
+    term_sum: u64,
+    /// When this boot began to wait for the replacement.
+    start_time: Instant,
+    /// When it first saw that the retention had begun.
+    replacement_time: Option<Instant>,
+}
 
 pub(super) async fn run_loss_hold(manager: Arc<ClaimManager>) {
-    let wait_for_hold = async || loop {
-        sleep(CHECK_INTERVAL).await;
-        if let Some(term_sum) = manager.member.cluster.find_held_term_sum() {
-            return term_sum;
-        }
-    };
     let end_after_retention = async {
-        let mut observation = None;
+        let mut observation: Option<Observation> = None;
         loop {
-            let term_sum = wait_for_hold().await;
-            if manager.replicas.is_control_leader()
-                && let Err(error) = advance_hold(&manager, term_sum, &mut observation).await
+            sleep(CHECK_INTERVAL).await;
+            if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
+                && (manager.replicas.is_control_leader() || !has_version_5(&manager))
             {
-                tracing::debug!(%error, "cannot replace the backups that a loss has dropped");
+                observation.take_if(|observation| observation.term_sum != term_sum);
+                let observation = observation.get_or_insert(Observation {
+                    term_sum,
+                    start_time: Instant::now(),
+                    replacement_time: None,
+                });
+                if let Err(error) = advance_hold(&manager, observation).await {
+                    tracing::debug!(%error, "cannot replace the backups that a loss has dropped");
+                }
             }
         }
     };
     let end_early = async {
+        let mut full_time = None;
         loop {
-            let term_sum = wait_for_hold().await;
-            // The rows of a survivor can show a forced erasure that the dropped entries have completed.
-            if is_erasure_forced(&manager) && manager.store.erasure.has_recent_call()
-                || is_archive_full(&manager)
+            sleep(CHECK_INTERVAL).await;
+            full_time = is_archive_full(&manager).then(|| full_time.unwrap_or_else(Instant::now));
+            if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
+                && (manager.store.erasure.has_recent_call()
+                    || full_time.is_some_and(|time: Instant| time.elapsed() >= MAX_FULL_DURATION))
             {
                 let _ = release_hold(&manager, term_sum).await;
             }
@@ -48,27 +65,37 @@ pub(super) async fn run_loss_hold(manager: Arc<ClaimManager>) {
     futures::future::join(end_after_retention, end_early).await;
 }
 
-/// Has all shards backed up, or releases the hold if the retention has ended since then. `observation`
-/// has the `term_sum` whose replacement this boot saw last, and when it first did.
-async fn advance_hold(
-    manager: &ClaimManager,
-    term_sum: u64,
-    observation: &mut Option<(u64, Instant)>,
-) -> Result<()> {
-    let member = &manager.member;
-    let hold = member.get_map().extension.loss_hold;
-    if hold.replaced_term_sum < term_sum {
-        tiermem_backup::replace_all_backups(&manager.replicas).await?;
+/// Has all shards backed up, or releases the hold if the retention has ended since then. At cluster version 4,
+/// the retention begins once the lost nodes are replaced.
+async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> Result<()> {
+    let (member, term_sum) = (&manager.member, observation.term_sum);
+    let has_stored_hold = has_version_5(manager);
+    let (map, config) = (member.get_map(), member.policy.get_config());
+    let (hold, retention) = (map.extension.loss_hold, config.compute_backup_retention());
+    // A shard may never get a leader again, and the others must still meet `erasure.deadline`.
+    let remaining_time =
+        (config.erasure.deadline / 8).saturating_sub(observation.start_time.elapsed());
+    if !has_stored_hold {
+        let is_replaced = member
+            .cluster
+            .get_lost_nodes()
+            .iter()
+            .all(|(id, is_accepted)| !is_accepted || map.is_node_replaced(*id));
+        if !is_replaced && !remaining_time.is_zero() {
+            return Ok(());
+        }
+    } else if hold.replaced_term_sum < term_sum {
+        let replacement = tiermem_backup::replace_all_backups(&manager.replicas);
+        timeout(remaining_time, replacement).await.unwrap_or(Ok(()))?;
         let replacement_time_us = member.get_unix_time_us();
         let hold = LossHold { replaced_term_sum: term_sum, replacement_time_us, ..hold };
         return record_progress(manager, hold).await;
     }
-    let retention = member.policy.get_config().compute_backup_retention();
     let end_us = hold.replacement_time_us.saturating_add(retention.as_micros() as u64);
-    observation.take_if(|(observed_sum, _)| *observed_sum != term_sum);
     // The monotonic clock also ends a hold that began, or runs, under a wrong cluster time.
-    if observation.get_or_insert((term_sum, Instant::now())).1.elapsed() >= retention
-        || member.clock.get_confirmed_time_us().is_some_and(|now_us| now_us >= end_us)
+    if observation.replacement_time.get_or_insert_with(Instant::now).elapsed() >= retention
+        || has_stored_hold
+            && member.clock.get_confirmed_time_us().is_some_and(|now_us| now_us >= end_us)
     {
         release_hold(manager, term_sum).await?;
     }
@@ -76,6 +103,10 @@ async fn advance_hold(
 }
 
 async fn release_hold(manager: &ClaimManager, released_term_sum: u64) -> Result<()> {
+    if !has_version_5(manager) {
+        manager.member.cluster.release_hold_locally(released_term_sum);
+        return Ok(());
+    }
     record_progress(manager, LossHold { released_term_sum, ..LossHold::default() }).await
 }
 

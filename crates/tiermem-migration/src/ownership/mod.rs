@@ -13,6 +13,7 @@ mod claims;
 mod copy_check;
 mod dropped_claims;
 mod fingerprints;
+mod foreign_sweep;
 mod loss_hold;
 mod operator;
 mod peer_claims;

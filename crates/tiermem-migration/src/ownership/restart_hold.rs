@@ -22,8 +22,8 @@ pub(super) async fn run_restart_hold(manager: Arc<ClaimManager>) {
     let (member, mut observation_time) = (&manager.member, None);
     loop {
         sleep(CHECK_INTERVAL).await;
+        update_warning(&manager);
         let Some(start_us) = get_ownership(&member.get_map()).restart_hold_start_us else {
-            member.warnings.clear(WARNING_CODE);
             observation_time = None;
             continue;
         };
@@ -37,13 +37,29 @@ pub(super) async fn run_restart_hold(manager: Arc<ClaimManager>) {
             || is_archive_full(&manager)
         {
             let _ = call_control_leader(&manager, OwnershipCall::EndRestartHold).await;
-        } else if list_led_erasures(&manager).iter().any(|erasure| is_overdue(&manager, erasure)) {
-            let cause =
-                format!("erasure in the archive is behind its deadline, because {HOLD_CAUSE}");
-            let remedy = "wait; or, unless this cluster is a snapshot or has been copied, run \
-                          `tiermem erase`";
-            member.warnings.set(Warning::new(WARNING_CODE, cause, remedy));
         }
+    }
+}
+
+/// Reports an overdue erasure while this hold or that after an accepted loss delays it.
+fn update_warning(manager: &ClaimManager) {
+    let member = &manager.member;
+    let (hold_cause, remedy) = if get_ownership(&member.get_map()).restart_hold_start_us.is_some() {
+        (
+            HOLD_CAUSE,
+            "wait; or, unless this cluster is a snapshot or has been copied, run `tiermem erase`",
+        )
+    } else if member.cluster.find_held_term_sum().is_some() {
+        (
+            super::loss_hold::HOLD_CAUSE,
+            "wait; or, unless you need the dropped writes, run `tiermem erase`",
+        )
+    } else {
+        return member.warnings.clear(WARNING_CODE);
+    };
+    if list_led_erasures(manager).iter().any(|erasure| is_overdue(manager, erasure)) {
+        let cause = format!("erasure in the archive is behind its deadline, because {hold_cause}");
+        member.warnings.set(Warning::new(WARNING_CODE, cause, remedy));
     }
 }
 
@@ -54,7 +70,7 @@ pub(super) fn is_archive_full(manager: &ClaimManager) -> bool {
 }
 
 /// Whether `Admin.Erase` needs deletions in the archive, for a led shard or for a forgotten cluster.
-pub(super) fn is_erasure_forced(manager: &ClaimManager) -> bool {
+fn is_erasure_forced(manager: &ClaimManager) -> bool {
     list_led_erasures(manager).iter().any(|erasure| erasure.forced_count > erasure.archive_count)
         || get_ownership(&manager.member.get_map()).last_foreign_shard > 0
             && manager.store.erasure.has_recent_call()

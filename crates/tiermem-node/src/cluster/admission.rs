@@ -321,7 +321,7 @@ impl NodeService {
         let mut map =
             ClusterMap::create(cluster_id, &founders, shard_count, now_us, policy.time_scale)?;
         map.extension.policy = cluster_policy;
-        map.extension.cluster_version = cluster_version;
+        map.extension.cluster_version = cluster_version.min(self.environment.max_initial_version);
         // The directories of founders are no copies, whatever their file times are.
         map.extension.ownership = Some(Default::default());
         Ok(Genesis { map, boots, init_token })

@@ -104,17 +104,11 @@ fn is_drained(map: &ClusterMap, reports: &ReplicaReports, id: NodeId) -> bool {
         })
 }
 
-fn is_replaced(map: &ClusterMap, id: NodeId) -> bool {
-    map.shards.values().all(|shard| {
-        !shard.replicas.contains(&id) && shard.moves.iter().all(|change| change.source != id)
-    })
-}
-
 /// Fails while a shard depends on a loss that was accepted at cluster version 4, which no commit
 /// floor records.
 fn check_accepted_losses(map: &ClusterMap) -> Result<()> {
     let unreplaced = map.nodes.iter().find(|(id, node)| {
-        node.state == NodeState::Lost { accept_data_loss: true } && !is_replaced(map, **id)
+        node.state == NodeState::Lost { accept_data_loss: true } && !map.is_node_replaced(**id)
     });
     match unreplaced.filter(|_| map.extension.cluster_version < ClusterVersion::V5) {
         None => Ok(()),

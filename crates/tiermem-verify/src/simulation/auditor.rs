@@ -57,6 +57,12 @@ impl Auditor {
         self.is_invalid = true;
     }
 
+    /// An accepted loss at cluster version 4 reuses the indexes of the dropped entries without a `RESUME_STEP`.
+    pub fn forget_positions(&mut self) {
+        self.terms.clear();
+        self.newest.values_mut().for_each(|(position, _)| *position = Default::default());
+    }
+
     pub fn excuse_boots(&mut self, boots: &[BootId]) {
         self.excused_boots.extend(boots);
         self.invalidate();

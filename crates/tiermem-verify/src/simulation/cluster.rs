@@ -17,6 +17,7 @@ use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_member::{Environment, NodeOptions};
 use tiermem_node::NodeService;
+use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
 use tiermem_proto::{BootId, Location, NodeId, api};
 use tiermem_storage::pack::{format_pack_path, stripe_stores};
 use tiermem_storage::{StorageError, Tasks};
@@ -61,6 +62,8 @@ pub struct ClusterOptions {
     pub initial_configs: Vec<Config>,
     /// The errors with which the wall clocks of the first machines start.
     pub initial_clock_skews_us: Vec<i64>,
+    /// The cluster version until `upgrade finalize`.
+    pub initial_version: ClusterVersion,
 }
 
 impl ClusterOptions {
@@ -79,6 +82,7 @@ impl ClusterOptions {
             initial_configs: Vec::new(),
             config,
             initial_clock_skews_us: Vec::new(),
+            initial_version: get_supported_versions().max,
         }
     }
 
@@ -266,6 +270,7 @@ impl Cluster {
             archive: stripe_stores(services),
             directory_identity: machine.get_directory_identity(),
             archive_service_count,
+            max_initial_version: self.options.initial_version,
             quarantine_path: None,
             has_earlier_files: false,
             tasks: boot.tasks.clone(),
@@ -364,6 +369,11 @@ impl Cluster {
     /// Lets the audit pass when faults have destroyed every copy of a payload.
     pub fn accept_payload_loss(&self) {
         self.auditor.lock().is_loss_accepted = true;
+    }
+
+    /// Lets the audit pass when a loss at cluster version 4 drops entries that have been applied so far.
+    pub fn accept_entry_loss(&self) {
+        self.auditor.lock().forget_positions();
     }
 
     /// Lets the audit check each copy only once, which makes a large data set affordable.

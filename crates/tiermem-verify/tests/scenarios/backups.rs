@@ -5,6 +5,7 @@ mod completeness;
 mod costs;
 mod discarded_histories;
 mod erasure;
+mod loss_hold;
 mod maps;
 mod restores;
 mod resumption;

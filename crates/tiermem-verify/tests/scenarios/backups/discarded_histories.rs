@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::Tier;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::simulation::CopyKind;
 
 use super::erasure::{create_erasure_options, force_erasure, is_in_archive};
@@ -9,10 +10,52 @@ use super::*;
 use crate::fixture::{run_script_with_options, sleep_seconds, wait_until};
 
 /// Commits to `group` and moves it to the archive, outside the history of `scenario`.
-async fn archive_unrecorded_group(scenario: &Scenario, group: usize) -> Result<()> {
+pub(super) async fn archive_unrecorded_group(scenario: &Scenario, group: usize) -> Result<()> {
     let writer = Workload::new(scenario.workload.options.clone());
     writer.commit(&*scenario.client, group, scenario.build_turn()).await;
     Ok(writer.move_group(&*scenario.client, group, Tier::Archive).await?)
+}
+
+/// Backs up group 1, and drops it by an accepted loss. With `splits`, it is in a shard that is dropped too.
+/// Returns a time between the backup and the loss, and the groups at that time.
+pub(super) async fn drop_backed_up_group(
+    scenario: &Scenario,
+    splits: bool,
+) -> Result<(u64, Vec<Snapshot>)> {
+    let cluster = &scenario.cluster;
+    scenario.write_turn(0).await?;
+    scenario.move_group(0, Tier::Archive).await?;
+    cluster.create_backup().await?;
+    sleep_seconds(1).await;
+    cluster.partition(&[0, 1]);
+    sleep_seconds(3).await;
+    if splits {
+        let (namespace, group) = scenario.workload.name_group(0);
+        let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+        scenario.read(0).await?;
+        wait_until("the shard is split", 30, async || {
+            scenario.get_service(2).unwrap().split_shard(&request).await.is_ok()
+        })
+        .await?;
+    }
+    archive_unrecorded_group(scenario, 1).await?;
+    sleep_seconds(40).await;
+    let expected = read_groups(scenario, cluster).await?;
+    let max_time_us = cluster.get_unix_time_us();
+    check_backup_at(scenario, max_time_us, &expected).await.context("before the loss")?;
+
+    cluster.accept_payload_loss();
+    cluster.skip_deletion_audits();
+    (2..5).for_each(|machine| cluster.destroy(machine));
+    if scenario.get_service(0)?.get_map()?.extension.cluster_version < ClusterVersion::V5 {
+        cluster.accept_entry_loss();
+    }
+    let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
+    let request = api::DeclareLostRequest { names, accept_data_loss: true };
+    scenario.get_service(0)?.declare_lost(&request).await?;
+    (0..3).for_each(|_| drop(cluster.add_machine()));
+    scenario.wait_until_healthy().await?;
+    Ok((max_time_us, expected))
 }
 
 #[test]
@@ -24,35 +67,7 @@ fn accepted_loss_keeps_the_dropped_backups_for_their_retention() -> Result<()> {
         options.config.scrub.metadata_interval = Duration::from_secs(30);
         run_script_with_options(options, async |scenario| {
             let cluster = &scenario.cluster;
-            scenario.write_turn(0).await?;
-            scenario.move_group(0, Tier::Archive).await?;
-            cluster.create_backup().await?;
-            sleep_seconds(1).await;
-            cluster.partition(&[0, 1]);
-            sleep_seconds(3).await;
-            if splits {
-                let (namespace, group) = scenario.workload.name_group(0);
-                let request = api::SplitShardRequest { namespace, group, ..Default::default() };
-                scenario.read(0).await?;
-                wait_until("the shard is split", 30, async || {
-                    scenario.get_service(2).unwrap().split_shard(&request).await.is_ok()
-                })
-                .await?;
-            }
-            archive_unrecorded_group(scenario, 1).await?;
-            sleep_seconds(40).await;
-            let expected = read_groups(scenario, cluster).await?;
-            let max_time_us = cluster.get_unix_time_us();
-            check_backup_at(scenario, max_time_us, &expected).await.context("before the loss")?;
-
-            cluster.accept_payload_loss();
-            cluster.skip_deletion_audits();
-            (2..5).for_each(|machine| cluster.destroy(machine));
-            let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
-            let request = api::DeclareLostRequest { names, accept_data_loss: true };
-            scenario.get_service(0)?.declare_lost(&request).await?;
-            (0..3).for_each(|_| drop(cluster.add_machine()));
-            scenario.wait_until_healthy().await?;
+            let (max_time_us, expected) = drop_backed_up_group(scenario, splits).await?;
             sleep_seconds(RETENTION_SECONDS - 60).await;
             check_backup_at(scenario, max_time_us, &expected).await.context("after the loss")?;
             check_current_backup(scenario).await?;
@@ -96,7 +111,19 @@ fn restored_parent_erases_its_unrestored_writes_in_a_pack_of_its_child() -> Resu
 
 #[test]
 fn older_copy_erases_the_later_writes_of_its_original() -> Result<()> {
-    run_script_with_options(create_erasure_options(), async |scenario| {
+    check_erasure_in_older_copy(create_erasure_options())
+}
+
+#[test]
+#[should_panic(expected = "the archive has the group")]
+fn older_copy_erases_the_later_writes_of_its_original_at_version_4() {
+    let initial_version = ClusterVersion(4);
+    check_erasure_in_older_copy(ClusterOptions { initial_version, ..create_erasure_options() })
+        .unwrap();
+}
+
+fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
+    run_script_with_options(options, async |scenario| {
         let original = &scenario.cluster;
         original.create_backup().await?;
         original.power_off_all();

@@ -1,0 +1,173 @@
+//! The start and the end of the hold on deletions that follows an accepted loss.
+
+use tiermem_proto::Tier;
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_verify::simulation::ArchiveFaults;
+
+use super::discarded_histories::{archive_unrecorded_group, drop_backed_up_group};
+use super::erasure::{force_erasure, is_in_archive};
+use super::*;
+use crate::fixture::{run_script_once, sleep_seconds, wait_until};
+
+const RETENTION_SECONDS: u64 = 150;
+
+fn create_hold_options(initial_version: ClusterVersion) -> ClusterOptions {
+    let mut options = create_options(30, RETENTION_SECONDS);
+    options.config.erasure.restart_hold = Duration::ZERO;
+    options.config.scrub.metadata_interval = Duration::from_secs(30);
+    ClusterOptions { initial_version, ..options }
+}
+
+async fn wait_until_dropped_group_is_deleted(
+    scenario: &Scenario,
+    cluster: &Cluster,
+    timeout_seconds: u64,
+) -> Result<()> {
+    let is_deleted = async || {
+        sleep_seconds(5).await;
+        is_in_archive(scenario, cluster, 1).await.is_ok_and(|is_present| !is_present)
+    };
+    wait_until("the archive lacks the dropped group", timeout_seconds, is_deleted).await
+}
+
+#[test]
+fn restore_keeps_the_backups_of_a_dropped_shard_for_their_retention() -> Result<()> {
+    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
+        let (max_time_us, expected) = drop_backed_up_group(scenario, true).await?;
+        scenario.cluster.create_backup().await?;
+        let target = replace_cluster(scenario, &scenario.cluster, 0).await?;
+        sleep_seconds(RETENTION_SECONDS - 60).await;
+        let clone = scenario.cluster.create_empty_nodes(5, target.archive.fork(0));
+        clone.restore(api::RestoreRequest { max_time_us, ..CLONE }).await?;
+        check_groups(scenario, &clone, &expected).await?;
+        clone.power_off_all();
+        wait_until_dropped_group_is_deleted(scenario, &target, RETENTION_SECONDS).await?;
+        target.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn loss_at_version_4_keeps_the_dropped_backups_for_their_retention() -> Result<()> {
+    for event in ["none", "restart", "finalization", "erasure"] {
+        run_script_once(create_hold_options(ClusterVersion(4)), async |scenario| {
+            let cluster = &scenario.cluster;
+            let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;
+            get_leader_service(cluster, 0)?.take_archive_ownership().await?;
+            cluster.create_backup().await?;
+            if event == "finalization" {
+                get_leader_service(cluster, 0)?.finalize_upgrade().await?;
+            }
+            if matches!(event, "restart" | "finalization") {
+                cluster.power_off_all();
+                scenario.wait_until_healthy().await?;
+            }
+            sleep_seconds(RETENTION_SECONDS - 60).await;
+            check_backup_at(scenario, max_time_us, &expected).await?;
+            if event == "erasure" {
+                force_erasure(cluster).await?;
+            }
+            let timeout_seconds =
+                if event == "erasure" { 2 * RETENTION_SECONDS } else { 3 * RETENTION_SECONDS };
+            wait_until_dropped_group_is_deleted(scenario, cluster, timeout_seconds).await?;
+            check_current_backup(scenario).await
+        })
+        .with_context(|| format!("event={event}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
+    let mut options = create_hold_options(ClusterVersion::V5);
+    options.config.backup.retention = Duration::from_secs(600);
+    run_script_once(options, async |scenario| {
+        let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;
+        let fill_archive = async |seconds| {
+            scenario
+                .cluster
+                .archive
+                .set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+            scenario.write_turn(2).await?;
+            ensure!(
+                scenario.move_group(2, Tier::Archive).await.is_err(),
+                "the archive is not full"
+            );
+            sleep_seconds(seconds).await;
+            scenario.cluster.heal();
+            Ok(())
+        };
+        fill_archive(10).await?;
+        sleep_seconds(120).await;
+        check_backup_at(scenario, max_time_us, &expected).await?;
+        fill_archive(150).await?;
+        let hold = get_leader_service(&scenario.cluster, 0)?.get_map()?.extension.loss_hold;
+        ensure!(hold.released_term_sum > 0, "hold={hold:?}");
+        force_erasure(&scenario.cluster).await
+    })
+}
+
+#[test]
+fn shard_without_members_delays_no_erasure_of_other_shards_beyond_the_deadline() -> Result<()> {
+    const DEADLINE_SECONDS: u64 = 240;
+    for takes_ownership in [false, true] {
+        let mut options =
+            ClusterOptions { node_count: 10, shard_count: 8, ..ClusterOptions::new(0) };
+        options.config.erasure.deadline = Duration::from_secs(DEADLINE_SECONDS);
+        // The final checks of a scenario need all shards, so an error skips them.
+        let result = run_script_once(options, async |scenario| {
+            let cluster = &scenario.cluster;
+            cluster.create_backup().await?;
+            let map = scenario.get_service(0)?.get_map()?;
+            let lost_ids = &map.shards[&ShardId(1)].replicas;
+            let count_lost = |id: &ShardId| {
+                map.shards[id].replicas.iter().filter(|node| lost_ids.contains(node)).count()
+            };
+            ensure!(
+                map.shards.keys().any(|id| matches!(count_lost(id), 3 | 4)),
+                "no shard resumes"
+            );
+            let is_available = |group: &usize| {
+                let (namespace, name) = scenario.workload.name_group(*group);
+                let key =
+                    tiermem_proto::GroupKey::new(tiermem_proto::DEFAULT_TENANT, &namespace, &name);
+                count_lost(&map.find_shard(key.as_bytes())) < 5
+            };
+            let group = (0..crate::fixture::GROUP_COUNT)
+                .find(is_available)
+                .context("no group is available")?;
+            let machines = Vec::from_iter((0..10).filter(|index| {
+                lost_ids
+                    .iter()
+                    .any(|id| map.nodes[id].info.name == cluster.get_machine(*index).name())
+            }));
+            cluster.accept_payload_loss();
+            cluster.skip_deletion_audits();
+            machines.iter().for_each(|index| cluster.destroy(*index));
+            sleep_seconds(10).await;
+            let names = machines.iter().map(|index| cluster.get_machine(*index).name()).collect();
+            let service = (0..10)
+                .find_map(|index| scenario.get_service(index).ok())
+                .context("no node runs")?;
+            service
+                .declare_lost(&api::DeclareLostRequest { names, accept_data_loss: true })
+                .await?;
+            sleep_seconds(30).await;
+            if takes_ownership {
+                service.take_archive_ownership().await?;
+            }
+            archive_unrecorded_group(scenario, group).await?;
+            ensure!(is_in_archive(scenario, cluster, group).await?, "the archive lacks the group");
+            scenario.delete_group(group).await?;
+            sleep_seconds(DEADLINE_SECONDS).await;
+            ensure!(!is_in_archive(scenario, cluster, group).await?, "the archive has the group");
+            anyhow::bail!("the script has passed")
+        });
+        let message = format!("{:#}", result.unwrap_err());
+        ensure!(
+            message.contains("the script has passed"),
+            "takes_ownership={takes_ownership}: {message}"
+        );
+    }
+    Ok(())
+}
