@@ -1,6 +1,6 @@
 """Remembers the last checkpoint that was read or written in each checkpoint namespace.
 
-An entry only saves work. A read or a commit uses it only if its record is stored unchanged.
+An entry only saves work. A read or a commit uses it only if its objects are stored unchanged.
 """
 
 from __future__ import annotations
@@ -27,6 +27,16 @@ class Head(NamedTuple):
     record: Record
     logs: dict[str, Log]
     is_written: bool = False
+
+    def collect_conditions(self) -> dict[str, int]:
+        """Return the object versions under which the entry is valid.
+
+        The logs may have items of later checkpoints, which a restore can discard without changing
+        the record. It then also discards the newest `last_object`.
+        """
+        version, name = max((log.last_object for log in self.logs.values()), default=(0, ""))
+        conditions = {self.record.name: self.record.object_version}
+        return conditions | {name: version} if version > self.record.object_version else conditions
 
     def estimate_bytes(self) -> int:
         """Count each item twice, serialized and as its fingerprint."""

@@ -47,7 +47,7 @@ class _Encoder:
         encoded = encode_list(self._serde, items, Log(), sources)
         for donor in self._donors:
             if not donor.logs.keys().isdisjoint(encoded.borrowed_logs):
-                self.conditions[donor.record.name] = donor.record.object_version
+                self.conditions |= donor.collect_conditions()
         return encoded
 
     def _add_list(self, version: str | int | float, encoded: EncodedList) -> Channel:
@@ -133,7 +133,7 @@ class CheckpointEncoder(_Encoder):
         self._parent_logs = parent.logs if parent else {}
         self.values: dict[str, Serialized] = {}
         if parent:
-            self.conditions[parent.record.name] = parent.record.object_version
+            self.conditions |= parent.collect_conditions()
             self.conditions[layout.HIDDEN + parent.record.name] = 0
 
     def encode_record(

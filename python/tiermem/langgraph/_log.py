@@ -30,6 +30,7 @@ class Log:
         chunk_indexes: The first index of each chunk after the pages.
         message_fields: `model_fields_set` of each message that can be restored from its
             fingerprint, because that is the fingerprint of a result of the serializer.
+        last_object: The version and the name of an object that is no older than any stored item.
     """
 
     log_id: str = field(default_factory=layout.create_random_id)
@@ -39,6 +40,7 @@ class Log:
     chunk_indexes: Sequence[int] = ()
     fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
     message_fields: dict[int, tuple[str, ...]] = field(default_factory=dict)
+    last_object: tuple[int, str] = (0, "")
 
     def _add_items(
         self, items: Sequence[Serialized], paged_count: int, new_chunk_indexes: Sequence[int]
@@ -53,12 +55,13 @@ class Log:
             [index for index in (*self.chunk_indexes, *new_chunk_indexes) if index >= paged_count],
             self.fingerprints.copy(),
             message_fields,
+            self.last_object,
         )
 
     def add_objects(self, objects: Iterable[Object]) -> Log:
         """Add stored pages and then chunks, in name order, up to a gap. Pages may repeat items."""
         items: list[Serialized] = []
-        paged_count, chunk_indexes = self.paged_count, []
+        paged_count, chunk_indexes, last_object = self.paged_count, [], self.last_object
         for stored in objects:
             if stored.data:
                 is_page, first_index = layout.parse_log_position(stored.name)
@@ -66,11 +69,12 @@ class Log:
                     break
                 stored_items = layout.decode_fields(stored)
                 items += map(tuple, stored_items[len(self.items) + len(items) - first_index :])
+                last_object = max(last_object, (stored.version, stored.name))
                 if is_page:
                     paged_count = first_index + len(stored_items)
                 else:
                     chunk_indexes.append(first_index)
-        return self._add_items(items, paged_count, chunk_indexes)
+        return replace(self._add_items(items, paged_count, chunk_indexes), last_object=last_object)
 
     def append_chunk(self, items: Sequence[Serialized], puts: dict[str, Put]) -> Log:
         """Add the object for `items`, if there are any, to `puts`."""

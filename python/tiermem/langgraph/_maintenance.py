@@ -17,7 +17,7 @@ from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
 from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
 from .._group import GroupBase
 from .._operation import Operation
-from .._types import Object, Put
+from .._types import TAG_PREFIX, Object, Put
 from . import _layout as layout
 from . import _order as order
 from . import _pending_writes as pending_writes
@@ -47,6 +47,7 @@ class _Thread:
     chunks: list[Object]
     entries: list[Object]
     markers: list[Object]
+    run_tags: set[str]
 
     def list_visible_records(self) -> list[Record]:
         return [record for record in self.records if record.name not in self.hidden_names]
@@ -55,10 +56,10 @@ class _Thread:
 def _read_thread(group: GroupBase, *, is_source: bool) -> Operation[_Thread]:
     """Read a thread. Only for the source of a copy, read the data of its values and touch it."""
     kinds = [layout.RECORDS, layout.WRITES, layout.LOGS, layout.TRANSCRIPTS]
-    ranges = list(map(select_prefix, [*kinds, layout.POINTERS, layout.HIDDEN]))
+    ranges = list(map(select_prefix, [*kinds, layout.POINTERS, layout.HIDDEN, tags.RUN_PREFIX]))
     ranges.append(select_prefix(layout.VALUES, metadata_only=not is_source))
     version, pages = yield from read_ranges(group, ranges, touch=is_source)
-    records, writes, chunks, entries, markers, hidden, values = pages
+    records, writes, chunks, entries, markers, hidden, run_tags, values = pages
     return _Thread(
         Fence.decode(version, markers),
         order.sort_records(list(map(Record.decode, records)), markers),
@@ -68,6 +69,7 @@ def _read_thread(group: GroupBase, *, is_source: bool) -> Operation[_Thread]:
         chunks,
         entries,
         markers,
+        {stored.name for stored in run_tags},
     )
 
 
@@ -195,9 +197,17 @@ def delete_thread(group: GroupBase) -> Operation[None]:
 
 def delete_runs(group: GroupBase, run_digests: Collection[str]) -> Operation[None]:
     """Delete the checkpoints and the writes of the runs. A thread without any is not touched."""
-    ranges = [select_prefix(kind, metadata_only=True) for kind in (layout.RECORDS, layout.WRITES)]
-    _, (records, writes) = yield from read_ranges(group, ranges, touch=False)
-    if any(stored.metadata.get(layout.RUN_KEY) in run_digests for stored in records + writes):
+    prefixes = layout.RECORDS, layout.WRITES, TAG_PREFIX, layout.FENCE
+    ranges = [select_prefix(prefix, metadata_only=True) for prefix in prefixes]
+    _, (records, writes, stored_tags, fences) = yield from read_ranges(group, ranges, touch=False)
+    tag_names = {stored.name for stored in stored_tags}
+    # An interrupted deletion may have left only values. It deletes the tags last, and it has added
+    # a fence to a thread without tags.
+    if (
+        any(stored.metadata.get(layout.RUN_KEY) in run_digests for stored in records + writes)
+        or tag_names & tags.format_run_tags(run_digests)
+        or (fences and tags.MARKER not in tag_names)
+    ):
         yield from _delete_checkpoints(group, run_digests)
 
 
@@ -222,16 +232,19 @@ def _delete_checkpoints(group: GroupBase, run_digests: Collection[str] | None) -
         changes += _plan_deletion(thread, retained)
         changes += transcripts.plan_deletion(retained.records, thread.entries)
         changes += [(layout.HIDDEN + n, None) for n in thread.hidden_names - retained.hidden_names]
-        if not changes:
+        obsolete_tags = thread.run_tags - _collect_run_tags(*retained[:2])
+        if not changes and not obsolete_tags:
             return
         pointers = dict.fromkeys(s.name for s in thread.markers if s.name.endswith("/"))
         visible = [r for r in retained.records if r.name not in retained.hidden_names]
         changes += (pointers | order.encode_pointers(visible)).items()
-        old_tags = _collect_run_tags(thread.records, thread.batches)
-        changes += dict.fromkeys(old_tags - _collect_run_tags(*retained[:2])).items()
+        changes += dict.fromkeys(obsolete_tags).items()
         changes[:0] = thread.fence.create_successor().encode().items()
+        # Without a tag or a fence, `delete_runs` would not resume after an interruption.
+        is_resumable = run_digests is None or thread.run_tags or thread.fence.object_version
+        commit = _commit_deletion if is_resumable or len(changes) < MAX_COUNT else _commit_changes
         try:
-            yield from _commit_deletion(group, changes, thread.fence.group_version)
+            yield from commit(group, changes, thread.fence.group_version)
             break
         except ConflictError:
             yield from backoff.wait()

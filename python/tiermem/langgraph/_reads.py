@@ -64,7 +64,7 @@ class Reader:
     """Reads from one thread, and keeps the immutable logs and values that it has fetched.
 
     Attributes:
-        cached: Its logs are used if its record is unchanged, which it is not after an import.
+        cached: Its logs are used if its conditions hold, which an import or a restore can end.
         lineage: Receives what a run reads.
     """
 
@@ -115,13 +115,13 @@ class Reader:
         def read_record(target_id: str | None) -> Operation[tuple[Record | None, Snapshot]]:
             objects, greatest = ThreadState.select_objects(checkpoint_ns)
             marker = layout.HIDDEN + layout.format_record_name(checkpoint_ns, target_id or "")
-            names = [marker, self.cached.record.name] if self.cached else [marker]
-            objects += [ObjectRead(name, metadata_only=True) for name in names]
+            conditions = self.cached.collect_conditions() if self.cached else {}
+            objects += [ObjectRead(name, metadata_only=True) for name in (marker, *conditions)]
             snapshot = yield from _group.read(
                 self.group, objects, ranges=[*select_ranges(target_id), greatest], touch=self.touch
             )
             self.logs = {}
-            if self.cached and _is_unchanged(self.cached.record, snapshot):
+            if self.cached and _has_versions(snapshot, conditions):
                 self.logs |= self.cached.logs
             if marker in snapshot.objects:
                 return None, snapshot
@@ -339,7 +339,7 @@ class Reader:
         """Read from a version of the group that has `record`. Raises `RecordChangedError`."""
         objects = [ObjectRead(record.name, metadata_only=True), *map(ObjectRead, names)]
         snapshot = yield from _group.read(self.group, objects, ranges=ranges, touch=self.touch)
-        if not _is_unchanged(record, snapshot):
+        if not _has_versions(snapshot, {record.name: record.object_version}):
             raise RecordChangedError
         return snapshot
 
@@ -358,9 +358,9 @@ class Reader:
         return write.task_id, write.channel, self._decode_value(write.value)
 
 
-def _is_unchanged(record: Record, snapshot: Snapshot) -> bool:
-    stored = snapshot.objects.get(record.name)
-    return stored is not None and stored.version == record.object_version
+def _has_versions(snapshot: Snapshot, versions: Mapping[str, int]) -> bool:
+    objects = snapshot.objects
+    return all(name in objects and objects[name].version == versions[name] for name in versions)
 
 
 def _select_tail(log: Log, min_paged_count: int) -> list[RangeRead]:

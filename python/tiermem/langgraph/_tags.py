@@ -23,9 +23,9 @@ from . import _layout as layout
 MARKER = TAG_PREFIX
 MARKER_SELECTION = ObjectRead(MARKER, metadata_only=True)
 EXPIRY_PREFIX = f"{TAG_PREFIX}expires/"
+RUN_PREFIX = f"{TAG_PREFIX}run/"
 
-_RUN_PREFIX = f"{TAG_PREFIX}run/"
-_CONCURRENT_CALL_COUNT = 32
+CONCURRENT_CALL_COUNT = 32
 
 
 def encode_tags(names: Iterable[str]) -> dict[str, Put]:
@@ -33,7 +33,7 @@ def encode_tags(names: Iterable[str]) -> dict[str, Put]:
 
 
 def format_run_tags(run_digests: Iterable[str]) -> set[str]:
-    return {_RUN_PREFIX + digest for digest in run_digests if digest}
+    return {RUN_PREFIX + digest for digest in run_digests if digest}
 
 
 def format_expiry_tag(time: float) -> str:
@@ -56,9 +56,9 @@ def visit_groups(
         NameRange(start=first.removeprefix(TAG_PREFIX), end=f"{last.removeprefix(TAG_PREFIX)}\0")
         for first, last in bounds
     ]
-    for batch in split_list(ranges, _CONCURRENT_CALL_COUNT):
+    for batch in split_list(ranges, CONCURRENT_CALL_COUNT):
         names.update(*(yield from run_concurrently([namespace.list_groups(tags=r) for r in batch])))
-    for group_names in split_list(sorted(names), _CONCURRENT_CALL_COUNT):
+    for group_names in split_list(sorted(names), CONCURRENT_CALL_COUNT):
         visits = [visit_group(namespace.get_group(n), n in unmarked_names) for n in group_names]
         total += sum((yield from run_concurrently(visits)))
     return total

@@ -318,7 +318,8 @@ class ThreadAccess:
                 donors, is_stale = [], True
         if record.get_rank() > pointer.rank:
             context.pointer = Pointer(record.get_rank(), version)
-        head = Head(replace(record, object_version=version), encoder.logs, is_written=True)
+        logs = {key: replace(log, last_object=(version, name)) for key, log in encoder.logs.items()}
+        head = Head(replace(record, object_version=version), logs, is_written=True)
         self._cache.set_head(self.group.name, head)
         self._writers.remove_read(self._address, checkpoint["id"])
         if self.lineage:
